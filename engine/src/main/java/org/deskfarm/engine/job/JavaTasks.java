@@ -30,6 +30,7 @@ public final class JavaTasks {
   private static TaskOutput runJob(
       Workload workload, ClassLoader loader, TaskContext context, JobThreads threads) {
     LoadedJob job = load(workload, loader, context);
+    UncaughtExceptions.comeFirst();
     TaskOutput.Builder output =
         workload.getTask().hasMap()
             ? new MapRun(job, threads, workload, context).run()

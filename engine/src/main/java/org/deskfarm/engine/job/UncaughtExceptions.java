@@ -44,11 +44,16 @@ final class UncaughtExceptions implements Closeable {
 
   /** For the threads that this one starts from now on, and theirs. */
   UncaughtExceptions() {
+    comeFirst();
+    OF_TASK.set(this);
+  }
+
+  /** Goes before the JVM's default handler, which a job may have replaced in order to log. */
+  static void comeFirst() {
     UncaughtExceptionHandler earlier = Thread.getDefaultUncaughtExceptionHandler();
     if (!(earlier instanceof Handler)) {
       Thread.setDefaultUncaughtExceptionHandler(new Handler(earlier));
     }
-    OF_TASK.set(this);
   }
 
   /** That is how a job tells a thread that it is no longer wanted. */

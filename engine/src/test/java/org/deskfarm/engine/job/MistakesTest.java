@@ -172,6 +172,33 @@ class MistakesTest {
     assertThat(LocalJob.of(Stumbling.class).parameter("how", "channel").run().lines()).isEmpty();
   }
 
+  public static final class Logging extends GeneratorJob {
+    public Logging() {
+      Thread.setDefaultUncaughtExceptionHandler((_, _) -> {});
+    }
+
+    @Override
+    public void generate(int task, int tasks, Emitter out) throws InterruptedException {
+      Thread.ofPlatform()
+          .start(
+              () -> {
+                throw new IllegalStateException("no rate");
+              })
+          .join();
+    }
+  }
+
+  @Test
+  void aDefaultHandlerThatTheJobSetsUpHidesNoException() {
+    var before = Thread.getDefaultUncaughtExceptionHandler();
+    try {
+      assertThatThrownBy(() -> LocalJob.of(Logging.class).reducers(0).run())
+          .hasMessageContaining("no rate");
+    } finally {
+      Thread.setDefaultUncaughtExceptionHandler(before);
+    }
+  }
+
   public static final class Late extends GeneratorJob {
     private final LongField key = groupBy().longField();
 
