@@ -27,11 +27,13 @@ they can't start within 30 s, so slow maps are sampled as before. A small input 
 Landlock layer that allows only the task's files and installed software, and no TCP. If it then fails, differs or [takes far longer](hermetic_check_hangs_pool.md), nothing is reused. The check's records are never output, so a
 wrong guess about what is software costs only time.
 
-**Left:** the clock; a server on a Unix socket, which a model showed as tester, and which the rules in use here can't deny; a table under `/etc`, `/opt` or `/usr`; a table that the sampled splits can do without; Windows, and Linux before 6.2 (6.7 for servers).
+**Narrowed a third time.** A model, as tester, showed a table that came from a server on a Unix socket. Linux 7.1's Landlock can deny those and still let a script reach its own, as `multiprocessing` must. The check now uses that.
+
+**Left,** where the sampled maps do nothing that a pure one doesn't: the clock; a table under `/etc`, `/opt` or `/usr`; a table that the sampled splits can do without; Windows, and Linux before 6.2 (6.7 for TCP, 7.1 for Unix sockets).
 
 **Test.** `OrdinaryScriptsIT.aMapThatNeedsAnOutsideTableReusesNothing`, `IncrementalTest.aMapThatNeedsSomethingOutsideReusesNothingThoughItsSampleIsAlike`, the hermetic tests of `ScriptFoldersTest` and `IsolationTest`,
 `OrdinaryScriptsIT.aChangeOutsideThatTouchesOneSplitIsNotMissed` and `IncrementalTest.everySplitOfASmallInputIsChecked`. What is left is shown by
 `IncrementalTest.aChangeInOneOfManySlowSplitsIsNoticed`, which is expected to fail.
 
 **Cost.** An incremental job of many small splits may take up to 30 s and one map longer. Splits of 2 MB or more are drawn as before. A script's checks take twice as long. A pure map is run in full every night if its software lies in an unusual place that is not on `PATH`,
-if it talks to itself over TCP, or if it reads back what it wrote outside `$TMPDIR`. The report says what was denied.
+if it talks to itself over TCP, if it needs a service of the PC's on a Unix socket, or if it reads back what it wrote outside `$TMPDIR`. The report says what was denied.

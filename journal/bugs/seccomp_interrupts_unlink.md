@@ -11,4 +11,13 @@ Waiting for the task to fail would have been simpler, but a pipeline can hide th
 
 **Test.** `DivertedSharedMemoryTest.aScriptThatWantsNoneIsNeverInterruptedInAnUnlink` and `aScriptThatWouldPassOverARefusalNeverSeesOne`.
 
-**Cost.** A job that wants shared memory starts a second worker on each such PC, and loses what its first tasks had done. Such a job can still meet `EINTR` if it catches signals: the kernel's filter can't read a path.
+**Cost.** A job that wants shared memory starts a second worker on each such PC, and loses what its first tasks had done.
+
+**Still open** for such a job, if it catches signals without `SA_RESTART`. The script sees the error, so it fails loudly unless it ignores errors. `norIsOneThatWantsSome` is expected to fail. The ways out were judged on paper:
+
+| Way | Why not |
+|---|---|
+| Divert only unlinks in `/dev/shm` | The kernel's filter can't read a path |
+| Have the kernel hold signals back | It does so only once the call has been received, which is in use |
+| Divert no unlinks | `sem_unlink` then fails, and with it every lock of `multiprocessing` |
+| Leave `/dev/shm` open | Jobs would reach each other's memory, and the owner's |

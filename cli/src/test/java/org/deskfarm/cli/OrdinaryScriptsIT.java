@@ -1,7 +1,9 @@
 package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.deskfarm.engine.process.Platform;
 import org.junit.jupiter.api.Test;
 
 /** Scripts that do ordinary things with their files and their input. */
@@ -73,6 +75,7 @@ final class OrdinaryScriptsIT extends OnOneFarm {
 
   @Test
   void aMapThatNeedsAnOutsideTableReusesNothing() throws Exception {
+    assumeTrue(Platform.CURRENT.canBeHermetic(), "this kernel has Landlock");
     write("table", "usual 1\n");
     farm.ok("put", write("kinds", "usual\n"), "/kinds");
     Object[] night = {

@@ -45,7 +45,9 @@ final class Landlock {
   private static final long TRUNCATE = 1 << 14;
   private static final long FILE_RIGHTS = EXECUTE | WRITE_FILE | READ_FILE | TRUNCATE;
   private static final long ALL_RIGHTS = (TRUNCATE << 1) - 1;
+  private static final long RESOLVE_UNIX = 1 << 16;
   private static final long CONNECT_TCP = 1 << 1;
+  private static final long SCOPE_ABSTRACT_SOCKET = 1;
   private static final long SCOPE_SIGNAL = 1 << 1;
 
   /** Linux 6.2. Earlier versions let any file of the account be truncated. */
@@ -53,6 +55,7 @@ final class Landlock {
 
   private static final int VERSION_WITH_NETWORK = 4;
   private static final int VERSION_WITH_SCOPES = 6;
+  private static final int VERSION_WITH_SOCKET_FILES = 9;
 
   /** R's parallel package reaches its own processes on one of a thousand ports from here on. */
   private static final long R_CLUSTER_PORTS = 11_000;
@@ -100,12 +103,17 @@ final class Landlock {
     }
   }
 
-  /** From Linux 6.7 on, it makes no TCP connection either. */
+  /**
+   * From Linux 6.7 on, it makes no TCP connection either, and from 7.1 on none to a Unix socket but
+   * those of its own processes.
+   */
   static void readOnlyFrom(List<Path> places) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long network = version() >= VERSION_WITH_NETWORK ? CONNECT_TCP : 0;
+      long sockets = version() >= VERSION_WITH_SOCKET_FILES ? RESOLVE_UNIX : 0;
+      long scopes = version() >= VERSION_WITH_SCOPES ? SCOPE_ABSTRACT_SOCKET : 0;
       // Moving a file to another folder is denied wherever it isn't allowed.
-      var rules = new Landlock(arena, READ_FILE | MOVE, network, 0);
+      var rules = new Landlock(arena, READ_FILE | MOVE | sockets, network, scopes);
       places.forEach(place -> rules.allow(place, READ_FILE | MOVE));
       if (network != 0) {
         LongStream.range(R_CLUSTER_PORTS, R_CLUSTER_PORTS + 1_000).forEach(rules::allowPort);

@@ -17,6 +17,8 @@ import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.StreamingProgram;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +154,31 @@ class DivertedSharedMemoryTest {
     String script =
         """
         import os, signal
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+        for _ in range(5000):
+            open("scenario", "w").close()
+            os.unlink("scenario")
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        print("done")
+        """;
+
+    assertThat(python("ann", "-c", script)).isEqualTo("done");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "seccomp_interrupts_unlink",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "On a confined PC with no user namespaces, a script that uses shared memory and catches"
+              + " signals can have an `unlink` fail with `EINTR`.",
+      failsWith = "InterruptedError")
+  void norIsOneThatWantsSome() throws Exception {
+    String script =
+        """
+        import multiprocessing, os, signal
+        multiprocessing.Lock()
         signal.signal(signal.SIGALRM, lambda *_: None)
         signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
         for _ in range(5000):

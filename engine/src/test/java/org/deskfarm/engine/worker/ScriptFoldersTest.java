@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.lang.module.ModuleDescriptor.Version;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -167,6 +170,24 @@ class ScriptFoldersTest {
       assertThat(run(hermetic(ask)).getLog()).contains("Permission denied");
       assertThat(output(run(script(ask)))).isEqualTo("1");
     }
+  }
+
+  @Test
+  void aHermeticScriptReachesOnlyItsOwnUnixSockets() throws Exception {
+    assumeTrue(Version.parse(System.getProperty("os.version")).compareTo(Version.parse("7.1")) > 0);
+    assumeHermetic();
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      Path rates = folder.resolve("rates");
+      server.bind(UnixDomainSocketAddress.of(rates));
+      String ask =
+          "python3 -c 'import socket; socket.socket(socket.AF_UNIX).connect(\"%s\"); print(1)'"
+              .formatted(rates);
+
+      assertThat(run(hermetic(ask)).getLog()).contains("Permission denied");
+      assertThat(output(run(script(ask)))).isEqualTo("1");
+    }
+    String own = "python3 -c 'import multiprocessing as m; print(m.Manager().list([2])[0])'";
+    assertThat(output(run(hermetic(own)))).isEqualTo("2");
   }
 
   @Test
