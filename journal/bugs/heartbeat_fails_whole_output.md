@@ -10,4 +10,4 @@
 
 **Test.** `ScriptRunTest.aScriptMayStopWhatItStartedAndLeaveWhatWritesElsewhere`.
 
-**Cost.** A background writer that reads no pipe may fail unseen, as in 0.2.0.
+**Cost.** A background writer that reads no pipe may [fail unseen](quick_background_writer_failure_commits.md), as in 0.2.0.

@@ -178,9 +178,9 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
-  public Optional<String> inputPipe(ProcessHandle process) {
+  public Optional<String> pipeAt(ProcessHandle process, int descriptor) {
     try {
-      return Optional.of(Files.readSymbolicLink(proc(process, "fd/0")).toString())
+      return Optional.of(Files.readSymbolicLink(proc(process, "fd/" + descriptor)).toString())
           .filter(name -> name.startsWith("pipe:"));
     } catch (IOException closedOrEnded) {
       return Optional.empty();

@@ -118,7 +118,7 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
-  public Optional<String> inputPipe(ProcessHandle process) {
+  public Optional<String> pipeAt(ProcessHandle process, int descriptor) {
     return Optional.empty();
   }
 

@@ -114,8 +114,8 @@ public interface Platform {
    */
   OptionalInt exitStatus(ProcessHandle orphan);
 
-  /** What tells the pipe at a process's standard input from others; empty if none is known. */
-  Optional<String> inputPipe(ProcessHandle process);
+  /** What tells the pipe at one of a process's descriptors from others; empty if none is known. */
+  Optional<String> pipeAt(ProcessHandle process, int descriptor);
 
   /** How many processes the system has killed for lack of memory; 0 if it doesn't say. */
   long outOfMemoryKills();

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ProcessFamily implements Closeable {
   private static final String VARIABLE = "DESKFARM_SCRIPT";
   private static final AtomicLong STARTED = new AtomicLong();
+  private static final int STANDARD_INPUT = 0;
+  private static final int STANDARD_OUTPUT = 1;
 
   static {
     Platform.CURRENT.adoptOrphans();
@@ -41,7 +43,7 @@ public final class ProcessFamily implements Closeable {
       throw e;
     }
     Platform.CURRENT.endWithThisProcess(head.pid(), true);
-    input = Platform.CURRENT.inputPipe(head.toHandle());
+    input = Platform.CURRENT.pipeAt(head.toHandle(), STANDARD_INPUT);
   }
 
   /** What the members write to their standard output. */
@@ -70,17 +72,41 @@ public final class ProcessFamily implements Closeable {
     return head;
   }
 
-  /** The members that have outlived their parents, and hold the standard output. */
+  /** As {@link OutputPipe#bytesWritten}. */
+  public long outputBytes() throws IOException {
+    return output.bytesWritten();
+  }
+
+  /**
+   * The members that have outlived their parents, and hold the standard output or feed a filter
+   * that is among these.
+   */
   public List<ProcessHandle> orphanedWriters() {
-    return Platform.CURRENT.children(ProcessHandle.current()).stream()
-        .filter(child -> child.pid() != head.pid() && output.isHeldBy(child))
-        .toList();
+    List<ProcessHandle> orphans =
+        new ArrayList<>(Platform.CURRENT.children(ProcessHandle.current()));
+    orphans.removeIf(child -> child.pid() == head.pid());
+    List<ProcessHandle> writers =
+        new ArrayList<>(orphans.stream().filter(output::isHeldBy).toList());
+    for (int next = 0; next < writers.size(); next++) {
+      orphans.removeAll(writers);
+      Optional<String> fed = filtered(writers.get(next));
+      if (fed.isPresent()) {
+        orphans.stream()
+            .filter(orphan -> Platform.CURRENT.pipeAt(orphan, STANDARD_OUTPUT).equals(fed))
+            .forEach(writers::add);
+      }
+    }
+    return writers;
   }
 
   /** Whether it reads what another member writes, as in {@code exec > >(sort)}. */
   public boolean isFilter(ProcessHandle member) {
-    Optional<String> its = Platform.CURRENT.inputPipe(member);
-    return its.isPresent() && !its.equals(input);
+    return filtered(member).isPresent();
+  }
+
+  private Optional<String> filtered(ProcessHandle member) {
+    Optional<String> its = Platform.CURRENT.pipeAt(member, STANDARD_INPUT);
+    return its.equals(input) ? Optional.empty() : its;
   }
 
   public boolean holdsMoreThan(long bytes) {

@@ -5,10 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -16,7 +12,6 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
-import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /**
@@ -36,14 +31,6 @@ final class ScriptRun {
 
   /** For what the script left behind to pass on its last counters, or to end after its output. */
   private static final Duration LAST_WORDS = Duration.ofSeconds(2);
-
-  /** "Can't execute" and "not found" from a shell, the same from cmd.exe, and "DLL not found". */
-  private static final Set<Integer> NOT_FOUND = Set.of(126, 127, 9009, 0xC0000135);
-
-  private static final int KILLED_BY_SIGNAL = 128;
-
-  /** What a shell makes of {@code sort | head}, under pipefail. */
-  private static final int BROKEN_PIPE = KILLED_BY_SIGNAL + 13;
 
   private final String subject;
   private final ProcessFamily family;
@@ -101,9 +88,10 @@ final class ScriptRun {
           context.alive();
         }
       }
-      boolean failed = isFailure(process.exitValue());
+      var status = new ExitStatus(process.exitValue());
+      boolean failed = status.isFailure(settings);
       if (!failed) {
-        judge(awaitEndOfOutput(reader));
+        awaitEndOfOutput(reader).judge(subject, LAST_WORDS, this::watch);
         errorReader.join(LAST_WORDS);
       }
       family.kill();
@@ -111,7 +99,7 @@ final class ScriptRun {
       errorReader.join();
       pumps.check();
       if (failed) {
-        throw badExit(subject, process.exitValue());
+        throw status.failure(subject);
       }
       reader.join();
       feeder.join();
@@ -160,15 +148,9 @@ final class ScriptRun {
    * What a script left in the background may still be writing its output, as in {@code tee
    * >(sort)}, or may only be holding the pipe open. It is waited for while it writes or computes.
    * After that, nobody can tell whether the output is whole.
-   *
-   * @return the processes that were waited for, and whether each is a filter
    */
-  private Map<ProcessHandle, Boolean> awaitEndOfOutput(Thread reader) throws InterruptedException {
-    Map<ProcessHandle, Boolean> writers = new LinkedHashMap<>();
-    // The others get a moment, in which one that the script has just killed goes unnoticed.
-    family.orphanedWriters().stream()
-        .filter(family::isFilter)
-        .forEach(filter -> writers.put(filter, true));
+  private Leftovers awaitEndOfOutput(Thread reader) throws IOException, InterruptedException {
+    var leftovers = new Leftovers(family, settings);
     Duration computed = Duration.ZERO;
     int idleLooks = 0;
     while (!reader.join(Duration.ofMillis(WATCH_MILLIS))) {
@@ -180,64 +162,14 @@ final class ScriptRun {
                 + " wait for that process, or send that one's output to /dev/null.");
       }
       watch();
-      family.orphanedWriters().forEach(writer -> writers.computeIfAbsent(writer, family::isFilter));
+      leftovers.lookAgain();
       Duration computedNow = family.processorTime();
       boolean idle = !handlingOutput && !sawOutput && computedNow.equals(computed);
       idleLooks = idle ? idleLooks + 1 : 0;
       computed = computedNow;
       sawOutput = false;
     }
-    return writers;
-  }
-
-  /**
-   * The script could not see how these ended. A filter's status counts as the script's own. Any
-   * other may be a heartbeat that ends with 1 as its script goes, so only a signal counts.
-   */
-  private void judge(Map<ProcessHandle, Boolean> writers) throws InterruptedException {
-    long deadline = System.nanoTime() + LAST_WORDS.toNanos();
-    for (ProcessHandle writer : writers.keySet()) {
-      OptionalInt ended = Platform.CURRENT.exitStatus(writer);
-      while (ended.isEmpty() && writer.isAlive() && System.nanoTime() - deadline < 0) {
-        LockSupport.parkNanos(TRICKLE_PAUSE_NANOS);
-        ended = Platform.CURRENT.exitStatus(writer);
-      }
-      int status = ended.orElse(0);
-      if (ProcessTree.wasTerminated(status)) {
-        // So a script stops a server that it started. But so, too, a PC leaves.
-        ProcessTree.allowForDeparture(status);
-        watch();
-      } else if (isFailure(status)
-          && status != BROKEN_PIPE
-          && (isSignal(status) || writers.getOrDefault(writer, false))) {
-        throw badExit(subject + " left a process writing its output, which", status);
-      }
-    }
-  }
-
-  /** A job may excuse what its script says, but not a script that was killed or could not run. */
-  private boolean isFailure(int status) {
-    return settings.badExitFails
-        ? status != 0
-        : NOT_FOUND.contains(status)
-            || ProcessTree.wasTerminated(status)
-            || (isSignal(status) && status != BROKEN_PIPE);
-  }
-
-  private static boolean isSignal(int status) {
-    return status > KILLED_BY_SIGNAL && status < KILLED_BY_SIGNAL + 32;
-  }
-
-  private static TaskException badExit(String subject, int status) throws InterruptedException {
-    ProcessTree.allowForDeparture(status);
-    String message = subject + " exited with status " + status;
-    if (NOT_FOUND.contains(status)) {
-      return new TaskException(
-          Blame.HOST, message + ": a program that it calls is missing here, or can't be run.");
-    }
-    return new TaskException(
-        Blame.PROGRAM,
-        message + (isSignal(status) ? " (signal " + (status - KILLED_BY_SIGNAL) + ")." : "."));
+    return leftovers;
   }
 
   private void drain(InputStream pipe, LineSplitter lines, boolean isOutput) throws IOException {

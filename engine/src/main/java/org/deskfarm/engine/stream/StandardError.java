@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /**
  * Takes counters, status lines and progress out of a script's standard error, and logs the rest.
@@ -18,6 +20,11 @@ final class StandardError implements LineSplitter.Receiver {
       Pattern.compile("reporter:counter:\\s*([^,]*),([^,]*),([-+]?\\d{1,18})\\s*");
   private static final Pattern PROGRESS =
       Pattern.compile("reporter:progress:\\s*(\\d*\\.?\\d+(?:[eE]-\\d{1,3})?)\\s*(%?)\\s*");
+
+  /**
+   * How GNU grep's notice ends. It exits with 0 all the same, and nobody reads a sound task's log.
+   */
+  private static final byte[] HELD_BACK = ": binary file matches".getBytes(UTF_8);
 
   private final TaskContext context;
   private final LogTail log;
@@ -34,6 +41,13 @@ final class StandardError implements LineSplitter.Receiver {
         || !obey(new String(bytes, start, end - start, UTF_8))) {
       log.write(bytes, start, end - start);
       log.write('\n');
+      if (Arrays.equals(
+          bytes, Math.max(start, end - HELD_BACK.length), end, HELD_BACK, 0, HELD_BACK.length)) {
+        throw new TaskException(
+            Blame.PROGRAM,
+            "grep left out matching lines, because they have a NUL or are not UTF-8. Give the"
+                + " input's --encoding, such as windows-1252, or use grep -a.");
+      }
     }
   }
 

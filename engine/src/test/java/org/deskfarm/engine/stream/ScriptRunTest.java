@@ -1,5 +1,6 @@
 package org.deskfarm.engine.stream;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ScriptRunTest {
@@ -83,7 +85,9 @@ class ScriptRunTest {
   @EnabledOnOs(OS.LINUX)
   @CsvSource({
     "sh -c \"echo half; sleep 3; kill -9 \\$\\$\" &, status 137",
-    "echo half | { cat; sleep 3; exit 1; } &, status 1"
+    "echo half | { cat; sleep 3; exit 1; } &, status 1",
+    "echo half | { cat; sleep 3; exit 2; } | cat | sort &, status 2",
+    "(sleep 3; echo half; exit 3) &, status 3"
   })
   void aWriterThatFailsAfterItsScriptHasEndedFailsTheAttempt(String script, String status) {
     assertThatThrownBy(() -> linesOf(script, () -> 0))
@@ -97,12 +101,11 @@ class ScriptRunTest {
       rank = Rank.WRONG_ANSWER,
       summary =
           "A job commits without some records if a script doesn't wait for a background process,"
-              + " and that fails before the script ends, feeds another, or reads no pipe.",
+              + " and that fails before the script ends, or reads no pipe and can't be told from a"
+              + " heartbeat.",
       failsWith = "Expecting code to raise a throwable")
   void everyWriterInTheBackgroundIsJudged() {
-    assertThatThrownBy(() -> linesOf("sh -c 'echo half; sleep 3; exit 1' &", () -> 0))
-        .isInstanceOf(TaskException.class);
-    assertThatThrownBy(() -> linesOf("echo half | { cat; sleep 1; exit 1; } | sort &", () -> 0))
+    assertThatThrownBy(() -> linesOf("(echo half; exit 1) & sleep 1", () -> 0))
         .isInstanceOf(TaskException.class);
   }
 
@@ -119,6 +122,29 @@ class ScriptRunTest {
         """;
 
     assertThat(linesOf(script, () -> 0)).containsExactly("whole");
+  }
+
+  @ParameterizedTest
+  @EnabledOnOs(OS.LINUX)
+  @ValueSource(
+      strings = {
+        "(sleep 1; exit 1) & seq 30000",
+        "(sleep 1; exit 1) & (sleep 0.5; seq 30000) &",
+        "seq 30000 | { sleep 2; cat; } & (sleep 1; exit 1) &"
+      })
+  void aHeartbeatIsNotBlamedForWhatOthersWrote(String script) throws Exception {
+    assertThat(linesOf(script, () -> 0)).hasSize(30_000);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aGrepThatHoldsLinesBackFailsTheAttempt(@TempDir Path folder) throws Exception {
+    byte[] towns = "Bern,motor\nZ\u00fcrich,motor\n".getBytes(ISO_8859_1);
+    var job = new ScriptJob(folder).input("/in/towns", towns, 1 << 20);
+
+    assertThatThrownBy(() -> job.mapper("grep motor").run(0))
+        .hasMessageContainingAll("--encoding", "grep -a");
+    assertThat(job.mapper("grep -a motor").run(0).getFirst()).hasLineCount(2);
   }
 
   @Test

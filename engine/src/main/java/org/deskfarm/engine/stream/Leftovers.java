@@ -1,0 +1,103 @@
+package org.deskfarm.engine.stream;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.deskfarm.engine.process.OutputPipe;
+import org.deskfarm.engine.process.Platform;
+import org.deskfarm.engine.process.ProcessFamily;
+import org.deskfarm.engine.process.ProcessTree;
+
+/**
+ * The processes that a script left with a way to its output. It could not see how they end, so they
+ * are judged here.
+ *
+ * <p>A filter's status counts as the script's own. Any other may be a heartbeat that ends with 1 as
+ * its script goes, so only a signal counts, unless output came late and all that can have written
+ * it failed.
+ */
+final class Leftovers {
+  private static final long PAUSE_NANOS = 250_000;
+
+  private final ProcessFamily family;
+  private final StreamingSettings settings;
+  private final Set<ProcessHandle> all = new LinkedHashSet<>();
+  private final Set<ProcessHandle> filters = new HashSet<>();
+
+  /** Those that outlasted the first look, as one that the script has just killed does not. */
+  private final Set<ProcessHandle> lasting = new HashSet<>();
+
+  private final long writtenBefore;
+
+  /** Takes the first look, as the script ends. */
+  Leftovers(ProcessFamily family, StreamingSettings settings) throws IOException {
+    this.family = family;
+    this.settings = settings;
+    family.orphanedWriters().forEach(this::note);
+    writtenBefore = family.outputBytes();
+  }
+
+  void lookAgain() {
+    for (ProcessHandle writer : family.orphanedWriters()) {
+      note(writer);
+      lasting.add(writer);
+    }
+  }
+
+  private void note(ProcessHandle writer) {
+    all.add(writer);
+    if (family.isFilter(writer)) {
+      filters.add(writer);
+    }
+  }
+
+  /**
+   * Once the output has ended.
+   *
+   * @param patience for the processes to end after it
+   * @param watch throws if the task is no longer wanted
+   */
+  void judge(String subject, Duration patience, Runnable watch)
+      throws IOException, InterruptedException {
+    String culprit = subject + " left a process writing its output, which";
+    boolean othersWrote =
+        filters.isEmpty() && family.outputBytes() > writtenBefore + OutputPipe.UNCOUNTED_BYTES;
+    long deadline = System.nanoTime() + patience.toNanos();
+    List<ExitStatus> failures = new ArrayList<>();
+    for (ProcessHandle each : all) {
+      boolean filter = filters.contains(each);
+      if (!filter && !othersWrote && !lasting.contains(each)) {
+        continue;
+      }
+      var status = new ExitStatus(await(each, deadline));
+      if (ProcessTree.wasTerminated(status.value())) {
+        // So a script stops a server that it started. But so, too, a PC leaves.
+        ProcessTree.allowForDeparture(status.value());
+        watch.run();
+      } else if (status.isFailure(settings) && !status.isBrokenPipe()) {
+        if (filter || (status.isSignal() && lasting.contains(each))) {
+          throw status.failure(culprit);
+        }
+        failures.add(status);
+      }
+    }
+    if (othersWrote && !failures.isEmpty() && failures.size() == all.size()) {
+      throw failures.getFirst().failure(culprit);
+    }
+  }
+
+  private static int await(ProcessHandle process, long deadline) {
+    OptionalInt ended = Platform.CURRENT.exitStatus(process);
+    while (ended.isEmpty() && process.isAlive() && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(PAUSE_NANOS);
+      ended = Platform.CURRENT.exitStatus(process);
+    }
+    return ended.orElse(0);
+  }
+}
