@@ -47,6 +47,7 @@ final class MembershipManager {
 
   final Reachability reachability;
   final StateAudit audit;
+  final Twins twins;
 
   private final Loop loop;
   private final AgreedClock clock;
@@ -99,6 +100,7 @@ final class MembershipManager {
     lineage = log.lineage();
     audit = new StateAudit(loop, consensus, digests, self);
     followers = new FollowerProgress(loop, consensus, directory);
+    twins = new Twins(beats, followers);
     readmissions = new Readmissions(consensus, raftTransport);
     seating =
         Seating.newBuilder()

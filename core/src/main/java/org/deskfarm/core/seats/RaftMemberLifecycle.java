@@ -226,8 +226,9 @@ final class RaftMemberLifecycle {
         Member.newBuilder().setName(link.remote().name()).setId(message.getFrom()).build();
     if (!raftTransport.admit(link, from, message)) {
       if (message.hasInquiry()) {
-        // Its twin is running, so it had better stay dormant.
-        var verdict = SeatVerdict.newBuilder().setTwin(true);
+        // Any verdict keeps it dormant. This one may also stop it for good, so it takes proof.
+        boolean twin = seat != null && seat.knowsTwinOf(from, message.getBoot());
+        var verdict = SeatVerdict.newBuilder().setTwin(twin);
         raftTransport.answer(link, message, SeatMessage.newBuilder().setVerdict(verdict));
       }
       return;

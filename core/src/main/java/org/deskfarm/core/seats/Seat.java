@@ -222,6 +222,11 @@ final class Seat {
     }
   }
 
+  /** Whether this member leads, and knows that another process runs beside this one. */
+  boolean knowsTwinOf(Member member, long boot) {
+    return membershipManager != null && membershipManager.twins.runsBeside(member, boot);
+  }
+
   void broken(Link link) {
     elections.broken(link);
     if (membershipManager != null) {

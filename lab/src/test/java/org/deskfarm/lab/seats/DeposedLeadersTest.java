@@ -12,6 +12,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deposed leader lacks commits, as restored seats do. Nobody may take the one for the other. */
 class DeposedLeadersTest {
+  /** To a leader whose clock stood still, the seat's last process has only just spoken. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aLeaderThatSleptTakesNoRestartedSeatForAClone(int seed) {
+    var office = new Office(seed, 3);
+    office.client().change();
+    Pc sleeper = office.leader();
+    Pc restarted = office.followers().getFirst();
+    sleeper.loop.freeze(true);
+    office.followers().forEach(Pc::cutPower);
+    restarted.start();
+    office.timeline.runFor(2_300);
+
+    sleeper.loop.thaw();
+
+    assertThat(office.client().await(true, 60_000)).as("an answer from the majority").isPresent();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void oneThatReachesTheKeepersAgainRefusesNobody(int seed) {
