@@ -5,7 +5,7 @@ Each was tried in a test or in the simulator, and none on real processes.
 | Suspicion | Outcome |
 |---|---|
 | A leader with a flipped id calls a copy garbage | Shown, and [fixed](bugs/flipped_id_makes_copies_garbage.md) |
-| A keeper is sent a damaged snapshot | Shown, and [fixed](bugs/keepers_keep_damaged_snapshot.md) but for new keepers |
+| A keeper is sent a damaged snapshot | Shown, and [fixed](bugs/keepers_keep_damaged_snapshot.md) |
 | A flipped name is read until the next comparison | Known, and not tried again. [The options](unsound-pcs.md#comparing-the-seats) stand |
 | A failed sync of a folder is believed on the second try | Not so for objects: `ObjectFolderTest`. A seat does sync its folder again after a failure, without a new rename. No loss was shown, as that needs a file system that fails a sync and then carries on |
 | A message of over 256 MB only times out | Shown, and [fixed](bugs/long_message_times_out.md) |

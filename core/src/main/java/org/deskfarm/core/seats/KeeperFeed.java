@@ -23,11 +23,15 @@ final class KeeperFeed {
 
   private static final long GONE_MILLIS = 5_000;
 
+  /** If no member agrees with the leader for this long, its snapshot is better than none. */
+  private static final long AUDIT_MILLIS = 5_000;
+
   final Contact contact;
 
   private final SeatPorts ports;
   private final Machine machine;
   private final AgreedClock clock;
+  private final StateAudit audit;
   private final Lineage lineage;
   private @Nullable Link link;
   private @Nullable Kept kept;
@@ -37,6 +41,7 @@ final class KeeperFeed {
   private RecentLog.@Nullable Base base;
 
   private int baseParts;
+  private long baseChosenAt;
   private long serial;
   private boolean asking;
   private long askedAt;
@@ -46,8 +51,13 @@ final class KeeperFeed {
   private boolean refused;
 
   KeeperFeed(
-      SeatPorts ports, Machine machine, AgreedClock clock, Lineage lineage, Contact contact) {
-    this.lineage = lineage;
+      SeatPorts ports,
+      Machine machine,
+      AgreedClock clock,
+      MembershipManager members,
+      Contact contact) {
+    audit = members.audit;
+    lineage = members.seating().getLineage();
     this.ports = ports;
     this.machine = machine;
     this.clock = clock;
@@ -94,7 +104,7 @@ final class KeeperFeed {
    * Whether a later snapshot would make its copy fit to be believed, or shorter. It isn't worth
    * shortening with one that may have this PC's damage in it.
    */
-  boolean outdated(StateAudit audit) {
+  boolean outdated() {
     long latest = machine.recent.base().position().getIndex();
     return kept != null
         && !drafting()
@@ -105,6 +115,8 @@ final class KeeperFeed {
   void startAfresh() {
     base = machine.recent.base();
     baseParts = 0;
+    baseChosenAt = ports.loop().now();
+    audit.demand(base.position().getIndex());
     advance();
   }
 
@@ -155,6 +167,10 @@ final class KeeperFeed {
     CopyLabel last = kept.getLast();
     if (base != null) {
       Position at = base.position();
+      // Later leaders would continue the copy, with any damage that this PC's memory has done.
+      if (!audit.confirms(at.getIndex()) && ports.loop().now() - baseChosenAt < AUDIT_MILLIS) {
+        return;
+      }
       var label =
           CopyLabel.newBuilder().setBase(at).setBaseParts(base.parts().size()).setNumber(baseParts);
       send(label.setAfter(at).setPosition(at), base.parts().get(baseParts).bytes());
@@ -175,6 +191,8 @@ final class KeeperFeed {
     if (asking && ports.loop().now() - repeatedAt >= REPEAT_MILLIS) {
       repeats++;
       transmit(Keep.newBuilder());
+    } else if (base != null) {
+      advance();
     }
   }
 

@@ -144,9 +144,7 @@ final class MetadataBackupSender {
     for (KeeperFeed feed : feeds.values()) {
       boolean affordable = snapshotsPaidAt <= loop.now() + ROUND_MILLIS;
       if (feed.following()
-          ? feed.outdated(membershipManager.audit)
-              && affordable
-              && feeds.values().stream().noneMatch(KeeperFeed::drafting)
+          ? feed.outdated() && affordable && feeds.values().stream().noneMatch(KeeperFeed::drafting)
           : affordable
               || feeds.values().stream().filter(KeeperFeed::worthWaitingFor).count()
                   < Acknowledgements.ENOUGH) {
@@ -191,8 +189,6 @@ final class MetadataBackupSender {
   }
 
   private void add(Contact keeper) {
-    feeds.put(
-        keeper.getName(),
-        new KeeperFeed(ports, machine, clock, membershipManager.seating().getLineage(), keeper));
+    feeds.put(keeper.getName(), new KeeperFeed(ports, machine, clock, membershipManager, keeper));
   }
 }

@@ -49,6 +49,9 @@ final class StateAudit {
   /** As of this index, another member had the very same state. */
   private long confirmedIndex;
 
+  /** Somebody waits for an audit at or after this index. */
+  private long demandedIndex;
+
   private boolean cause;
   private boolean warned;
 
@@ -73,7 +76,7 @@ final class StateAudit {
     long gap = Math.max(LEAST_GAP_MILLIS, own.wholeBytes() / BYTES_PER_MILLI_OF_GAP);
     if (isAlone()) {
       release(Long.MAX_VALUE);
-    } else if (loop.now() - begunAt >= (cause ? gap / HASTE : gap)
+    } else if ((index < demandedIndex || loop.now() - begunAt >= (cause ? gap / HASTE : gap))
         && consensus.lastIndex() > index
         && consensus.commitIndex() >= index) {
       begunAt = loop.now();
@@ -103,6 +106,11 @@ final class StateAudit {
   /** Whether this member's state has been found sound at or after this index, or can't be. */
   boolean confirms(long applied) {
     return isAlone() || confirmedIndex >= applied;
+  }
+
+  /** Has an audit begin with the next beats, unless one has begun at or after this index. */
+  void demand(long applied) {
+    demandedIndex = Math.max(demandedIndex, applied);
   }
 
   /** Runs the action once another member has come to the same summary as this one has now. */

@@ -52,15 +52,22 @@ class DamageTest {
     assertThat(client.change()).isEqualTo(3);
   }
 
-  @Test
-  void keepersAreNotSentALeadersDamagedSnapshot() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepersAreNotSentALeadersDamagedSnapshot(boolean newKeepers) {
     var office = new Office(1, 3, 3);
+    if (newKeepers) {
+      office.laptops().forEach(Pc::wipe);
+    }
     Tally damaged = office.leader().tally;
     damaged.damagedAtSnapshot = true;
     Client client = office.client();
     while (damaged.damagedRest == 0) {
       client.change();
     }
+    office.laptops().forEach(Pc::start);
+    office.timeline.runFor(10);
+    client.change();
     office.timeline.runFor(60_000);
     assertThat(office.leader().tally).isNotSameAs(damaged);
 
@@ -74,6 +81,24 @@ class DamageTest {
     admin.change();
 
     assertThat(office.leader().tally.damagedRest).as("the recovered state's damage").isZero();
+  }
+
+  @Test
+  void newKeepersGetCopiesEvenFromSeatsThatAllDiffer() {
+    var office = new Office(1, 3, 3);
+    office.laptops().forEach(Pc::wipe);
+    office.seats().get(0).tally.damagedRest = 1;
+    office.seats().get(1).tally.damagedRest = 2;
+    Client client = office.client();
+    for (int snapshots = office.snapshots; office.snapshots < snapshots + 3; ) {
+      client.change();
+    }
+
+    office.laptops().forEach(Pc::start);
+    office.timeline.runFor(100);
+
+    assertThat(client.put(10_000)).isTrue();
+    assertThat(office.laptops()).anyMatch(pc -> pc.disk.holdsCopy());
   }
 
   @Test
