@@ -10,4 +10,4 @@
 
 **Test.** `RevocationsTest.aRevokedNameIsAMemberAgainOnlyWithACertificateFromAfterItsRevocation`, its third case.
 
-**Cost.** After a restore from backups with no recovery, a PC that had joined again must join once more. The peers' own check still goes by generations, so it is the leader alone that refuses such a certificate.
+**Cost.** After a restore from backups with no recovery, a PC that had joined again must join once more. The peers' own check goes by generations, and [was fixed later](fast_clock_outlives_revocation.md).

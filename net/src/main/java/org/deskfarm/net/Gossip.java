@@ -115,6 +115,11 @@ final class Gossip implements Notary {
     }
   }
 
+  @Override
+  public long barredBelow(Identity identity) {
+    return list.barredBelow(identity);
+  }
+
   private static ByteString certificate(Issuer issuer, Holder holder, Validity validity) {
     try {
       var identity = new Identity(Role.valueOf(holder.getRole()), holder.getName());

@@ -55,8 +55,13 @@ final class RevocationList {
   }
 
   boolean bars(Identity identity, X509Certificate certificate) {
+    long barred = barredBelow(identity);
+    return barred > 0 && Credentials.generationOf(certificate) < barred;
+  }
+
+  long barredBelow(Identity identity) {
     Revocation revocation = held.bySubject.get(subject(identity.role().name(), identity.name()));
-    return revocation != null && Credentials.generationOf(certificate) < revocation.getGeneration();
+    return revocation == null ? 0 : revocation.getGeneration();
   }
 
   /** Takes those lists that bar more and that the cluster's issuer signed. False if none does. */

@@ -96,7 +96,9 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
         PeerInfo.newBuilder()
             .setContact(Contact.newBuilder().setName(holder.getName()))
             .setMayHoldSeat(holder.getMayHoldSeat());
-    var peer = PeerStatus.newBuilder().setInfo(info).setSeenMillis(holder.getGeneration());
+    // The generation of a name that was revoked can be ahead of the clock.
+    long joined = Math.min(holder.getGeneration(), System.currentTimeMillis());
+    var peer = PeerStatus.newBuilder().setInfo(info).setSeenMillis(joined);
     return new Row(peer.build(), State.JOINED, "");
   }
 

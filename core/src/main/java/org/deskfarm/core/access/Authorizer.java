@@ -28,6 +28,7 @@ import org.deskfarm.core.store.Departures;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.AddUser;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Hello;
@@ -176,13 +177,25 @@ public final class Authorizer {
     boolean asked =
         request.getRevoke().getEvenIfUnlisted() || request.getRevokePeers().getEvenIfUnlisted();
     boolean anyName = (asked || log.position().getEpoch() > 1) && level.current() >= 2;
-    AccessRequest.Builder logged = request.toBuilder();
+    AccessRequest.Builder logged =
+        request.toBuilder().setBarredBelow(level.current() >= 2 ? barredBelow(request) : 0);
     if (request.hasRevoke()) {
       logged.getRevokeBuilder().setEvenIfUnlisted(anyName);
     } else if (request.hasRevokePeers()) {
       logged.getRevokePeersBuilder().setEvenIfUnlisted(anyName);
     }
     return logged.build();
+  }
+
+  private long barredBelow(AccessRequest admission) {
+    AddUser user = admission.getAddUser();
+    return switch (admission.getKindCase()) {
+      case ENROL -> notary.barredBelow(new Identity(Role.PEER, admission.getEnrol().getName()));
+      case ADD_USER ->
+          notary.barredBelow(
+              new Identity(user.getAdmin() ? Role.ADMIN : Role.USER, user.getName()));
+      default -> 0;
+    };
   }
 
   public Objection objectionTo(String peer) {

@@ -42,6 +42,9 @@ public final class PrincipalRegistry {
 
   private static final Duration LONGEST_INVITATION = Duration.ofDays(90);
 
+  /** A lost history may have certified a name by a fast clock, but by none that is this fast. */
+  private static final Duration BEYOND_ANY_CLOCK = Duration.ofDays(36_500);
+
   private final Catalogue catalogue;
   private final Map<Identity, Holder> holders = new LinkedHashMap<>();
   private final Map<Identity, Revocation> revocations = new LinkedHashMap<>();
@@ -69,11 +72,14 @@ public final class PrincipalRegistry {
     if (!change.hasAppoint() && !change.hasDrain() && issuer.getKey().isEmpty()) {
       return reply.setAccess(AccessReply.newBuilder().setNoIssuer(true));
     }
+    long barred = change.getBarredBelow();
     switch (change.getKindCase()) {
       case APPOINT -> appoint(change.getAppoint(), caller);
       case INVITE -> reply.getAccessBuilder().setHolder(invite(change.getInvite(), now));
-      case ENROL -> reply.getAccessBuilder().setHolder(enrol(change.getEnrol(), caller, now));
-      case ADD_USER -> reply.getAccessBuilder().setHolder(addUser(change.getAddUser(), now));
+      case ENROL ->
+          reply.getAccessBuilder().setHolder(enrol(change.getEnrol(), caller, now, barred));
+      case ADD_USER ->
+          reply.getAccessBuilder().setHolder(addUser(change.getAddUser(), now, barred));
       case REVOKE -> revoke(change.getRevoke(), caller, now, reply);
       case REVOKE_PEERS -> revokePeers(change.getRevokePeers(), now, reply);
       case GRANT_PRIORITY -> grant(change.getGrantPriority());
@@ -164,7 +170,7 @@ public final class PrincipalRegistry {
       throw new Refused(INVALID, "an invitation is for at least one PC, and for up to 90 days");
     }
     String name = "invitation-" + Long.toString(nextGeneration(now), Character.MAX_RADIX);
-    Holder.Builder holder = admit(Role.GUEST, name, invite.getPublicKey(), now);
+    Holder.Builder holder = admit(Role.GUEST, name, invite.getPublicKey(), now, 0);
     holders.values().removeIf(old -> old.getExpiresMillis() != 0 && old.getExpiresMillis() < now);
     return put(
         holder
@@ -175,7 +181,7 @@ public final class PrincipalRegistry {
             .build());
   }
 
-  private Holder enrol(Enrol enrol, String guest, long now) {
+  private Holder enrol(Enrol enrol, String guest, long now, long barred) {
     Holder invitation = holders.get(new Identity(Role.GUEST, guest));
     Holder known = holders.get(new Identity(Role.PEER, enrol.getName()));
     if (invitation == null || now > invitation.getExpiresMillis()) {
@@ -191,22 +197,22 @@ public final class PrincipalRegistry {
               .formatted(enrol.getName()));
     } else if (isPeer(enrol.getName())) {
       requireAdmissible(enrol.getName(), enrol.getPublicKey());
-      revokePeers(List.of(enrol.getName()), false, now);
+      revokePeers(List.of(enrol.getName()), false, false, now);
     }
-    Holder.Builder peer = admit(Role.PEER, enrol.getName(), enrol.getPublicKey(), now);
+    Holder.Builder peer = admit(Role.PEER, enrol.getName(), enrol.getPublicKey(), now, barred);
     // 0.1.0 had no feature level, and its records must replay to what its snapshots hold.
     peer.setInvitation(enrol.getRelease().getHighestFeatureLevel() > 0 ? guest : "");
     put(invitation.toBuilder().setUsesLeft(invitation.getUsesLeft() - 1).build());
     return put(peer.setMayHoldSeat(enrol.getMayHoldSeat() && invitation.getMayHoldSeat()).build());
   }
 
-  private Holder addUser(AddUser user, long now) {
+  private Holder addUser(AddUser user, long now, long barred) {
     // Files and jobs belong to a name, so users and administrators can't share one.
     if (person(user.getName()) != null) {
       throw new Refused(EXISTS, "the name " + user.getName() + " is taken");
     }
     Role role = user.getAdmin() ? Role.ADMIN : Role.USER;
-    return put(admit(role, user.getName(), user.getPublicKey(), now).build());
+    return put(admit(role, user.getName(), user.getPublicKey(), now, barred).build());
   }
 
   private void grant(PriorityGrant grant) {
@@ -224,7 +230,7 @@ public final class PrincipalRegistry {
   private void revoke(Revoke revoke, String admin, long now, Reply.Builder reply) {
     String name = revoke.getName();
     if (revoke.getPeer()) {
-      revokePeers(List.of(name), revoke.getForce(), now);
+      revokePeers(List.of(name), revoke.getForce(), revoke.getEvenIfUnlisted(), now);
       return;
     }
     Identity target = person(name);
@@ -238,11 +244,11 @@ public final class PrincipalRegistry {
     } else if (name.equals(admin) && (target == null || target.role() == Role.ADMIN)) {
       throw new Refused(FORBIDDEN, "you can't revoke yourself; ask another administrator");
     } else if (target == null) {
-      bar(new Identity(Role.USER, name), now);
-      bar(new Identity(Role.ADMIN, name), now);
+      bar(new Identity(Role.USER, name), true, now);
+      bar(new Identity(Role.ADMIN, name), true, now);
       reply.getAccessBuilder().setUnlisted(true);
     } else {
-      bar(target, now);
+      bar(target, revoke.getEvenIfUnlisted(), now);
     }
   }
 
@@ -268,21 +274,24 @@ public final class PrincipalRegistry {
               .formatted(forgotten.getFirst()));
     }
     revokePeers(
-        names.stream().filter(name -> !forgotten.contains(name)).toList(), revoke.getForce(), now);
+        names.stream().filter(name -> !forgotten.contains(name)).toList(),
+        revoke.getForce(),
+        revoke.getEvenIfUnlisted(),
+        now);
     for (String name : forgotten) {
-      bar(new Identity(Role.PEER, name), now);
+      bar(new Identity(Role.PEER, name), true, now);
       reply.getAccessBuilder().setUnlisted(true);
     }
   }
 
-  private void revokePeers(List<String> names, boolean force, long now) {
+  private void revokePeers(List<String> names, boolean force, boolean afterLoss, long now) {
     for (String name : names) {
       if (!isPeer(name)) {
         throw unlisted("peer", name);
       }
     }
     catalogue.departures().dismiss(names.stream().distinct().toList(), force);
-    names.forEach(name -> bar(new Identity(Role.PEER, name), now));
+    names.forEach(name -> bar(new Identity(Role.PEER, name), afterLoss, now));
   }
 
   /** Answers are part of the state, so at level 1 they are the last release's. */
@@ -293,11 +302,21 @@ public final class PrincipalRegistry {
         "there is no " + kind + " named " + name + (catalogue.rules().atLeast(2) ? advice : ""));
   }
 
-  private void bar(Identity target, long now) {
-    holders.remove(target);
+  /** {@code afterLoss}: the name may have a certificate that this history doesn't know. */
+  private void bar(Identity target, boolean afterLoss, long now) {
     generation = nextGeneration(now);
+    long lead = afterLoss && catalogue.rules().atLeast(2) ? BEYOND_ANY_CLOCK.toMillis() : 0;
+    long below = Math.max(generation + lead, latestOf(target) + 1);
+    holders.remove(target);
     var barred = Revocation.newBuilder().setRole(target.role().name()).setName(target.name());
-    revocations.put(target, barred.setGeneration(generation).build());
+    revocations.put(target, barred.setGeneration(below).build());
+  }
+
+  /** One name's generation can be ahead of the register's. */
+  private long latestOf(Identity identity) {
+    return Math.max(
+        holders.getOrDefault(identity, Holder.getDefaultInstance()).getGeneration(),
+        revocations.getOrDefault(identity, Revocation.getDefaultInstance()).getGeneration());
   }
 
   private boolean isPeer(String name) {
@@ -321,14 +340,15 @@ public final class PrincipalRegistry {
     }
   }
 
-  private Holder.Builder admit(Role role, String name, ByteString key, long now) {
+  private Holder.Builder admit(Role role, String name, ByteString key, long now, long barred) {
     requireAdmissible(name, key);
     generation = nextGeneration(now);
+    long latest = Math.max(barred, latestOf(new Identity(role, name)));
     return Holder.newBuilder()
         .setRole(role.name())
         .setName(name)
         .setPublicKey(key)
-        .setGeneration(generation);
+        .setGeneration(Math.max(generation, latest + 1));
   }
 
   /** Taken from the clock, so that it keeps rising after a recovery from an old catalogue. */

@@ -34,6 +34,11 @@ public interface Notary {
     return false;
   }
 
+  /** The generation below which this name's certificates are known to be revoked, or 0. */
+  default long barredBelow(Identity identity) {
+    return 0;
+  }
+
   /** Signs these revocations, and spreads them to everyone. */
   void publish(Issuer issuer, List<Revocation> revocations);
 }

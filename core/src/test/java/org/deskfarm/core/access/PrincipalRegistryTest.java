@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.store.Catalogue;
@@ -18,6 +19,8 @@ import org.deskfarm.format.wire.Revoke;
 import org.deskfarm.format.wire.RevokePeers;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrincipalRegistryTest {
   private static final ByteString KEY = ByteString.copyFrom(new byte[91]);
@@ -113,6 +116,32 @@ class PrincipalRegistryTest {
     apply(AccessRequest.newBuilder().setRevokePeers(revoke.setForce(true)), "admin", NOW);
 
     assertThat(register.isRevoked(new Identity(Role.PEER, "stolen"))).isTrue();
+  }
+
+  /** The peers bar a certificate only if its generation is below the revocation's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationOutranksWhatALostHistoryCertifiedByAFastClock(boolean listed) {
+    String guest = invite(3, true);
+    if (listed) {
+      enrol("pc", guest, NOW);
+    }
+    long forgotten = NOW + Duration.ofDays(3_650).toMillis();
+
+    var pc = RevokePeers.newBuilder().addNames("pc").setEvenIfUnlisted(true).setForce(true);
+    apply(AccessRequest.newBuilder().setRevokePeers(pc), "admin", NOW);
+    var bob = Revoke.newBuilder().setName("bob").setEvenIfUnlisted(true);
+    apply(AccessRequest.newBuilder().setRevoke(bob), "admin", NOW);
+
+    assertThat(register.revocations())
+        .hasSize(3)
+        .allMatch(revocation -> revocation.getGeneration() > forgotten);
+    assertThat(enrol("other", guest, NOW).getGeneration()).isLessThan(NOW + 100);
+    long barred = register.revocations().getFirst().getGeneration();
+    long again = enrol("pc", guest, NOW).getGeneration();
+    assertThat(again).isGreaterThan(barred);
+    apply(AccessRequest.newBuilder().setRevokePeers(pc.clearEvenIfUnlisted()), "admin", NOW);
+    assertThat(register.revocations().getFirst().getGeneration()).isGreaterThan(again);
   }
 
   @Test

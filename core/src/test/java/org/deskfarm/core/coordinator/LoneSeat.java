@@ -11,6 +11,7 @@ import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.seats.FakeLog;
 import org.deskfarm.core.seats.Replica;
 import org.deskfarm.format.wire.Contact;
@@ -34,7 +35,7 @@ final class LoneSeat extends FakeLog {
   private static final long COMMIT_MILLIS = 10;
   private static final long KEEPERS_MILLIS = 50;
 
-  final Coordinator coordinator = new Coordinator(loop);
+  final Coordinator coordinator;
   final List<LogRecord> records = new ArrayList<>();
 
   /** The seats whose disks take no writes. */
@@ -61,7 +62,12 @@ final class LoneSeat extends FakeLog {
 
   /** {@code memoryBytes} is each seat's, or 0 for no limit. */
   LoneSeat(long memoryBytes) {
+    this(memoryBytes, Notary.NONE);
+  }
+
+  LoneSeat(long memoryBytes, Notary notary) {
     super(new FakeLoop(1));
+    coordinator = new Coordinator(loop, notary, Releases.own());
     var seats = Seating.newBuilder().setLeader(Contact.newBuilder().setName("0"));
     for (int seat = 0; seat < SEATS; seat++) {
       seats.addSeatsBuilder().setName("" + seat);

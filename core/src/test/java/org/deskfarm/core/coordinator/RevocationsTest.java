@@ -6,14 +6,20 @@ import static org.deskfarm.core.coordinator.LoneSeat.ADMIN;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.seats.Replica.Objection;
 import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.AddUser;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.Revocation;
 import org.deskfarm.format.wire.Revoke;
 import org.deskfarm.format.wire.StoreRecord;
 import org.junit.jupiter.api.Test;
@@ -130,6 +136,46 @@ class RevocationsTest {
 
     assertThat(seat.ask(LoneSeat.ANN, Request.newBuilder()).getRefusal().getMessage())
         .contains("revoked");
+  }
+
+  @Test
+  void aNameIsAdmittedAboveARevocationThatOnlyThePeersRemember() {
+    long barred = Long.MAX_VALUE / 4;
+    var office = new LoneSeat(0, new Remembering(new Identity(Identity.Role.ADMIN, "eve"), barred));
+    var issuer = Issuer.newBuilder().setKey(ByteString.copyFromUtf8("key"));
+    office.have(
+        ADMIN, Request.newBuilder().setAccess(AccessRequest.newBuilder().setAppoint(issuer)));
+
+    assertThat(addAdministrator(office, "eve")).isGreaterThan(barred);
+    assertThat(addAdministrator(office, "joe")).isLessThan(barred);
+  }
+
+  private record Remembering(Identity revoked, long generation) implements Notary {
+    @Override
+    public long barredBelow(Identity identity) {
+      return identity.equals(revoked) ? generation : 0;
+    }
+
+    @Override
+    public void certify(
+        Issuer issuer, Holder holder, Validity validity, Consumer<ByteString> done) {
+      NONE.certify(issuer, holder, validity, done);
+    }
+
+    @Override
+    public void publish(Issuer issuer, List<Revocation> revocations) {}
+  }
+
+  /** Returns the generation. What the caller says of earlier revocations must not count. */
+  private static long addAdministrator(LoneSeat office, String name) {
+    var key = ByteString.copyFrom(new byte[91]);
+    var user = AddUser.newBuilder().setName(name).setAdmin(true).setPublicKey(key);
+    var add = AccessRequest.newBuilder().setAddUser(user).setBarredBelow(Long.MAX_VALUE / 2);
+    return office
+        .have(ADMIN, Request.newBuilder().setAccess(add))
+        .getAccess()
+        .getHolder()
+        .getGeneration();
   }
 
   private static LogRecord joined(String peer) {
