@@ -21,3 +21,7 @@ The first fix also asked that the bookmark be exact, which it isn't after a powe
 | Add the PC as a standby before dropping its seat | It holds one log, so for a while it counts as neither |
 | Shrink to the leader alone | The same window, for the leader's disk |
 | Leave it dormant, as a reserve | A put waits for three PCs |
+| Swap its old identity for a new one in one step | The old majority and the new need not overlap, so there could be two leaders |
+| Keep the old log dormant beside a new one, and go by way of four voters | It would work: the leader and the mover's two logs are a majority throughout. But a peer would run two seats, and all that counts disks, finds members by name or recovers takes it for one. Not built, for lack of time |
+
+With one log to a PC no fix is possible: each change of members passes through two or four voters, and either needs the third PC.

@@ -26,7 +26,19 @@ To outlast images on *k* PCs, a start must hear *k* seats more than a majority, 
 | Ask the keepers, the peers and the client | Done: any one of them that is on and saw the put stops the answer. The open case has them all off |
 | Something that rises outside the disk: a TPM's counter, an EFI variable, the disk's hours | Each needs rights that the peer's account doesn't have, and a virtual machine's snapshot takes them along |
 
-The same goes for a backup that leaves no trace in its file and is ahead of the bookmark: [one that 0.2.0 wrote, or that is written over the log](stale_bookmark_vouches_for_backup.md).
+The same goes for a backup that leaves no trace in its file and is ahead of the bookmark: [one that was made under 0.2.0](stale_bookmark_vouches_for_backup.md).
+
+**Checked a third time,** by a model that had not written the argument. It rests on two things: that the running processes have the same inputs in both offices, and that the first office must answer. It tried to break each.
+
+| Idea | Why the two offices still look alike |
+|---|---|
+| Mark the log at an orderly stop, and doubt one with no mark | An image can be made of a PC that is off. And every power cut would stop the office |
+| Witness each put on more PCs, or on the client | They are off in both. That narrows the case, and is done |
+| Have the PCs that have the put leave word with the others | Those are off, or are put back to their images |
+| Doubt only after a long dark spell | The put can follow the images by a second |
+| Answer, but mark the answer as doubtful | Every answer on a morning with one seat off would have the mark |
+
+So no fix is possible while a majority is enough.
 
 The put isn't lost: the PCs that have it keep it, the restored seats give way to them, and `admin recover` takes it.
 

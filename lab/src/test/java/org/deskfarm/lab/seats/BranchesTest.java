@@ -258,15 +258,7 @@ class BranchesTest {
   @Test
   void aRollCallSaysThatNoLogHasACommitWhichWasSeen() {
     var office = new Office(1, 3);
-    Pc sleeper = office.leader();
-    List<Pc> others = office.followers();
-    List<VirtualSeatDisk> backups = others.stream().map(pc -> pc.disk.fileCopy()).toList();
-    office.client().change();
-    sleeper.freezeFor(15_000);
-    office.timeline.runFor(3_000);
-    restore(others, backups);
-    others.forEach(Pc::start);
-    office.timeline.runFor(30_000);
+    restoreTheOthersWhileTheLeaderSleeps(office, () -> {});
 
     Client admin = office.admin();
     assertThat(admin.await(admin.directory::rollCall).reasons().values())
@@ -275,6 +267,38 @@ class BranchesTest {
     admin.survey();
     assertThat(admin.recover()).isTrue();
     assertThat(admin.change()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "waking_leader_retires_restored_seats",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "An office needs `admin recover` if most seats elect a leader while the last one sleeps,"
+              + " and are then restored from backups.",
+      failsWith = "an answer with every PC on")
+  void restoredSeatsCarryOnWithASleeperThatHeardOfTheirElection() {
+    var office = new Office(1, 3);
+    restoreTheOthersWhileTheLeaderSleeps(office, () -> {});
+
+    assertThat(office.client().await(false, 60_000)).as("an answer with every PC on").isPresent();
+  }
+
+  /** The sleeper hears no more here than it does when the others change nothing. */
+  @Test
+  void theyDoNotIfTheyWentOnToAcknowledgeAChange() {
+    var office = new Office(1, 3);
+    Pc sleeper = office.leader();
+    restoreTheOthersWhileTheLeaderSleeps(
+        office,
+        () -> {
+          office.network.reachability((from, to) -> from != sleeper.port && to != sleeper.port);
+          Client client = office.client();
+          client.change();
+          client.loop.kill();
+        });
+
+    assertThat(office.client().await(false, 60_000)).isEmpty();
   }
 
   /** As on a network or an administrator's PC that is short of time. */
@@ -291,6 +315,20 @@ class BranchesTest {
     }
 
     assertThat(admin.survey().answers()).isEqualTo(7);
+  }
+
+  private static void restoreTheOthersWhileTheLeaderSleeps(Office office, Runnable afterElection) {
+    Pc sleeper = office.leader();
+    List<Pc> others = office.followers();
+    List<VirtualSeatDisk> backups = others.stream().map(pc -> pc.disk.fileCopy()).toList();
+    office.client().change();
+    sleeper.freezeFor(15_000);
+    office.timeline.runFor(3_000);
+    afterElection.run();
+    restore(others, backups);
+    office.network.reachability((_, _) -> true);
+    others.forEach(Pc::start);
+    office.timeline.runFor(30_000);
   }
 
   /** Two seats of three are restored from before a change, and lead while the third is off. */
