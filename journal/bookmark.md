@@ -22,6 +22,7 @@ The bookmark still vouches for one thing: that a file which is no copy is on the
 | A copy is found, and then the PC restarts | The bookmark is synced as exact, and the log is not even mended, until it is written anew |
 | A disk's image is started on another PC | It names the permanent addresses of the network cards. With none in common, the log is a copy |
 | 0.2.0 runs meanwhile, and writes the log anew with no generation | Such a log is compared by its epoch, term and index |
+| The peer runs with another cache folder | The log names its bookmark's path, and is a copy under any other |
 | Two folders of one peer run on one PC | The second finds it locked |
 | It is missing, damaged or can't be written | The inode decides |
 
@@ -30,12 +31,12 @@ The bookmark still vouches for one thing: that a file which is no copy is on the
 | Let a copy vote beside one intact log | With three seats, the commit may have been on the restored one and the one that is off |
 | A running seat vouches for a member that said goodbye at the same index | Wrong if it was cut off since, and no help after a dark night |
 | Vouch only from feature level 2 | The log can still go on with another cache folder |
-| That, and a log names its bookmark, and a quorum records each waking of a copy | It would let a tidy move on one PC pass unaided. It is a new protocol, makes a copy of every log whose caches are emptied, and does nothing for a move to another PC |
+| That, and a log names the very file of its bookmark, and a quorum records each waking of a copy | It would let a tidy move on one PC pass unaided. It is a new protocol, makes a copy of every log whose caches are emptied, and does nothing for a move to another PC |
 | Sync the bookmark with every commit | A second sync on every commit's path, only to notice a foreign write just after a power cut |
 | A flag of `peer run` for a move | It would stay in the service's file, and vouch for the next restore |
 
 **Costs.** Two small writes without a sync and one `stat` for each sync of the log, and a sync at start and stop. A file outside the folder.
-Each of these makes a copy once, which matters only if the office has no majority without it: a move, `chown` or `chmod` of the log, a hard link to it,
+Each of these makes a copy once, which matters only if the office has no majority without it: a move, `chown` or `chmod` of the log, a hard link to it, a new cache folder,
 and the replacement of a PC's only network card.
 
 **Not run:** systemd's `CacheDirectory`, a real second PC, a real power cut, and the list of cards outside Linux. `BookmarkTest` stands in for the second and third.

@@ -1,4 +1,4 @@
-# A bookmark that was left behind vouched for a backup
+# A bookmark that was left behind vouched for a backup (open only for a backup made under 0.2.0)
 
 **Found by** a model, as tester of [the bookmark](../bookmark.md), which caused it.
 
@@ -11,9 +11,29 @@ A move now [takes a person's word](moved_seat_folder_stops_office.md).
 
 **Twins.** Two more ways made an original of a copy at its next start. An orderly stop mended the log, which wiped out the dates that gave it away. And a leader's first beat had it set aside and written anew, before any consent. A copy is now left alone until it may vote.
 
-**Tests.** `BookmarkTest.aBackupIsACopyThoughItsLogWentOnWithoutThisBookmark`, `SeatFilesTest.aLogThatWasOverwrittenInPlaceAndGivenItsOldDateIsACopy`, `BranchesTest.aCopyWhoseLastChangeALeaderLacksIsStillACopyAfterARestart`.
+**Tests.** `BookmarkTest.aBackupIsACopyThoughItsLogWentOnUnderTheLastRelease`, `SeatFilesTest.aLogThatWasOverwrittenInPlaceAndGivenItsOldDateIsACopy`, `BranchesTest.aCopyWhoseLastChangeALeaderLacksIsStillACopyAfterARestart`.
 
 **Cost.** See the bookmark's page.
 
-**What it can't see** belongs with [images of a disk](seats_from_disk_images_answer_without_put.md): a backup that was made during the other run, and whose file doesn't give it away, because 0.2.0 wrote it or it was written over the log with a fresh date.
-It is ahead of the bookmark, which then says no more than at a first upgrade. Taking every such log for a copy was built, and [stopped every second upgrade](second_upgrade_takes_log_for_copy.md).
+## Another cache folder
+
+A backup that was made during the other run, and written over the log with a fresh date, still passed: it is ahead of the bookmark. So did any such backup if the peer was then started with a new cache folder, as by hand in place of the service.
+
+**Fix.** A log names the path of its bookmark, and under any other it is a copy. So the bookmark that judges a log is the one that followed it. A log with no name is written anew in the background to get one.
+
+**Tests.** `BookmarkTest.aBackupIsACopyThoughItsLogWentOnWithAnotherCacheFolder` (its last case), `aBackupDoesNotEscapeItsBookmarkByAStartWithAnotherCacheFolder` and the two after it failed before.
+
+**Cost.** A change of cache folder, or a renamed local cluster, makes a copy once. An emptied cache doesn't. One more compaction after an upgrade.
+
+**On the way.** `cluster init` runs outside the service, so every new office would have begun with a copy, and waited 35 s. It now keeps no bookmark. Nor is one named that can't be written, as under 0.2.0's service file.
+
+## Still open: no fix without stopping upgrades
+
+Release 0.2.0 keeps no bookmark. A backup that is made under it and written over the log has the bytes, the inode and plausible dates of a log that 0.2.0 stopped writing at that moment. Release 0.2.0 itself votes from it.
+The same holds if the bookmark is deleted along with the restore, which is [an image of the disk](seats_from_disk_images_answer_without_put.md) in all but name.
+`BookmarkTest.soIsOneThatWasMadeUnderTheLastReleaseAndPutBackInPlace` is expected to fail.
+
+| Option | Why not |
+|---|---|
+| Take every log that 0.2.0 wrote last for a copy | An office with one seat off could not upgrade. It was built for second upgrades, and [stopped them](second_upgrade_takes_log_for_copy.md) |
+| Compare the file's date with its last record's | 0.2.0 writes votes with no date, and rewrites the header at each start. A seat that ran with no leader would pass for a backup |

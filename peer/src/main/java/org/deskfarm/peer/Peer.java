@@ -70,8 +70,8 @@ public final class Peer implements Closeable {
     this(peerFolder, Bookmark.accountCaches(), limits);
   }
 
-  /** {@code caches} is for the seat's bookmark, and must lie outside the peer's folder. */
-  public Peer(Path peerFolder, Path caches, Limits limits)
+  /** {@code caches} is for the seat's bookmark, if any, and must lie outside the peer's folder. */
+  public Peer(Path peerFolder, @Nullable Path caches, Limits limits)
       throws IOException, InterruptedException {
     Path folder = peerFolder.toAbsolutePath();
     PeerConfig config = PeerConfig.read(folder);
@@ -87,7 +87,9 @@ public final class Peer implements Closeable {
     seatFiles =
         new SeatFiles(
             folder.resolve(SEAT),
-            Bookmark.of(caches, credentials.cluster(), config.name()),
+            caches == null
+                ? Bookmark.none()
+                : Bookmark.of(caches, credentials.cluster(), config.name()),
             loop,
             config.founder());
     Optional<Launcher> launcher = Confinement.of(folder);

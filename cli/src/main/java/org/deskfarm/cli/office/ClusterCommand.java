@@ -61,7 +61,8 @@ public final class ClusterCommand extends Subcommand {
     // The history begins here and only here: `peer run` refuses settings that say "founder".
     options.writeFounder(true);
     authority.issue(new Identity(Role.PEER, options.name())).write(folder);
-    try (var _ = new Peer(folder, Peer.Limits.NONE);
+    // With no bookmark, since the service will have another cache folder.
+    try (var _ = new Peer(folder, null, Peer.Limits.NONE);
         var cluster = new Cluster(new Connection(admin, null), timeoutOr(Duration.ofSeconds(30)))) {
       cluster.access(authorityFile).appointIssuer();
     } catch (IOException e) {

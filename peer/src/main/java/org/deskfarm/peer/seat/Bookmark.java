@@ -28,6 +28,8 @@ public final class Bookmark {
   private static final int VERSION = 1;
   private static final int FRAME_BYTES = 8;
 
+  private static final Path NOWHERE = Path.of("");
+
   private final Path path;
   private final Hardware hardware;
   private final LogBookmark.Builder written = LogBookmark.newBuilder().setVersion(VERSION);
@@ -35,6 +37,7 @@ public final class Bookmark {
   /** Unlike a channel, it outlasts an interrupt. */
   private @Nullable RandomAccessFile file;
 
+  private String name;
   private LogBookmark found = LogBookmark.getDefaultInstance();
   private boolean inUseElsewhere;
   private boolean copy;
@@ -45,11 +48,17 @@ public final class Bookmark {
   Bookmark(Path path, Hardware hardware) {
     this.path = path;
     this.hardware = hardware;
+    name = path.toAbsolutePath().normalize().toString();
   }
 
   public static Bookmark of(Path caches, String cluster, String peer) {
     return new Bookmark(
         caches.resolve("deskfarm-bookmarks").resolve(cluster + "-" + peer), Hardware.ofThisPc());
+  }
+
+  /** For a run that must not tie the log to its cache folder. */
+  public static Bookmark none() {
+    return new Bookmark(NOWHERE, Hardware.ofThisPc());
   }
 
   /** Backups tend to leave these out. */
@@ -63,9 +72,13 @@ public final class Bookmark {
   }
 
   void open() {
+    if (path.equals(NOWHERE)) {
+      return;
+    }
     try {
       Files.createDirectories(path.resolveSibling("."));
       file = new RandomAccessFile(path.toFile(), "rw");
+      name = path.toRealPath().toString();
       inUseElsewhere = !lock(file);
       if (inUseElsewhere) {
         release();
@@ -84,6 +97,11 @@ public final class Bookmark {
     }
   }
 
+  /** By which a log names it, also after the caches are emptied. Empty if it can't be kept. */
+  String name() {
+    return file == null ? "" : name;
+  }
+
   long generation() {
     return found.getGeneration();
   }
@@ -93,11 +111,15 @@ public final class Bookmark {
     return inUseElsewhere || compare(log) < 0;
   }
 
-  /** Whether the log has left this PC, or has been written to and is no further for it. */
+  /**
+   * Whether the log has left this PC, is followed by another bookmark, which may know of a later
+   * one, or has been written to and is no further for it.
+   */
   boolean doubts(LogFile.Found log, long changedNanos) {
     // It isn't synced with the log, so a power cut may have taken its last changes.
     boolean exact = !found.getWriting() && (found.getResting() || isOfThisBoot());
     return writtenOnAnotherPc()
+        || !(log.bookmark().isEmpty() || log.bookmark().equals(name))
         || (exact && compare(log) == 0 && changedNanos > found.getChangedNanos());
   }
 

@@ -33,6 +33,7 @@ final class LogFile implements AutoCloseable {
    * What a file holds.
    *
    * @param generation as its first record has it, or 0
+   * @param bookmark the one that its first record names, or empty
    * @param end where its last whole record ends
    * @param unsynced the bytes before that which are not known to be on the disk
    * @param barred the last release takes it for damaged
@@ -42,6 +43,7 @@ final class LogFile implements AutoCloseable {
       Condition condition,
       List<SeatRecord> records,
       long generation,
+      String bookmark,
       long end,
       ByteString unsynced,
       boolean barred,
@@ -70,15 +72,16 @@ final class LogFile implements AutoCloseable {
 
   /** Writes the records to a new file in {@code folder} that only its owner can read. */
   static LogFile draft(Path folder, List<SeatRecord> records) throws IOException {
-    return draft(folder, records, 0);
+    return draft(folder, records, 0, "");
   }
 
-  static LogFile draft(Path folder, List<SeatRecord> records, long generation) throws IOException {
+  static LogFile draft(Path folder, List<SeatRecord> records, long generation, String bookmark)
+      throws IOException {
     var draft = new LogFile(Files.createTempFile(folder, "draft", ".tmp"), HEADER_BYTES);
     try {
       List<SeatRecord> marked = new ArrayList<>(records);
       if (!marked.isEmpty()) {
-        var first = marked.getFirst().toBuilder().setGeneration(generation);
+        var first = marked.getFirst().toBuilder().setGeneration(generation).setBookmark(bookmark);
         marked.set(0, first.setWrittenTo(FileIdentities.of(draft.path)).build());
       }
       draft.append(marked);
@@ -96,6 +99,7 @@ final class LogFile implements AutoCloseable {
     var unsynced = ByteString.newOutput();
     long end = HEADER_BYTES;
     long generation = 0;
+    String bookmark = "";
     boolean barred = false;
     try (var in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 1 << 16))) {
@@ -117,7 +121,8 @@ final class LogFile implements AutoCloseable {
         var record = SeatRecord.newBuilder().mergeFrom(content);
         identity = records.isEmpty() ? record.getWrittenTo() : identity;
         generation = records.isEmpty() ? record.getGeneration() : generation;
-        records.add(record.clearWrittenTo().clearGeneration().build());
+        bookmark = records.isEmpty() ? record.getBookmark() : bookmark;
+        records.add(record.clearWrittenTo().clearGeneration().clearBookmark().build());
         if (end >= synced) {
           unsynced.write(frame);
           unsynced.write(content);
@@ -129,13 +134,15 @@ final class LogFile implements AutoCloseable {
           end < synced ? Condition.DAMAGED : whole,
           records,
           generation,
+          bookmark,
           end,
           unsynced.toByteString(),
           barred,
           false);
     } catch (IOException e) {
       LOG.warn("Can't read {} beyond byte {}: {}", path, end, e.toString());
-      return new Found(Condition.DAMAGED, records, generation, end, ByteString.EMPTY, barred, true);
+      return new Found(
+          Condition.DAMAGED, records, generation, bookmark, end, ByteString.EMPTY, barred, true);
     }
   }
 

@@ -156,6 +156,10 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     }
     bookmark.move(log, generation, found.end(), reach);
     steps.add(new Swap(() -> persist(() -> mend(found))));
+    if (found.bookmark().isEmpty() && !bookmark.name().isEmpty()) {
+      // Only a new file can name its bookmark.
+      steps.add(new Swap(() -> beginCompaction(found.records())));
+    }
     return bookmark.writtenOnThisPc() ? Condition.ORIGINAL : Condition.INTACT;
   }
 
@@ -213,7 +217,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           barred = NewerWork.isIn(records);
           persist(
               () -> {
-                LogFile draft = LogFile.draft(folder, records, next);
+                LogFile draft = LogFile.draft(folder, records, next, bookmark.name());
                 if (keepOld) {
                   persist(this::closeFile);
                   persist(() -> LogFile.setAside(log));
@@ -225,12 +229,14 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   @Override
   public void compact(List<SeatRecord> records) {
-    swap(
-        () -> {
-          var started = new Compaction(++lastGeneration);
-          compaction = started;
-          background.execute(() -> draft(started, records));
-        });
+    swap(() -> beginCompaction(records));
+  }
+
+  private void beginCompaction(List<SeatRecord> records) {
+    var started = new Compaction(++lastGeneration);
+    compaction = started;
+    String named = bookmark.name();
+    background.execute(() -> draft(started, records, named));
   }
 
   @Override
@@ -326,9 +332,9 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     bookmark.move(log, generation, file.length(), reach);
   }
 
-  private void draft(Compaction started, List<SeatRecord> records) {
+  private void draft(Compaction started, List<SeatRecord> records, String named) {
     try {
-      LogFile draft = LogFile.draft(folder, records, started.generation);
+      LogFile draft = LogFile.draft(folder, records, started.generation, named);
       swap(() -> finish(started, draft));
     } catch (IOException e) {
       LOG.warn("Can't compact the seat's log; it keeps its longer form: {}", e.toString());

@@ -21,6 +21,7 @@ import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,27 +154,18 @@ class BookmarkTest {
     assertThat(load()).isEqualTo(Condition.COPIED);
   }
 
-  /** As under the last release, on another PC, or with another cache folder. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false"})
-  void aBackupIsACopyThoughItsLogWentOnWithoutThisBookmark(boolean inPlace, boolean madeLater)
+  void aBackupIsACopyThoughItsLogWentOnUnderTheLastRelease(boolean inPlace, boolean madeLater)
       throws Exception {
-    long bookmarked = FileIdentities.changedNanos(log());
-    if (madeLater) {
-      appendWithAnotherBookmark(3);
-    }
-    byte[] backup = Files.readAllBytes(log());
-    appendWithAnotherBookmark(4);
-    do {
-      Files.write(log(), backup);
-    } while (FileIdentities.changedNanos(log()) == bookmarked);
-    if (!inPlace) {
-      replaceByCopy(log());
-    }
+    restoreABackupAfter(this::appendWithNoBookmark, inPlace, madeLater);
+  }
 
-    assertThat(load()).isEqualTo(Condition.COPIED);
-    hardware = new Hardware("tuesday", hardware.networkCards());
-    assertThat(load()).isEqualTo(Condition.COPIED);
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aBackupIsACopyThoughItsLogWentOnWithAnotherCacheFolder(boolean inPlace, boolean madeLater)
+      throws Exception {
+    restoreABackupAfter(this::appendWithAnotherBookmark, inPlace, madeLater);
   }
 
   @Test
@@ -181,18 +173,80 @@ class BookmarkTest {
       slug = "stale_bookmark_vouches_for_backup",
       rank = Rank.WRONG_ANSWER,
       summary =
-          "A seat's backup that was made while it ran without its bookmark, and is written back"
-              + " into the same file, passes for the original, as a disk image does.",
+          "A seat's backup that was made while it ran 0.2.0, and is written back into the same file"
+              + " before the upgrade, passes for the original, as it does under 0.2.0.",
       failsWith = "but was: ORIGINAL")
-  void soIsOneThatWasMadeLaterAndPutBackInPlace() throws Exception {
-    aBackupIsACopyThoughItsLogWentOnWithoutThisBookmark(true, true);
+  void soIsOneThatWasMadeUnderTheLastReleaseAndPutBackInPlace() throws Exception {
+    restoreABackupAfter(this::appendWithNoBookmark, true, true);
   }
 
   @Test
-  void aLogThatWentOnInItsOwnFileWithoutThisBookmarkIsNoCopy() throws Exception {
-    appendWithAnotherBookmark(3);
+  void aLogThatWentOnInItsOwnFileUnderTheLastReleaseIsNoCopy() throws Exception {
+    appendWithNoBookmark(3);
 
     assertThat(load()).isEqualTo(Condition.ORIGINAL);
+  }
+
+  @Test
+  void aBackupDoesNotEscapeItsBookmarkByAStartWithAnotherCacheFolder() throws Exception {
+    byte[] backup = Files.readAllBytes(log());
+    write(disk -> disk.append(record(3)));
+    Files.write(log(), backup);
+
+    try (var disk = openWithAnotherBookmark()) {
+      assertThat(disk.load().condition()).isEqualTo(Condition.COPIED);
+    }
+  }
+
+  @Test
+  void aNewCacheFolderTakesAPersonsWordOnceAndAnEmptiedOneNone() throws Exception {
+    appendWithAnotherBookmark(3);
+    assertThat(load()).isEqualTo(Condition.COPIED);
+    SeatFiles.declareMoved(folder);
+    write(disk -> disk.append(record(4)));
+    assertThat(load()).isEqualTo(Condition.ORIGINAL);
+
+    Files.delete(bookmark());
+
+    assertThat(load()).isEqualTo(Condition.INTACT);
+  }
+
+  @Test
+  void aLogThatWasBegunWithNoBookmarkGoesWithAnyCacheFolder() throws Exception {
+    try (var disk = new SeatFiles(folder, Bookmark.none(), Runnable::run, true)) {
+      disk.load();
+      disk.replace(records(0, 3));
+      sync(disk);
+    }
+
+    try (var disk = openWithAnotherBookmark()) {
+      assertThat(disk.load().condition()).isEqualTo(Condition.INTACT);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aLogThatTheLastReleaseBeganComesToNameItsBookmark() throws Exception {
+    Files.delete(bookmark());
+    try (LogFile earlier = LogFile.draft(folder, List.of())) {
+      earlier.append(records(0, 3));
+      earlier.install(log());
+    }
+
+    try (var disk = open(folder)) {
+      assertThat(disk.load().condition()).isEqualTo(Condition.INTACT);
+      disk.append(record(3));
+      do {
+        sync(disk);
+      } while (LogFile.read(log()).generation() == 0);
+      sync(disk);
+    }
+
+    assertThat(LogFile.read(log()).records()).isEqualTo(records(0, 4));
+    assertThat(load()).isEqualTo(Condition.ORIGINAL);
+    try (var disk = openWithAnotherBookmark()) {
+      assertThat(disk.load().condition()).isEqualTo(Condition.COPIED);
+    }
   }
 
   @ParameterizedTest
@@ -239,13 +293,50 @@ class BookmarkTest {
     }
   }
 
+  private interface Appender {
+    void append(int number) throws Exception;
+  }
+
+  private void restoreABackupAfter(Appender otherRun, boolean inPlace, boolean madeLater)
+      throws Exception {
+    long bookmarked = FileIdentities.changedNanos(log());
+    if (madeLater) {
+      otherRun.append(3);
+    }
+    byte[] backup = Files.readAllBytes(log());
+    otherRun.append(4);
+    do {
+      Files.write(log(), backup);
+    } while (FileIdentities.changedNanos(log()) == bookmarked);
+    if (!inPlace) {
+      replaceByCopy(log());
+    }
+
+    assertThat(load()).isEqualTo(Condition.COPIED);
+    hardware = new Hardware("tuesday", hardware.networkCards());
+    assertThat(load()).isEqualTo(Condition.COPIED);
+  }
+
+  private void appendWithNoBookmark(int number) throws IOException {
+    try (LogFile file = LogFile.open(log(), false)) {
+      file.append(List.of(record(number)));
+    }
+  }
+
   private void appendWithAnotherBookmark(int number) throws Exception {
-    var another = new Bookmark(elsewhere.resolve("another"), hardware);
-    try (var disk = new SeatFiles(folder, another, Runnable::run, false)) {
-      disk.load();
+    try (var disk = openWithAnotherBookmark()) {
+      SeatDisk.Contents found = disk.load();
+      if (found.condition() == Condition.COPIED) {
+        disk.replace(found.records());
+      }
       disk.append(record(number));
       sync(disk);
     }
+  }
+
+  private SeatFiles openWithAnotherBookmark() {
+    var another = new Bookmark(elsewhere.resolve("another"), hardware);
+    return new SeatFiles(folder, another, Runnable::run, false);
   }
 
   private static SeatRecord vote(int term) {
