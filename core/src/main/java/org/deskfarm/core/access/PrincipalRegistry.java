@@ -234,21 +234,25 @@ public final class PrincipalRegistry {
       return;
     }
     Identity target = person(name);
-    boolean forgotten =
-        target == null
-            && revoke.getEvenIfUnlisted()
+    // A lost history may have given the name the other role, or both in turn.
+    boolean bothRoles =
+        revoke.getEvenIfUnlisted()
             && catalogue.rules().atLeast(2)
-            && Identity.NAME.matcher(name).matches();
-    if (target == null && !forgotten) {
+            && (target == null
+                ? Identity.NAME.matcher(name).matches()
+                : target.role() != Role.GUEST);
+    if (target == null && !bothRoles) {
       throw unlisted("user", name);
-    } else if (name.equals(admin) && (target == null || target.role() == Role.ADMIN)) {
+    } else if (name.equals(admin) && (target == null || bothRoles || target.role() == Role.ADMIN)) {
       throw new Refused(FORBIDDEN, "you can't revoke yourself; ask another administrator");
-    } else if (target == null) {
+    } else if (target == null || bothRoles) {
       bar(new Identity(Role.USER, name), true, now);
       bar(new Identity(Role.ADMIN, name), true, now);
-      reply.getAccessBuilder().setUnlisted(true);
     } else {
-      bar(target, revoke.getEvenIfUnlisted(), now);
+      bar(target, false, now);
+    }
+    if (target == null) {
+      reply.getAccessBuilder().setUnlisted(true);
     }
   }
 

@@ -10,6 +10,7 @@ import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.store.Catalogue;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.AddUser;
 import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Invite;
@@ -102,6 +103,22 @@ class PrincipalRegistryTest {
         .hasMessageContaining("no user named bob");
 
     apply(AccessRequest.newBuilder().setRevoke(revoke.setEvenIfUnlisted(true)), "admin", NOW);
+
+    assertThat(register.isRevoked(new Identity(Role.USER, "bob"))).isTrue();
+    assertThat(register.isRevoked(new Identity(Role.ADMIN, "bob"))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsTheOtherRoleOfSomeoneWhoWasAddedAgain(boolean admin) {
+    var bob = AddUser.newBuilder().setName("bob").setAdmin(admin).setPublicKey(KEY);
+    apply(AccessRequest.newBuilder().setAddUser(bob), "admin", NOW);
+    var revoke =
+        AccessRequest.newBuilder()
+            .setRevoke(Revoke.newBuilder().setName("bob").setEvenIfUnlisted(true));
+    assertThatThrownBy(() -> apply(revoke, "bob", NOW)).hasMessageContaining("yourself");
+
+    apply(revoke, "admin", NOW);
 
     assertThat(register.isRevoked(new Identity(Role.USER, "bob"))).isTrue();
     assertThat(register.isRevoked(new Identity(Role.ADMIN, "bob"))).isTrue();
