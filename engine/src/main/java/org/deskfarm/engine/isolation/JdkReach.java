@@ -37,7 +37,7 @@ final class JdkReach {
 
   private static final String WORKER =
       """
-      *.parallel *.parallelPrefix *.parallelSetAll *.parallelSort *.parallelStream *.mapConcurrent
+      *.parallel *.parallelPrefix *.parallelSetAll *.parallelSort *.parallelStream
       *.allocateDirect *.toURL java/util/stream/StreamSupport
       java/io/File java/io/FileInputStream java/io/FileOutputStream java/io/FileReader
       java/io/FileWriter java/io/RandomAccessFile java/io/ObjectInputStream
@@ -69,12 +69,17 @@ final class JdkReach {
       java/util/logging/Logger.finer java/util/logging/Logger.finest
       """;
 
-  /** A method that is called by reflection may be any of these. */
+  /**
+   * A method that is called by reflection may be any of these. Virtual threads can't be listed, so
+   * nothing shows that they have ended.
+   */
   private static final String PROCESS =
       """
       *.setDefault *.setDefaultUncaughtExceptionHandler *.setURLStreamHandlerFactory
       *.setContentHandlerFactory *.setFileNameMap *.setDefaultUseCaches
       *.defineClass *.defineHiddenClass *.defineHiddenClassWithClassData *.newFileSystem
+      *.ofVirtual *.startVirtualThread *.newVirtualThreadPerTaskExecutor *.mapConcurrent
+      java/util/concurrent/StructuredTaskScope
       java/lang/ClassLoader.<init> java/lang/ModuleLayer java/lang/System java/lang/Runtime
       java/lang/Process java/lang/ProcessBuilder java/lang/ProcessHandle java/lang/ThreadGroup
       java/io/Console java/io/FileDescriptor java/io/ObjectInputFilter java/nio/channels/FileLock

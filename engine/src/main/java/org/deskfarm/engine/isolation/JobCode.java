@@ -45,7 +45,7 @@ public final class JobCode implements Closeable {
 
   /** A loader in which no static field has been touched. */
   public JobLoader newLoader() {
-    return new JobLoader(jars);
+    return new JobLoader(this, jars);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.isolation;
 
+import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.Collection;
@@ -20,15 +21,26 @@ public final class JobLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
+  private final JobCode code;
   private final Queue<String> defined = new ConcurrentLinkedQueue<>();
 
-  JobLoader(URL[] jars) {
+  JobLoader(JobCode code, URL[] jars) {
     super("job", jars, ClassLoader.getPlatformClassLoader());
+    this.code = code;
   }
 
   /** The names of the job's classes that have been loaded so far. */
   public Collection<String> defined() {
     return defined;
+  }
+
+  /** False if the classes that have been loaded so far have no way to. */
+  public boolean mayStartVirtualThreads() {
+    try {
+      return code.reachOf(defined).exceeds(Reach.WORKER);
+    } catch (IOException unreadable) {
+      return true;
+    }
   }
 
   /** Whether the class would come from the job's jars. The name may have slashes or dots. */

@@ -17,7 +17,7 @@ public final class JavaTasks {
    * @throws TaskException if it fails; what the job's code threw is the cause
    */
   public static TaskOutput run(Workload workload, ClassLoader loader, TaskContext context) {
-    var threads = new JobThreads(workload);
+    var threads = new JobThreads(workload, loader);
     try (var uncaught = new UncaughtExceptions()) {
       TaskOutput output = runJob(workload, loader, context, threads);
       threads.requireNoLateWriter();

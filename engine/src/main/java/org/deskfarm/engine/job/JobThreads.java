@@ -13,6 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.isolation.JobLoader;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +31,20 @@ final class JobThreads {
 
   private final List<WeakReference<Object>> outputs = new ArrayList<>();
 
-  JobThreads(Workload workload) {
+  /** The JDK's names for the threads that wait for the worker's own programs. */
+  private final List<String> earlierReapers;
+
+  private final ClassLoader loader;
+
+  JobThreads(Workload workload, ClassLoader loader) {
+    this.loader = loader;
     earlier = PartOutput.mayHaveThreads(workload) ? Thread.getAllStackTraces().keySet() : null;
+    earlierReapers =
+        earlier == null
+            ? List.of()
+            : Platform.CURRENT.children(ProcessHandle.current()).stream()
+                .map(child -> "process reaper (pid " + child.pid() + ")")
+                .toList();
   }
 
   /** Notes an emitter or an output that the job is given. */
@@ -112,14 +126,15 @@ final class JobThreads {
 
   /** False for a thread that only another can wake, and for an idle pool's. */
   private boolean mayRunAgain(Thread thread, StackTraceElement[] frames) {
-    // Virtual threads can't be listed, but this one lives from the start of the first.
+    // Virtual threads can't be listed, but this one lives from the start of the first. The reader
+    // of Parquet starts some too.
     if (thread.getName().equals("VirtualThread-unblocker")) {
-      return true;
+      return !(loader instanceof JobLoader own) || own.mayStartVirtualThreads();
     }
     boolean timer = runs(frames, "DelayScheduler") || runs(frames, "DelayedWorkQueue");
     // The JDK's thread that waits for a program, and then calls whatever was to follow.
     if (runs(frames, "ProcessHandleImpl") || runs(frames, "ProcessHandleImpl$1")) {
-      return true;
+      return !earlierReapers.contains(thread.getName());
     }
     if (!isNew(thread) && !timer && !(thread instanceof ForkJoinWorkerThread)) {
       return false;

@@ -3,8 +3,10 @@ package org.deskfarm.engine.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each job changes something, and writes what it found: always what a new process has. */
 @EnabledOnOs(OS.LINUX)
@@ -134,6 +138,21 @@ class IsolationTest {
             new ProcessBuilder("sleep", "600").start().onExit().thenRun(out.output()::endLine);
           }
         }
+        public static class Keeping extends CsvJob {
+          static Emitter kept;
+          public void map(Row row, Emitter out) { kept = out; }
+          public void finishMap(Emitter out) {
+            kept.output().append(String.valueOf(new File("job.jar").exists())).endLine();
+          }
+        }
+        public static class Virtual extends GeneratorJob {
+          public void generate(int task, int tasks, Emitter out) {
+            Thread.startVirtualThread(() -> {
+              java.util.concurrent.locks.LockSupport.park();
+              out.output().endLine();
+            });
+          }
+        }
         public static class Wordy extends Probe {
           Object probe() { return Long.parseLong("x".repeat(5_000_000)); }
         }
@@ -234,6 +253,30 @@ class IsolationTest {
   @Test
   void aCallbackThatWaitsForAProgramFailsItsTaskIfItCouldStillWrite() throws Exception {
     assertThat(run("Callback", "").getFailure().getMessage()).contains("might be lost");
+  }
+
+  @Test
+  void soDoesAVirtualThread() throws Exception {
+    assertThat(run("Virtual", "").getFailure().getMessage()).contains("might be lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobIsNotBlamedForTheEnginesThreads(boolean parquet) throws Exception {
+    try (InputStream file =
+        parquet
+            ? getClass().getResourceAsStream("/parquet/one-column.parquet")
+            : new ByteArrayInputStream("id\n1\n".getBytes(UTF_8))) {
+      workloads.put("/in", file, 1 << 24);
+    }
+    var program =
+        Program.newBuilder()
+            .setJava(inspect("Keeping"))
+            .setRecords(RecordKind.CSV_ROWS)
+            .setMemoryBytes(200_000_000);
+    Workload map = shipment.with(workloads.maps(program.build(), 0).getFirst());
+
+    assertThat(output(workers.run(map, (_, _) -> {}))).isEqualTo("true");
   }
 
   @Test

@@ -1,0 +1,13 @@
+# A job with no threads was failed for the engine's
+
+**Found by** a model, as tester of clients and connectors.
+
+**How it showed.** A Java job that read a shipped file, and kept its `Emitter` in a static field, always failed for a thread that "could still write". 0.2.0 committed it over CSV, and failed it over Parquet.
+
+**Cause.** Any thread that [waited for a program](late_process_callback_loses_records.md) counted as the job's, and every worker now has one for its `Undertaker`. Any sign of virtual threads counted too, and the Parquet library starts some.
+
+**Fix.** A thread that waits for a program from before the task is passed over. Virtual threads count only if the classes that the job has loaded can start one, as their bytecode shows.
+
+**Test.** `IsolationTest.aJobIsNotBlamedForTheEnginesThreads`, in a real worker, and `soDoesAVirtualThread`.
+
+**Cost.** A worker always ends after a task whose code can start a virtual thread. Over Parquet, a job that calls methods by reflection or changes the whole process must still keep its `Emitter` out of static fields.
