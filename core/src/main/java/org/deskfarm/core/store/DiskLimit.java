@@ -5,7 +5,8 @@ import static org.deskfarm.format.Replication.COPIES;
 
 /**
  * Keeps the disks within {@link Layout#DISK_LIMIT} copies' worth of the data, but for the copies
- * that guard against a loss. The last of that room is for what is about to be read.
+ * that guard against a loss. The last of that room is for what is about to be read. Jobs' code is
+ * left out: its own copies fill its share, so any room that was kept for it would be the data's.
  */
 final class DiskLimit {
   /** In copies' worth: what covered rescues and moves leave, and the most that results reserve. */
@@ -31,6 +32,16 @@ final class DiskLimit {
     table = catalogue.objects;
   }
 
+  /** What is left for copies of this object that could be done without. It may be negative. */
+  static long room(ObjectTable table, long id) {
+    return Layout.usualLimit(limitedBytes(table), table.size(id))
+        - (table.storedBytes() - table.storedCodeBytes());
+  }
+
+  private static long limitedBytes(ObjectTable table) {
+    return table.dataBytes() - table.codeBytes();
+  }
+
   boolean allowsCopy(long id, Need need, Demand demand) {
     if (need == Need.COVERED_LAST_COPY && copiesWithOneMore(id) > Layout.DISK_LIMIT - RESERVE) {
       // The room that map output leaves unused would be gone when its job ends.
@@ -47,14 +58,10 @@ final class DiskLimit {
       return true;
     }
     if (table.kind(id) == Kind.CODE) {
-      // Its own six copies leave a store of little else no room, and no job can do without it.
       return true;
     }
-    double data = (double) table.dataBytes();
-    double room =
-        (double) Layout.usualLimit(table.dataBytes(), table.size(id))
-            - table.storedBytes()
-            - underway.bytes();
+    double data = (double) limitedBytes(table);
+    double room = (double) room(table, id) - underway.bytes();
     long growth = borrows(id, need) ? 0 : table.size(id);
     if (need == Need.COVERED_LAST_COPY || need == Need.MOVE) {
       return room - growth >= RESERVE * data;

@@ -49,6 +49,8 @@ final class ObjectTable {
   private long dataBytes;
   private long storedBytes;
   private long pinnedBytes;
+  private long codeBytes;
+  private long storedCodeBytes;
 
   ObjectTable(Peers peers) {
     this.peers = peers;
@@ -66,6 +68,16 @@ final class ObjectTable {
   /** The size of every copy that isn't lost, parity included. */
   long storedBytes() {
     return storedBytes;
+  }
+
+  /** The part of {@link #dataBytes} that is jobs' code. */
+  long codeBytes() {
+    return codeBytes;
+  }
+
+  /** And that of {@link #storedBytes}. */
+  long storedCodeBytes() {
+    return storedCodeBytes;
   }
 
   /** The size of what running jobs read. */
@@ -96,13 +108,13 @@ final class ObjectTable {
     makeRoom(rows());
     sizes[row] = object.getSize();
     kinds[row] = kind.code();
-    dataBytes += kind == Kind.PARITY ? 0 : object.getSize();
+    countObject(row, 1);
   }
 
   void remove(long id) {
     holders(id).forEach(peer -> dropCopy(id, peer));
-    dataBytes -= kind(id) == Kind.PARITY ? 0 : size(id);
     int row = row(id);
+    countObject(row, -1);
     sizes[row] = 0;
     holds[row] = 0;
     kinds[row] = 0;
@@ -124,7 +136,12 @@ final class ObjectTable {
   }
 
   void setKind(long id, Kind kind) {
-    kinds[row(id)] = kind.code();
+    int row = row(id);
+    countObject(row, -1);
+    countCopies(row, -copiesIn(row));
+    kinds[row] = kind.code();
+    countObject(row, 1);
+    countCopies(row, copiesIn(row));
   }
 
   /** One for each file or put that keeps the object, and {@link #PIN} for each reading job. */
@@ -201,7 +218,7 @@ final class ObjectTable {
     int copies = copiesIn(row);
     if (copies < MAX_HOLDERS && place(row, peer.number) < 0) {
       holders[row * MAX_HOLDERS + copies] = (char) (peer.number + 1);
-      storedBytes += sizes[row];
+      countCopies(row, 1);
       objectsByPeer.add(peer.number, row, id);
     }
   }
@@ -213,7 +230,7 @@ final class ObjectTable {
       int last = (row + 1) * MAX_HOLDERS - 1;
       System.arraycopy(holders, place + 1, holders, place, last - place);
       holders[last] = 0;
-      storedBytes -= sizes[row];
+      countCopies(row, -1);
       objectsByPeer.remove(peer.number, id);
     }
   }
@@ -310,18 +327,28 @@ final class ObjectTable {
         if (flags % 2 == 1) {
           damaged.set(row);
         }
-        dataBytes += Kind.of(kinds[row]) == Kind.PARITY ? 0 : sizes[row];
+        countObject(row, 1);
         pinnedBytes += pinnedSize(row);
         for (int i = 0, copies = in.readUInt32(); i < copies; i++) {
           int number = in.readUInt32();
           holders[row * MAX_HOLDERS + i] = (char) (number + 1);
-          storedBytes += sizes[row];
+          countCopies(row, 1);
           objectsByPeer.count(number, id);
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void countObject(int row, int change) {
+    dataBytes += kinds[row] == Kind.PARITY.code() ? 0 : change * sizes[row];
+    codeBytes += kinds[row] == Kind.CODE.code() ? change * sizes[row] : 0;
+  }
+
+  private void countCopies(int row, int change) {
+    storedBytes += change * sizes[row];
+    storedCodeBytes += kinds[row] == Kind.CODE.code() ? change * sizes[row] : 0;
   }
 
   private void makeRoom(int rows) {

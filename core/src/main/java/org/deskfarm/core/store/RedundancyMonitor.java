@@ -236,7 +236,7 @@ final class RedundancyMonitor {
   boolean overdrawn(long id, int present) {
     return present > COPIES
         && table.copies(id) > catalogue.holdings.wantedCopies(id)
-        && table.storedBytes() > Layout.usualLimit(table.dataBytes(), table.size(id));
+        && DiskLimit.room(table, id) < 0;
   }
 
   /** A copy moves in two steps: another is made, and then it is the surplus. */

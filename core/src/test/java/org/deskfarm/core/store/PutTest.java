@@ -22,6 +22,8 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PutTest {
   private final FakeOffice office = new FakeOffice(3, 1);
@@ -163,6 +165,22 @@ class PutTest {
     }
     office.run(5_000);
     assertThat(office.copiesOnDisks()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void aSmallOutputBesideLargerCodeIsFullyProtected(int chunks) {
+    var large = new FakeOffice(10, 1);
+    int lease = large.begin(to("/.code/ann/beef").setCode(true)).getLease();
+    large.send(lease, 0, 100);
+    large.commit(lease, 100);
+    large.run(60_000);
+
+    large.publish("/out", chunks);
+    large.run(60_000);
+
+    assertThat(large.fsck().getUnprotected()).isZero();
+    assertThat(large.copiesOnDisks()).isLessThanOrEqualTo(Layout.DISK_LIMIT * (100 + chunks));
   }
 
   @Test

@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 class SeedsTest {
@@ -46,18 +44,6 @@ class SeedsTest {
         Seeds.run(Trial.FIRST_DISASTROUS, Trial.FIRST_DISASTROUS + 59, 2);
 
     assertThat(outcomes).hasSize(60).filteredOn(outcome -> outcome.failure() != null).isEmpty();
-  }
-
-  @Test
-  @KnownBug(
-      slug = "shipped_code_crowds_out_extra_copy",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "In a store that holds little but jobs' code, a small output can stay at four of its five"
-              + " copies, and `fsck` calls it unprotected.",
-      failsWith = "objects: 1 unprotected: 1")
-  void aSmallOutputBesideLargerCodeGetsAllItsCopies() {
-    assertThat(Trial.run(879, null).failure()).isNull();
   }
 
   @Test
