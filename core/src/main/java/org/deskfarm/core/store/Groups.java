@@ -35,6 +35,9 @@ final class Groups {
   /** Groups with a chunk that nothing holds. It stays for as long as the parity depends on it. */
   private final NavigableMap<Long, Group> broken = new TreeMap<>();
 
+  /** Groups whose parity may have been built from a copy that failed its seal. */
+  private final NavigableMap<Long, Group> doubted = new TreeMap<>();
+
   /** Groups that a larger cluster would have made wider. */
   private final NavigableMap<Long, Group> narrow = new TreeMap<>();
 
@@ -66,7 +69,7 @@ final class Groups {
   }
 
   /**
-   * Gives the survivors of broken groups new parity, which frees the dead chunks. A group whose
+   * Gives the survivors of broken and doubted groups new parity, and frees any dead chunks. A group whose
    * survivors are short of copies waits, since it may be what can still rebuild them.
    */
   void regroup(Predicate<Group> sound) {
@@ -90,8 +93,17 @@ final class Groups {
     return broken.containsKey(group.key());
   }
 
+  /** Has any parity that this chunk went into built again. */
+  void doubtParityOf(long chunk) {
+    Group group = table.group(chunk);
+    if (group != null && table.kind(chunk) != Kind.PARITY) {
+      doubted.put(group.key(), group);
+    }
+  }
+
   private Stream<Group> mendable() {
-    return broken.values().stream()
+    return Stream.concat(broken.values().stream(), doubted.values().stream())
+        .distinct()
         .filter(group -> survivors(group).allMatch(this::safeWithoutParity));
   }
 
@@ -131,13 +143,20 @@ final class Groups {
   }
 
   void save(Snapshot.Writer out) {
-    groups.values().forEach(group -> out.add(StoreFact.newBuilder().setGroup(group.toFact())));
+    for (Group group : groups.values()) {
+      var fact = group.toFact().setDoubted(doubted.containsKey(group.key()));
+      out.add(StoreFact.newBuilder().setGroup(fact));
+    }
   }
 
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.GROUP)) {
-      var group = new Group(in.next().getGroup(), table);
+      GroupFact fact = in.next().getGroup();
+      var group = new Group(fact, table);
       enter(group);
+      if (fact.getDoubted()) {
+        doubted.put(group.key(), group);
+      }
       if (group.data().anyMatch(id -> table.holds(id) == 0)) {
         broken.put(group.key(), group);
       }
@@ -228,6 +247,7 @@ final class Groups {
   private void dissolve(Group group) {
     groups.remove(group.key());
     broken.remove(group.key());
+    doubted.remove(group.key());
     narrow.remove(group.key());
     group.all().forEach(id -> table.setGroup(id, null));
     group.all().filter(id -> table.holds(id) == 0).forEach(discard);

@@ -176,6 +176,9 @@ final class Holdings {
       if (table.heldBy(id, peer)) {
         table.setDamaged(id, true);
         lose(id, peer);
+        if (change.getFailedSeal() && rules.atLeast(2)) {
+          groups.doubtParityOf(id);
+        }
       }
     }
   }

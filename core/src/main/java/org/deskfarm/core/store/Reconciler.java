@@ -147,8 +147,8 @@ final class Reconciler {
     log(canAcquire(id) ? change.addGained(id) : change, applied);
   }
 
-  void damaged(long id) {
-    log(CopiesChanged.newBuilder().addDamaged(id), () -> {});
+  void damaged(long id, boolean failedSeal) {
+    log(CopiesChanged.newBuilder().addDamaged(id).setFailedSeal(failedSeal), () -> {});
   }
 
   /** False while a new copy here could be confused with one that was trimmed. */

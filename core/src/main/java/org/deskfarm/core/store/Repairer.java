@@ -65,6 +65,8 @@ final class Repairer {
   private final Budget routineBudget = new Budget();
   final PendingRepairs underway;
   final Witnesses witnesses;
+  final SealChecks seals;
+  private final CopyAudit audit;
   final Trimmer trimmer;
   final Regrouper regrouper;
   final Handovers handovers;
@@ -98,7 +100,9 @@ final class Repairer {
     inspector = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
     underway = new PendingRepairs(loop, table, inspector);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
-    witnesses = new Witnesses(loop, table, members);
+    seals = new SealChecks(catalogue, locator);
+    witnesses = new Witnesses(loop, table, members, seals::orderOnceFound);
+    audit = new CopyAudit(loop, table, members, witnesses);
     trimmer = new Trimmer(catalogue, witnesses, reconcilers);
     var groupChecks = new GroupChecks(table, witnesses);
     regrouper = new Regrouper(catalogue, groupChecks);
@@ -156,6 +160,10 @@ final class Repairer {
     inspector.tick(now, loop.wallClock(), shuffling);
     earlyPasses = 0;
     pass();
+    seals.tick();
+    if (!shuffling) {
+      audit.tick();
+    }
   }
 
   /** For a peer that has finished its orders before the next tick. */

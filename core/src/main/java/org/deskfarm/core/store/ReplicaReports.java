@@ -79,9 +79,9 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
         case INVENTORY -> reconciler.inventory(event.getInventory());
         case ACQUIRED -> acquired(member, event.getAcquired());
         case ACQUIRE_FAILED -> repairer.underway.failed(member, event.getAcquireFailed());
-        case DAMAGED -> reconciler.damaged(event.getDamaged());
-        case SOUND -> repairer.witnesses.answered(member, event.getSound(), true);
-        case UNSOUND -> repairer.witnesses.answered(member, event.getUnsound(), false);
+        case DAMAGED -> reconciler.damaged(event.getDamaged(), event.getFailedSeal());
+        case SOUND -> repairer.witnesses.answered(member, event.getSound(), true, event.getDigest());
+        case UNSOUND -> repairer.witnesses.answered(member, event.getUnsound(), false, 0);
         case SET_ASIDE -> repairer.trimmer.considerSetAside(member, event.getSetAside());
         case TAGS -> tagger.heard(member, event.getTags());
         case FAILED_PEER, KIND_NOT_SET -> {}

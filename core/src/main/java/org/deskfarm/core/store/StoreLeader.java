@@ -60,7 +60,6 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private final Decisions decisions;
   private final MemoryLimit memory;
   final Demands demands;
-  private final SealChecks seals;
   private long tickedAt;
   private long unloggedMillis;
   private boolean everSettled;
@@ -77,7 +76,6 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     var depots = new Depots(loop, catalogue.objects, members, peer -> spared(peer.session));
     placer = new Placer(loop, catalogue, members, depots);
     demands = new Demands(catalogue);
-    seals = new SealChecks(catalogue, locator);
     queries = new StoreQueries(loop, catalogue, sessionManager, members, locator, placer);
     replicaReports =
         new ReplicaReports(
@@ -142,7 +140,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
         queries.locate(request.getLocate(), call);
       }
       case DOUBT -> {
-        seals.order(request.getDoubt());
+        replicaReports.repairer.seals.order(request.getDoubt());
         call.answer(Reply.newBuilder());
       }
       case FSCK -> queries.fsck(request.getFsck(), call);
@@ -325,7 +323,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
 
   @Override
   public void doubt(long object, ByteString key) {
-    seals.order(object, key);
+    replicaReports.repairer.seals.order(object, key);
   }
 
   @Override

@@ -2,16 +2,20 @@ package org.deskfarm.core.store;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.StoreOrder;
 
 /**
  * Has holders read their copies through. Rot goes unseen until then, so nothing that could give an
  * object's bytes is given up on the strength of other copies that have not just passed here.
+ * Copies that pass their checksums but differ from each other have not passed.
  */
 final class Witnesses {
   private static final long PATIENCE_MILLIS = 30_000;
@@ -27,18 +31,22 @@ final class Witnesses {
   /** A large job needs the leader and the disks. */
   private static final int MOST_WHILE_SHUFFLING = 16;
 
-  private record Reading(long id, List<Member> awaited, long deadline, Consumer<Boolean> verdict) {}
+  private record Reading(
+      long id, List<Member> awaited, LongSet digests, long deadline, Consumer<Boolean> verdict) {}
 
   private final Loop loop;
   private final ObjectTable table;
   private final Members members;
+  private final LongConsumer differing;
 
   /** Each object's, oldest first, which is the order in which a holder answers. */
   private final Long2ObjectMap<List<Reading>> readings = new Long2ObjectLinkedOpenHashMap<>();
 
   boolean shuffling;
 
-  Witnesses(Loop loop, ObjectTable table, Members members) {
+  /** {@code differing} hears of each object whose copies are found not to be alike. */
+  Witnesses(Loop loop, ObjectTable table, Members members, LongConsumer differing) {
+    this.differing = differing;
     this.loop = loop;
     this.table = table;
     this.members = members;
@@ -77,13 +85,20 @@ final class Witnesses {
     }
     readings
         .computeIfAbsent(id, _ -> new ArrayList<>())
-        .add(new Reading(id, new ArrayList<>(readers), readBy + PATIENCE_MILLIS, verdict));
+        .add(new Reading(id, new ArrayList<>(readers), new LongArraySet(), readBy + PATIENCE_MILLIS, verdict));
   }
 
-  void answered(Member reader, long id, boolean sound) {
+  /** {@code digest} is 0 if the reader's release gives none. */
+  void answered(Member reader, long id, boolean sound, long digest) {
     for (Reading reading : readings.getOrDefault(id, List.of())) {
       if (reading.awaited.remove(reader)) {
-        if (!sound || reading.awaited.isEmpty()) {
+        if (digest != 0) {
+          reading.digests.add(digest);
+        }
+        if (reading.digests.size() > 1) {
+          differing.accept(id);
+          end(reading, false);
+        } else if (!sound || reading.awaited.isEmpty()) {
           end(reading, sound);
         }
         return;

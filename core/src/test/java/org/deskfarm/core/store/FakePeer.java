@@ -3,6 +3,7 @@ package org.deskfarm.core.store;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -101,9 +102,20 @@ final class FakePeer {
   }
 
   void damage(long id) {
-    disk.remove(id);
-    setAside.add(id);
-    report(List.of(StoreEvent.newBuilder().setDamaged(id).build()));
+    setAside(StoreEvent.newBuilder().setDamaged(id));
+  }
+
+  /** Gives its copy other bytes with good checksums, which only a key can tell. */
+  void forge(long id) {
+    byte[] bytes = requireNonNull(disk.get(id)).clone();
+    bytes[0]++;
+    disk.put(id, bytes);
+  }
+
+  private void setAside(StoreEvent.Builder damage) {
+    disk.remove(damage.getDamaged());
+    setAside.add(damage.getDamaged());
+    report(List.of(damage.build()));
   }
 
   void offerToDeleteSetAside() {
@@ -136,7 +148,12 @@ final class FakePeer {
         office.loop.after(
             millis + (acquire.getParity() ? computingMillis : 0), () -> finish(acquire));
       }
-      case CHECK_SEAL -> {}
+      case CHECK_SEAL -> {
+        long id = order.getCheckSeal().getObject().getId();
+        if (disk.containsKey(id) && !Arrays.equals(disk.get(id), office.truth.get(id))) {
+          setAside(StoreEvent.newBuilder().setDamaged(id).setFailedSeal(true));
+        }
+      }
       case TAGS -> throw new AssertionError("it never offered to keep tags");
       case KIND_NOT_SET -> throw new AssertionError("an empty order");
     }
@@ -154,8 +171,11 @@ final class FakePeer {
     if (!answersVerify) {
       return;
     }
-    var answer = StoreEvent.newBuilder();
-    report(List.of((canRead(id) ? answer.setSound(id) : answer.setUnsound(id)).build()));
+    var answer = StoreEvent.newBuilder().setUnsound(id);
+    if (canRead(id)) {
+      answer.setSound(id).setDigest(Arrays.hashCode(disk.get(id)));
+    }
+    report(List.of(answer.build()));
   }
 
   private void finish(Acquire order) {

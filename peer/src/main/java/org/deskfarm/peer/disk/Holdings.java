@@ -86,10 +86,10 @@ final class Holdings {
     return true;
   }
 
-  synchronized boolean removeAsDamaged(long id) {
+  synchronized boolean removeAsDamaged(long id, boolean failedSeal) {
     boolean held = remove(id);
     if (held) {
-      events.accept(StoreEvent.newBuilder().setDamaged(id).build());
+      events.accept(StoreEvent.newBuilder().setDamaged(id).setFailedSeal(failedSeal).build());
     }
     return held;
   }
@@ -113,9 +113,12 @@ final class Holdings {
     }
   }
 
-  synchronized void answerVerify(long id, boolean sound) {
-    var event = StoreEvent.newBuilder();
-    events.accept((sound && contains(id) ? event.setSound(id) : event.setUnsound(id)).build());
+  synchronized void answerVerify(long id, boolean sound, long copyDigest) {
+    var event = StoreEvent.newBuilder().setUnsound(id);
+    if (sound && contains(id)) {
+      event.setSound(id).setSize(sizeOf(id)).setDigest(copyDigest);
+    }
+    events.accept(event.build());
   }
 
   synchronized void tell(TagEvent event) {

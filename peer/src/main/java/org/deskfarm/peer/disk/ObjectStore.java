@@ -330,11 +330,11 @@ final class ObjectStore implements LocalStore {
     }
     // First, so that no report has the copy neither held nor set aside.
     aside.add(id, file, examination.seal());
-    if (!holdings.removeAsDamaged(id)) {
+    Condition found = conditionFor(fault);
+    if (!holdings.removeAsDamaged(id, found == Condition.DAMAGED && examination.seal() != null)) {
       aside.remove(id);
       return Condition.ABSENT;
     }
-    Condition found = conditionFor(fault);
     if (found == Condition.UNREADABLE) {
       transfers.fail(id);
     }

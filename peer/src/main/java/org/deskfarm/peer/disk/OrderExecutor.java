@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.SealCheck;
@@ -102,17 +103,18 @@ final class OrderExecutor {
 
   private void verify(long id) {
     boolean sound = false;
+    var digest = new AtomicLong();
     try {
-      sound = store.check(id) == LocalStore.Condition.SOUND;
+      sound = store.check(id, digest::set) == LocalStore.Condition.SOUND;
     } catch (InterruptedException _) {
       // The peer is stopping.
     } finally {
-      verified(sound);
+      verified(sound, digest.get());
     }
   }
 
-  private synchronized void verified(boolean sound) {
-    holdings.answerVerify(unverified.remove(), sound);
+  private synchronized void verified(boolean sound, long digest) {
+    holdings.answerVerify(unverified.remove(), sound, digest);
     Long next = unverified.peek();
     if (next != null) {
       background.execute(() -> verify(next));

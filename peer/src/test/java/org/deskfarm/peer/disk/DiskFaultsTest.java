@@ -173,7 +173,7 @@ class DiskFaultsTest extends OfficeTest {
     rounds(peer(0), 4);
     assertThat(events(peer(0)))
         .containsOnly(
-            StoreEvent.newBuilder().setDamaged(held.id()).build(),
+            StoreEvent.newBuilder().setDamaged(held.id()).setFailedSeal(true).build(),
             StoreEvent.newBuilder().setSetAside(held.id()).build());
     assertThat(peer(0).inventory()).hasSameElementsAs(ids().subList(1, 20));
 

@@ -2,6 +2,7 @@ package org.deskfarm.peer.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.DeleteObjects;
 import org.deskfarm.format.wire.StoreEvent;
@@ -63,7 +65,14 @@ class OrdersTest extends OfficeTest {
       peer(0).storage.execute(StoreOrder.newBuilder().setVerify(sample.id()).build());
     }
 
-    assertThat(peer(0).nextEvent().getSound()).isEqualTo(sound.id());
+    long digest = ByteBuffer.wrap(Digests.sha256().digest(sound.array())).getLong();
+    assertThat(peer(0).nextEvent())
+        .isEqualTo(
+            StoreEvent.newBuilder()
+                .setSound(sound.id())
+                .setSize(sound.ref().getSize())
+                .setDigest(digest)
+                .build());
     assertThat(peer(0).nextEvent().getDamaged()).isEqualTo(rotten.id());
     assertThat(peer(0).nextEvent().getUnsound()).isEqualTo(rotten.id());
     assertThat(peer(0).nextEvent().getUnsound()).isEqualTo(absent.id());

@@ -125,9 +125,10 @@ final class ModelStorage implements Storage {
 
   private void verify(long object) {
     var event = StoreEvent.newBuilder().setUnsound(object);
-    if (read(object).isPresent()) {
+    ObjectDisk.Held copy = disk.find(object);
+    if (read(object).isPresent() && copy != null) {
       station.office.readings.vouchedFor(object);
-      event.setSound(object);
+      event.setSound(object).setSize(copy.object().getSize()).setDigest(copy.bytes());
     }
     events.accept(event.build());
   }

@@ -1,0 +1,80 @@
+package org.deskfarm.core.store;
+
+import java.time.Duration;
+import java.util.List;
+import org.deskfarm.core.env.Loop;
+
+/**
+ * Slowly has the copies of every chunk compared. A holder has no key, so its own scrub passes a copy
+ * that has good checksums and other bytes, and repair would in time make all the copies from it.
+ */
+final class CopyAudit {
+  /** A new leader has more pressing work. */
+  static final long FIRST_REST_MILLIS = Duration.ofMinutes(5).toMillis();
+
+  static final long SHORTEST_PASS_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  /** On average, for each present disk: an eighth of its scrub. */
+  private static final double BYTES_PER_MILLI = 1_000;
+
+  /** So the chunks of 60 TB take about a day. */
+  private static final int CHUNKS_PER_TICK = 4;
+
+  private static final int ROWS_PER_TICK = 1_000;
+
+  private final Loop loop;
+  private final ObjectTable table;
+  private final Members members;
+  private final Witnesses witnesses;
+  private long nextAt;
+
+  /** It begins anywhere, since a leader may not last for a whole pass. */
+  private int row = -1;
+
+  CopyAudit(Loop loop, ObjectTable table, Members members, Witnesses witnesses) {
+    this.loop = loop;
+    this.table = table;
+    this.members = members;
+    this.witnesses = witnesses;
+    nextAt = loop.now() + FIRST_REST_MILLIS;
+  }
+
+  /** To be called while no job runs. */
+  void tick() {
+    long now = loop.now();
+    if (now < nextAt || table.count() == 0) {
+      return;
+    }
+    row = row < 0 ? loop.random().nextInt(table.rows()) : row;
+    double rest = 0;
+    int begun = 0;
+    for (int rows = Math.min(ROWS_PER_TICK, table.rows()); rows > 0; rows--) {
+      row = (row + 1) % table.rows();
+      long id = table.idAt(row);
+      List<Member> readers = isChunk(id) ? members.reconciled(table.holders(id)) : List.of();
+      if (readers.size() > 1 && witnesses.haveTime(readers)) {
+        witnesses.read(id, readers, _ -> {});
+        rest += restAfter(table.size(id) * readers.size());
+        if (++begun == CHUNKS_PER_TICK || rest >= Duration.ofSeconds(1).toMillis()) {
+          break;
+        }
+      }
+    }
+    nextAt = now + (long) rest;
+  }
+
+  private boolean isChunk(long id) {
+    return id != 0
+        && table.holds(id) > 0
+        && switch (table.kind(id)) {
+          case PUT, OUTPUT, CODE -> true;
+          case UNCOMMITTED, MAP_OUTPUT, PARITY -> false;
+        };
+  }
+
+  private double restAfter(long bytesRead) {
+    return Math.max(
+        (double) SHORTEST_PASS_MILLIS / table.count(),
+        bytesRead / (BYTES_PER_MILLI * members.reconciledCount()));
+  }
+}
