@@ -45,6 +45,11 @@ final class Budget {
   /** What the link between floors has been found to carry. */
   double trunkBitsPerSecond = Double.POSITIVE_INFINITY;
 
+  /** The bytes a second at which a transfer takes the time that was booked for it. */
+  static long rate(long bytes, double millis) {
+    return Math.max(1, (long) (bytes * 1000.0 / millis));
+  }
+
   boolean canReceive(Member target, long now) {
     return free(new Lane(Part.IN, target.floor(), target.name()), 0, now);
   }

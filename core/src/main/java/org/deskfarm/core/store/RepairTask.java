@@ -59,7 +59,7 @@ final class RepairTask {
 
   /** Sends the order, paced to take this long. */
   void order(double millis) {
-    long rate = Math.max(1, (long) (table.size(id) * 1000.0 / millis));
+    long rate = Budget.rate(table.size(id), millis);
     var acquire = Acquire.newBuilder().setObject(table.ref(id)).setBytesPerSecond(rate);
     holders.forEach(holder -> acquire.addSources(holder.contact()));
     if (!terms.isEmpty()) {

@@ -5,6 +5,7 @@ import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Loop;
@@ -217,6 +218,21 @@ final class Repairer {
     return target != null;
   }
 
+  /** Whether more of what is not in demand may be rescued now. */
+  boolean mayRescueUnwanted() {
+    return !mostlyAway()
+        || rescuedWhileMostlyAway < MOSTLY_AWAY_BYTES_PER_PEER * members.reconciledCount();
+  }
+
+  /** For an object outside the catalogue. Gives the time that it must take, unless it must wait. */
+  OptionalDouble bookRescue(Budget.Flow flow) {
+    if (!routineBudget.allows(List.of(flow), loop.now())) {
+      return OptionalDouble.empty();
+    }
+    rescuedWhileMostlyAway += mostlyAway() ? flow.bytes() : 0;
+    return OptionalDouble.of(routineBudget.book(List.of(flow), true, routineShare(), loop.now()));
+  }
+
   void discarded(long id) {
     queue.remove(id);
     underway.forgetFailures(id);
@@ -230,8 +246,7 @@ final class Repairer {
     boolean rationed = rescue && mostlyAway() && (unwanted || need == Need.COVERED_LAST_COPY);
     if ((!required && !diskLimit.allowsCopy(id, need, demand))
         || (need == Need.THIN_COVER && rebuildsSuffice(id))
-        || (rationed
-            && rescuedWhileMostlyAway >= MOSTLY_AWAY_BYTES_PER_PEER * members.reconciledCount())) {
+        || (rationed && !mayRescueUnwanted())) {
       return Outcome.NOT_POSSIBLE;
     }
     // The trash needs no second floor, and its third copies would take the trunk from what does.
@@ -338,13 +353,16 @@ final class Repairer {
     if (repairTask.buildsParity()) {
       addDeliveries(repairTask, need);
     }
-    double routineShare = shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
-    double share = !urgent ? routineShare : need.urgent() ? URGENT_SHARE : borrowedShare(target);
+    double share = !urgent ? routineShare() : need.urgent() ? URGENT_SHARE : borrowedShare(target);
     double millis = budget.book(repairTask.flows(), repairTask.deliveries.isEmpty(), share, now);
     repairTask.order(millis);
     underway.started(repairTask, need.repair(), (long) millis);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
+  }
+
+  private double routineShare() {
+    return shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
   }
 
   /** While that share is idle, and one order at a time, for protection that has to cross floors. */

@@ -34,6 +34,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
   private final Deque<Discarded> discarded = new ArrayDeque<>();
   final Repairer repairer;
   final Tagger tagger;
+  final UnnamedRepairer unnamedRepairer;
   private boolean atLevelTwo;
 
   ReplicaReports(
@@ -56,6 +57,8 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
     repairer =
         new Repairer(
             recorder.loop(), catalogue, members, locator, placer, demands, this::reconciler);
+    unnamedRepairer =
+        new UnnamedRepairer(recorder.loop(), catalogue, members, placer, tagger.reader, repairer);
   }
 
   @Override
@@ -78,10 +81,19 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
       switch (event.getKindCase()) {
         case INVENTORY -> reconciler.inventory(event.getInventory());
         case ACQUIRED -> acquired(member, event.getAcquired());
-        case ACQUIRE_FAILED -> repairer.underway.failed(member, event.getAcquireFailed());
+        case ACQUIRE_FAILED -> {
+          repairer.underway.failed(member, event.getAcquireFailed());
+          unnamedRepairer.failed(member, event.getAcquireFailed());
+        }
         case DAMAGED -> reconciler.damaged(event.getDamaged(), event.getFailedSeal());
-        case SOUND -> repairer.witnesses.answered(member, event.getSound(), true, event.getDigest());
-        case UNSOUND -> repairer.witnesses.answered(member, event.getUnsound(), false, 0);
+        case SOUND -> {
+          repairer.witnesses.answered(member, event.getSound(), true, event.getDigest());
+          unnamedRepairer.foundSound(member, event.getSound(), event.getSize());
+        }
+        case UNSOUND -> {
+          repairer.witnesses.answered(member, event.getUnsound(), false, 0);
+          unnamedRepairer.failed(member, event.getUnsound());
+        }
         case SET_ASIDE -> repairer.trimmer.considerSetAside(member, event.getSetAside());
         case TAGS -> tagger.heard(member, event.getTags());
         case FAILED_PEER, KIND_NOT_SET -> {}
@@ -213,6 +225,7 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
   }
 
   private void acquired(Member member, ObjectRef object) {
+    unnamedRepairer.acquired(member, object.getId());
     long repairBytes = repairer.underway.isRepair(object.getId()) ? object.getSize() : 0;
     reconciler(member)
         .acquired(

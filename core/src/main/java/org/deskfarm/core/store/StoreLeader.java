@@ -171,6 +171,10 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       absent(catalogue.peers.all().stream()).forEach(replicaReports.repairer.inspector::suspect);
     }
     placer.balance.tick(now);
+    if (catalogue.rules.atLeast(2)) {
+      // It goes first, or a long queue of extra copies would leave it no share of the links.
+      replicaReports.unnamedRepairer.tick();
+    }
     replicaReports.repairer.tick();
     unloggedMillis += passed;
     // Deferred work advances by one batch with each record of time.

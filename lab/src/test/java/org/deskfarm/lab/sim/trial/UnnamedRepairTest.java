@@ -1,0 +1,56 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.lab.sim.trial.Salvaging.CALM_MILLIS;
+import static org.deskfarm.lab.sim.trial.Salvaging.PCS;
+import static org.deskfarm.lab.sim.trial.Salvaging.chunks;
+import static org.deskfarm.lab.sim.trial.Salvaging.put;
+import static org.deskfarm.lab.sim.trial.Salvaging.wipeSeats;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A file that the catalogue has lost, and that waits a long time to be brought back. */
+class UnnamedRepairTest {
+  private static final long BETWEEN_FAULTS_MILLIS = 45_000;
+
+  @EverySeed
+  void itOutlivesAllItsHoldersDisksIfTheyFailInTurn(long seed) {
+    outlivesItsHolders(
+        seed,
+        3,
+        pc -> {
+          pc.crash();
+          pc.replaceDisk(new ObjectDisk(pc.disk.id + 1));
+          pc.start();
+        });
+  }
+
+  @EverySeed
+  void itOutlivesAllItsHoldersIfTheyLeaveInTurn(long seed) {
+    outlivesItsHolders(seed, 2, Pc::crash);
+  }
+
+  private static void outlivesItsHolders(long seed, int copies, Consumer<Pc> fault) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    List<Long> put = put(scene, "/put", 1);
+    office.runFor(CALM_MILLIS);
+    wipeSeats(office);
+    office.pcs.forEach(Pc::start);
+    var admin = new Rescuer(office);
+    assertThat(admin.recover()).isPresent();
+
+    for (Pc holder : office.contents.holders(put.getFirst())) {
+      office.runFor(BETWEEN_FAULTS_MILLIS);
+      fault.accept(holder);
+    }
+    office.runFor(BETWEEN_FAULTS_MILLIS);
+
+    assertThat(office.contents.holders(put.getFirst()))
+        .filteredOn(Pc::up)
+        .hasSizeBetween(copies, copies + 1);
+    admin.salvage(false);
+    assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
+  }
+}
