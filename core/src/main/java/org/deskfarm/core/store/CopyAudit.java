@@ -5,8 +5,9 @@ import java.util.List;
 import org.deskfarm.core.env.Loop;
 
 /**
- * Slowly has the copies of every chunk compared. A holder has no key, so its own scrub passes a copy
- * that has good checksums and other bytes, and repair would in time make all the copies from it.
+ * Slowly has the copies of every chunk compared. A holder has no key, so its own scrub passes a
+ * copy that has good checksums and other bytes, and repair would in time make all the copies from
+ * it.
  */
 final class CopyAudit {
   /** A new leader has more pressing work. */

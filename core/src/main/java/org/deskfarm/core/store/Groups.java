@@ -69,8 +69,8 @@ final class Groups {
   }
 
   /**
-   * Gives the survivors of broken and doubted groups new parity, and frees any dead chunks. A group whose
-   * survivors are short of copies waits, since it may be what can still rebuild them.
+   * Gives the survivors of broken and doubted groups new parity, and frees any dead chunks. A group
+   * whose survivors are short of copies waits, since it may be what can still rebuild them.
    */
   void regroup(Predicate<Group> sound) {
     replan(mendable().filter(sound).toList());

@@ -13,7 +13,8 @@ import org.deskfarm.format.wire.StoreOrder;
 
 /**
  * Has holders try their copies of an object with its key, once a reader has met one that doesn't
- * open, or copies have been found to differ. The key is the catalogue's and never the reader's, so nobody's word can condemn a copy.
+ * open, or copies have been found to differ. The key is the catalogue's and never the reader's, so
+ * nobody's word can condemn a copy.
  */
 final class SealChecks {
   /** In chunks and names: a few milliseconds of work. */

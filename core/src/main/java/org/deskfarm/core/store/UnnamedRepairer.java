@@ -140,7 +140,8 @@ final class UnnamedRepairer {
   /** It could not read its copy, or could not get one. */
   void failed(Member member, long id) {
     Rescue rescue = underway.get(id);
-    if (rescue != null && member.equals(rescue.step == Step.READING ? rescue.source : rescue.target)) {
+    if (rescue != null
+        && member.equals(rescue.step == Step.READING ? rescue.source : rescue.target)) {
       underway.remove(id);
     }
   }
@@ -219,7 +220,8 @@ final class UnnamedRepairer {
 
   private void copyIfLinksAreFree(Rescue rescue) {
     Member target = requireNonNull(rescue.target);
-    OptionalDouble millis = repairer.bookRescue(new Budget.Flow(rescue.source, target, rescue.size));
+    OptionalDouble millis =
+        repairer.bookRescue(new Budget.Flow(rescue.source, target, rescue.size));
     rescue.deadline = loop.now() + PATIENCE_MILLIS + 4 * (long) millis.orElse(0);
     if (millis.isPresent()) {
       rescue.step = Step.COPYING;

@@ -28,7 +28,8 @@ final class UnnamedSurvey {
   /** Nobody knows what absent peers hold. While there are any, only a last copy is too few. */
   List<Found> next() {
     List<Member> present = members.everyReconciled();
-    long slices = 1 + present.stream().mapToLong(each -> each.strays.size()).sum() / COPIES_PER_SLICE;
+    long slices =
+        1 + present.stream().mapToLong(each -> each.strays.size()).sum() / COPIES_PER_SLICE;
     long slice = surveys++ % slices;
     Long2ObjectMap<Found> found = new Long2ObjectLinkedOpenHashMap<>();
     for (Member member : present) {

@@ -14,8 +14,8 @@ import org.deskfarm.format.wire.StoreOrder;
 
 /**
  * Has holders read their copies through. Rot goes unseen until then, so nothing that could give an
- * object's bytes is given up on the strength of other copies that have not just passed here.
- * Copies that pass their checksums but differ from each other have not passed.
+ * object's bytes is given up on the strength of other copies that have not just passed here. Copies
+ * that pass their checksums but differ from each other have not passed.
  */
 final class Witnesses {
   private static final long PATIENCE_MILLIS = 30_000;
@@ -85,7 +85,13 @@ final class Witnesses {
     }
     readings
         .computeIfAbsent(id, _ -> new ArrayList<>())
-        .add(new Reading(id, new ArrayList<>(readers), new LongArraySet(), readBy + PATIENCE_MILLIS, verdict));
+        .add(
+            new Reading(
+                id,
+                new ArrayList<>(readers),
+                new LongArraySet(),
+                readBy + PATIENCE_MILLIS,
+                verdict));
   }
 
   /** {@code digest} is 0 if the reader's release gives none. */
