@@ -22,5 +22,5 @@ one, and is tried again with the key. It is deleted only once three others have 
 
 **Cost.** A holder has a doubted object's key in memory. `fsck`, and a put that checks what is stored, hash each copy.
 
-**What remains.** Such a copy counts until a reader or `fsck` meets it, and again if its holder restarts before it is replaced. `fsck` can't tell if all the
-present copies are wrong alike. It reports, but doesn't mend, copies that differ in the trash or in a job's data; at first it hid those, as a tester found. Parity that was built from one stays wrong; a rebuild from it fails its checks, and gives no wrong bytes.
+**What remains.** Such a copy still counted until something read it, and parity that was built from it stayed wrong. [A second fix](unread_copy_with_bad_seal_counts.md) saw to both.
+`fsck` can't tell if all the present copies are wrong alike. It reports, but doesn't itself mend, copies that differ in the trash or in a job's data; at first it hid those, as a tester found.

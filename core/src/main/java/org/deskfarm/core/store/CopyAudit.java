@@ -13,7 +13,8 @@ final class CopyAudit {
   /** A new leader has more pressing work. */
   static final long FIRST_REST_MILLIS = Duration.ofMinutes(5).toMillis();
 
-  static final long SHORTEST_PASS_MILLIS = Duration.ofMinutes(10).toMillis();
+  /** A small store is gone through in this time, less the share of its rows that is parity. */
+  static final long SMALL_PASS_MILLIS = Duration.ofMinutes(10).toMillis();
 
   /** On average, for each present disk: an eighth of its scrub. */
   private static final double BYTES_PER_MILLI = 1_000;
@@ -22,12 +23,17 @@ final class CopyAudit {
   private static final int CHUNKS_PER_TICK = 4;
 
   private static final int ROWS_PER_TICK = 1_000;
+  private static final long TICK_MILLIS = 100;
 
   private final Loop loop;
   private final ObjectTable table;
   private final Members members;
   private final Witnesses witnesses;
-  private long nextAt;
+
+  /**
+   * It is counted down by ticks, so a leader that wakes from a long sleep doesn't begin at once.
+   */
+  private double restMillis = FIRST_REST_MILLIS;
 
   /** It begins anywhere, since a leader may not last for a whole pass. */
   private int row = -1;
@@ -37,17 +43,15 @@ final class CopyAudit {
     this.table = table;
     this.members = members;
     this.witnesses = witnesses;
-    nextAt = loop.now() + FIRST_REST_MILLIS;
   }
 
-  /** To be called while no job runs. */
+  /** To be called at each tick while no job runs. */
   void tick() {
-    long now = loop.now();
-    if (now < nextAt || table.count() == 0) {
+    restMillis = Math.max(0, restMillis - TICK_MILLIS);
+    if (restMillis > 0 || table.count() == 0) {
       return;
     }
     row = row < 0 ? loop.random().nextInt(table.rows()) : row;
-    double rest = 0;
     int begun = 0;
     for (int rows = Math.min(ROWS_PER_TICK, table.rows()); rows > 0; rows--) {
       row = (row + 1) % table.rows();
@@ -55,13 +59,12 @@ final class CopyAudit {
       List<Member> readers = isChunk(id) ? members.reconciled(table.holders(id)) : List.of();
       if (readers.size() > 1 && witnesses.haveTime(readers)) {
         witnesses.read(id, readers, _ -> {});
-        rest += restAfter(table.size(id) * readers.size());
-        if (++begun == CHUNKS_PER_TICK || rest >= Duration.ofSeconds(1).toMillis()) {
+        restMillis += restAfter(table.size(id) * readers.size());
+        if (++begun == CHUNKS_PER_TICK || restMillis >= TICK_MILLIS) {
           break;
         }
       }
     }
-    nextAt = now + (long) rest;
   }
 
   private boolean isChunk(long id) {
@@ -75,7 +78,7 @@ final class CopyAudit {
 
   private double restAfter(long bytesRead) {
     return Math.max(
-        (double) SHORTEST_PASS_MILLIS / table.count(),
+        (double) SMALL_PASS_MILLIS / table.count(),
         bytesRead / (BYTES_PER_MILLI * members.reconciledCount()));
   }
 }

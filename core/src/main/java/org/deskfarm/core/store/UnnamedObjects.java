@@ -39,8 +39,8 @@ final class UnnamedObjects {
   }
 
   /**
-   * Refuses to give up these peers while a lost history's file may need them. Repair doesn't know
-   * unnamed objects, so {@code copies} others must be present already. A peer that is absent may
+   * Refuses to give up these peers while a lost history's file may need them. Repair doesn't hand
+   * unnamed objects over, so {@code copies} others must be present already. A peer that is absent may
    * have every copy of a file that nothing else shows.
    */
   void requireSpare(List<String> leaving, int copies) {

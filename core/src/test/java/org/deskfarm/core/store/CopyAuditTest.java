@@ -13,8 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies that have good checksums and other bytes. */
 class CopyAuditTest {
-  private static final long PASS_MILLIS =
-      CopyAudit.FIRST_REST_MILLIS + CopyAudit.SHORTEST_PASS_MILLIS;
+  private static final long PASS_MILLIS = CopyAudit.FIRST_REST_MILLIS + CopyAudit.SMALL_PASS_MILLIS;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -2,6 +2,7 @@ package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -373,6 +374,24 @@ class RepairTest {
     office.run(180_000);
     double fifth = 0.2 * bytesPerSecond * 180;
     assertThat((double) office.status().getRepairBytes()).isBetween(0.9 * fifth, fifth);
+  }
+
+  /** A copy keeps the pace at which it was ordered. */
+  @ParameterizedTest
+  @CsvSource({"true, 0.2", "false, 0.5"})
+  void whenAJobBeginsOrEndsTheShareChangesWithinOneCopy(boolean jobBegins, double share) {
+    double bytesPerSecond = FakeOffice.TRUNK_BITS_PER_SECOND / 8.0;
+    office.leader().shuffling(!jobBegins);
+    LongStream.range(0, 100).forEach(_ -> office.store(Purpose.FILE, office.peers.subList(0, 2)));
+    office.run(10_000);
+    long before = office.status().getRepairBytes();
+
+    office.leader().shuffling(jobBegins);
+    office.run(60_000);
+
+    // The copy that was under way, and the one that now is.
+    assertThat((double) office.status().getRepairBytes() - before)
+        .isCloseTo(share * bytesPerSecond * 60, within(2.5 * FakeOffice.CHUNK_BYTES));
   }
 
   @Test

@@ -1,0 +1,22 @@
+# Objects that waited for `admin recover` were not repaired
+
+**Found by** a model, as tester of recovery, as a lead. Another, as fixer, showed it.
+
+**How it showed.** In the simulator, the catalogue was lost and begun again, and a put was not yet brought back. Its five holders then lost their disks, 45 s apart. The put was gone.
+A file waits like that while one of its chunks is on a PC that is off, or while nobody has noticed that the seats were put back to a backup.
+
+**Cause.** Repair goes by the catalogue, which lists neither these objects nor their holders.
+
+**Fix.** `UnnamedSurvey` counts their copies in the present peers' inventories. `UnnamedRepairer` fetches the tag of one that is short, has the source read it and tell its size, puts the tag on another peer, reads it back, and orders the copy.
+It logs nothing and deletes nothing, so a step that is cut short is found again. Parity has no tag, and is passed over.
+
+| Option | Verdict |
+|---|---|
+| Enter the objects in the catalogue, with no name | It would take any peer's word for ids and sizes, and fill the seats' memory. Salvage, discarding and the tags' sweep all take the catalogue to mean "decided" |
+| Keep three present copies | Nobody knows what absent PCs hold, so every evening would copy a third of these objects, and nothing trims them. It is three while all PCs are present, and two otherwise |
+
+**Test.** `SalvageTest.anUnnamedFileOutlivesAllItsHoldersDisksIfTheyFailInTurn` and `andItsHoldersIfTheyLeaveInTurn`. Both fail without the fix, under all five seeds. The simulator's seeds from 4,000,000 run with it.
+
+**Cost.** Unnamed files may take more room until they are named or discarded, but none of a disk's last 15%. The copies take repair's usual share of the links, 16 at a time.
+
+**What remains.** A chunk that the catalogue still has in an unfinished put is repaired as such, and its new copies get no tag until it has a name again.
