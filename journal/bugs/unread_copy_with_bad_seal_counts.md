@@ -23,6 +23,7 @@
 | Compare before every copy and every sum | Two or three times the reading, for a put's protection too |
 
 **Test.** `CopyAuditTest`, whose five cases all fail without the fix. `OrdersTest` checks the digest, and `DiskFaultsTest` the report of a failed seal.
+On eight real peers, a forged copy that nobody read was replaced after five minutes, and the parity with it.
 
 **Cost.** Between jobs each disk reads up to 1 MB/s more, and the leader sends up to 160 orders a second. A reading before a trim is hashed. A doubted group has no parity until it is built again.
 

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.function.LongPredicate;
 
 /**
  * The leader's estimate of each object's {@link Demand}. It is derived from the catalogue, so a new
@@ -32,9 +31,6 @@ final class Demands {
   private final TrashedData trashed;
   private final LongSet read = new LongOpenHashSet();
   private final LongSet unloggedReads = new LongLinkedOpenHashSet();
-
-  /** The objects of which a client's answer awaits another present copy. */
-  LongPredicate awaited = _ -> false;
 
   private long outputsFrom;
   private long putsFrom;

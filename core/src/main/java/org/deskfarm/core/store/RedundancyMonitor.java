@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,10 @@ final class RedundancyMonitor {
   private final Balance balance;
   private final RepairQueue queue;
   private final Demands demands;
+
+  /** The objects of which a client's answer awaits another present copy. */
+  private final LongPredicate awaited;
+
   private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
   private final LinkedHashSet<Peer> suspectPeers = new LinkedHashSet<>();
   private final LinkedHashSet<Peer> justLeft = new LinkedHashSet<>();
@@ -48,7 +53,9 @@ final class RedundancyMonitor {
       Locator locator,
       Balance balance,
       Demands demands,
+      LongPredicate awaited,
       RepairQueue queue) {
+    this.awaited = awaited;
     this.demands = demands;
     this.catalogue = catalogue;
     this.members = members;
@@ -204,9 +211,7 @@ final class RedundancyMonitor {
       present = counted(holders, members::here);
     }
     Need need = new Health(kind, demand, present, holders.size(), wanted, cover).need(jobsDue);
-    if (need != Need.LAST_COPY
-        && demands.awaited.test(id)
-        && (present > 0 || locator.rebuildable(id))) {
+    if (need != Need.LAST_COPY && awaited.test(id) && (present > 0 || locator.rebuildable(id))) {
       return Need.AWAITED_COPY;
     }
     if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
@@ -222,10 +227,10 @@ final class RedundancyMonitor {
   /** A drain or a purge waits for copies that can be read, and absent holders may take days. */
   private boolean holdsUpARemoval(long id, int present) {
     Group group = table.group(id);
-    boolean awaited =
+    boolean needed =
         (present < COPIES && table.anyHolder(id, holder -> !holder.stays()))
             || (present == 0 && group != null && catalogue.holdings.groups.isBroken(group));
-    return awaited && (present > 0 || locator.rebuildable(id));
+    return needed && (present > 0 || locator.rebuildable(id));
   }
 
   private static int counted(List<Peer> holders, Predicate<Peer> test) {

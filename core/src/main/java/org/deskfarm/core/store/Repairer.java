@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Loop;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,7 @@ final class Repairer {
       Locator locator,
       Placer placer,
       Demands demands,
+      LongPredicate awaited,
       Function<Member, Reconciler> reconcilers) {
     this.demands = demands;
     this.loop = loop;
@@ -98,7 +100,8 @@ final class Repairer {
     this.reconcilers = reconcilers;
     table = catalogue.objects;
     targets = new RepairTargets(table, locator, placer);
-    inspector = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
+    inspector =
+        new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, awaited, queue);
     underway = new PendingRepairs(loop, table, inspector);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
     seals = new SealChecks(catalogue, locator);

@@ -53,10 +53,16 @@ final class ReplicaReports implements SessionManager.Listener, Holdings.Watcher 
     atLevelTwo = catalogue.rules.atLeast(2);
     this.moreCopiesCount = moreCopiesCount;
     tagger = new Tagger(catalogue, sessionManager, members, recorder, this::suspect);
-    demands.awaited = tagger.shortfalls::awaitsACopyOf;
     repairer =
         new Repairer(
-            recorder.loop(), catalogue, members, locator, placer, demands, this::reconciler);
+            recorder.loop(),
+            catalogue,
+            members,
+            locator,
+            placer,
+            demands,
+            tagger.shortfalls::awaitsACopyOf,
+            this::reconciler);
     unnamedRepairer =
         new UnnamedRepairer(recorder.loop(), catalogue, members, placer, tagger.reader, repairer);
   }

@@ -40,8 +40,8 @@ final class UnnamedObjects {
 
   /**
    * Refuses to give up these peers while a lost history's file may need them. Repair doesn't hand
-   * unnamed objects over, so {@code copies} others must be present already. A peer that is absent may
-   * have every copy of a file that nothing else shows.
+   * unnamed objects over, so {@code copies} others must be present already. A peer that is absent
+   * may have every copy of a file that nothing else shows.
    */
   void requireSpare(List<String> leaving, int copies) {
     if (!catalogue.rules.atLeast(2)) {
@@ -99,10 +99,11 @@ final class UnnamedObjects {
   }
 
   private static LongStream strays(Catalogue catalogue, Member member) {
-    return member
-        .strays
-        .longStream()
-        .filter(id -> catalogue.leases.isUndecided(id) && !catalogue.objects.contains(id));
+    return member.strays.longStream().filter(id -> isUnnamed(catalogue, id));
+  }
+
+  static boolean isUnnamed(Catalogue catalogue, long id) {
+    return catalogue.leases.isUndecided(id) && !catalogue.objects.contains(id);
   }
 
   private static void answer(Call call, TagPage page) {

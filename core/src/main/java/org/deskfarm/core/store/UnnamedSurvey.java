@@ -27,6 +27,9 @@ final class UnnamedSurvey {
 
   /** Nobody knows what absent peers hold. While there are any, only a last copy is too few. */
   List<Found> next() {
+    if (!catalogue.leases.anyUndecided()) {
+      return List.of();
+    }
     List<Member> present = members.everyReconciled();
     long slices =
         1 + present.stream().mapToLong(each -> each.strays.size()).sum() / COPIES_PER_SLICE;
@@ -47,6 +50,6 @@ final class UnnamedSurvey {
   }
 
   boolean isUnnamed(long id) {
-    return catalogue.leases.isUndecided(id) && !catalogue.objects.contains(id);
+    return UnnamedObjects.isUnnamed(catalogue, id);
   }
 }
