@@ -123,6 +123,8 @@ public final class Access {
 
   /** Starts to copy the peer's data elsewhere. */
   public void drain(String peer) throws IOException, InterruptedException {
+    // That may be refused, and a drain can't be undone.
+    stillNeeded(peer);
     ask(AccessRequest.newBuilder().setDrain(peer));
   }
 

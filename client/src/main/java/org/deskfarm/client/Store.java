@@ -120,9 +120,10 @@ public final class Store {
     for (NamedFile file : names.openForCheck(remote).getFilesList()) {
       Comparison.objectsOf(file).forEach(id -> paths.put(id, file.getPath()));
     }
+    List<Contact> present = presentPeers(requests, remote);
     boolean wholeStore = Paths.names(remote).isEmpty();
     CopyCheck check =
-        wholeStore ? transfers.checkPeers(presentPeers()) : transfers.checkCopies(paths.keySet());
+        wholeStore ? transfers.checkPeers(present) : transfers.checkCopies(paths.keySet());
     FsckReport.Builder report = names.fsck(remote, check.unreached()).toBuilder();
     Set<Long> damaged =
         check.damaged().stream().map(DamagedCopy::object).collect(toCollection(HashSet::new));
@@ -158,7 +159,12 @@ public final class Store {
     return report.build();
   }
 
-  private List<Contact> presentPeers() throws IOException, InterruptedException {
+  /**
+   * A new leader gives its status at once, but holds a check back until the peers have found it.
+   */
+  static List<Contact> presentPeers(Requests requests, String remote)
+      throws IOException, InterruptedException {
+    new Names(requests).fsck(remote);
     return Cluster.status(requests).getPeersList().stream()
         .filter(peer -> peer.getPresence() == Presence.PRESENT)
         .map(peer -> peer.getInfo().getContact())

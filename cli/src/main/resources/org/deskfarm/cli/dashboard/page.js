@@ -191,7 +191,7 @@ function advise(advice, holders) {
   return names.length === 0 ? [] : [element('p', 'advice', element('b', '', advice), names.slice(0, NAMED).join(', ') + more)];
 }
 
-const destroyed = problem => problem.endsWith('no copy is left');
+const destroyed = problem => /no copy is left(, unless on a PC that .*)?$/.test(problem);
 
 function showInputs(checked, total) {
   const notes = checked.flatMap(([path, input]) => input.refusal ? [input.refusal] : [

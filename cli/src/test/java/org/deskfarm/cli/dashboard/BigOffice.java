@@ -106,7 +106,10 @@ final class BigOffice implements Server.Source {
     var input = new JsonObject();
     input.addProperty("chunks", 9);
     input.addProperty("unreachable", 1);
-    input.add("problems", JsonOption.strings(List.of("/may.csv can't be read: no copy is left")));
+    String problem =
+        "/may.csv can't be read: no copy is left, unless on a PC that `peer list --state lost`"
+            + " shows";
+    input.add("problems", JsonOption.strings(List.of(problem)));
     var inputs = new JsonObject();
     if (dataLost) {
       inputs.add("/", input);

@@ -1,6 +1,7 @@
 package org.deskfarm.core.store;
 
 import org.deskfarm.format.wire.StoreReply;
+import org.jspecify.annotations.Nullable;
 
 /** An answer that goes through the chunks of some files, a bounded number on each page. */
 abstract class FilePages implements Pages.Answer {
@@ -13,6 +14,9 @@ abstract class FilePages implements Pages.Answer {
   private final FileList files;
   private int file;
   private int chunk;
+
+  /** The file that a page ended in, as it was then. A kept state may lose runs meanwhile. */
+  private @Nullable PackedManifest begun;
 
   FilePages(FileList files) {
     this.files = files;
@@ -37,15 +41,17 @@ abstract class FilePages implements Pages.Answer {
   @Override
   public final StoreReply.Builder next() {
     for (int room = CHUNKS_PER_PAGE; room > 0 && file < files.count(); room--) {
-      PackedManifest manifest = files.manifest(file);
+      PackedManifest manifest = begun == null ? files.manifest(file) : begun;
       int end = Math.min(manifest.chunkCount(), chunk + room);
       String path = files.path(file);
       add(path, manifest, chunk, end);
       room -= end - chunk + (path.length() + manifest.headBytes()) / BYTES_PER_CHUNK;
       chunk = end;
+      begun = manifest;
       if (end == manifest.chunkCount()) {
         file++;
         chunk = 0;
+        begun = null;
       }
     }
     return page();

@@ -59,7 +59,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private final ReplicaReports replicaReports;
   private final Decisions decisions;
   private final MemoryLimit memory;
-  final Demands demands;
+  private final Demands demands;
   private long tickedAt;
   private long unloggedMillis;
   private boolean everSettled;

@@ -2,6 +2,7 @@ package org.deskfarm.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.deskfarm.format.wire.BeginPut;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,10 @@ class AwaitedCopiesTest {
     office.run(2_000);
     int lease = office.begin(BeginPut.newBuilder().setPath("/new")).getLease();
     long chunk = office.send(lease, 0, 1).getFirst();
-    office.leader().demands.awaited = id -> id == chunk && office.holders(id).size() < 4;
+    office.peers.forEach(peer -> peer.offersToKeepTags = true);
+    office.holders(chunk).getFirst().offersToKeepTags = false;
+    office.run(1_000);
+    assertThat(office.leader().readyToCommit(1, LongStream.of(chunk))).isFalse();
 
     office.run(5_000);
 

@@ -39,6 +39,10 @@ final class FakePeer {
   final Set<Long> setAside = new HashSet<>();
 
   boolean answersVerify = true;
+
+  /** It only offers, and passes over every order about them. */
+  boolean offersToKeepTags;
+
   PeerInfo info;
   long freeBytes = 100_000_000_000L;
 
@@ -154,7 +158,7 @@ final class FakePeer {
           setAside(StoreEvent.newBuilder().setDamaged(id).setFailedSeal(true));
         }
       }
-      case TAGS -> throw new AssertionError("it never offered to keep tags");
+      case TAGS -> assertThat(offersToKeepTags).as("it offered to keep tags").isTrue();
       case KIND_NOT_SET -> throw new AssertionError("an empty order");
     }
   }
@@ -229,6 +233,9 @@ final class FakePeer {
               .setInventoryDigest(digest)
               .setFreeBytes(freeBytes)
               .setSetAside(setAside.size());
+      if (offersToKeepTags) {
+        state.setTagsDigest(0);
+      }
       if (diskBytes > 0) {
         long used = disk.size() * FakeOffice.CHUNK_BYTES;
         state.setUsedBytes(used).setFreeBytes(diskBytes - used);

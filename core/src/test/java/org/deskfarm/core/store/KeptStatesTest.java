@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.EmptyTrash;
+import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.Winner;
@@ -56,23 +58,7 @@ class KeptStatesTest {
 
   @Test
   void aStateMayLoseItsRunsWhileTheLeaderIsReadingItInTheTrash() {
-    office.put("/in", 1);
-    var state = KeptState.newBuilder();
-    long content = office.catalogue.select(List.of("/in")).files().manifest(0).start();
-    state.addFilesBuilder().setContent(content).setSplits(1);
-    Winner.Builder map = state.addMapsBuilder();
-    map.getTaskBuilder().addSplits(0);
-    List<Long> runs = new ArrayList<>();
-    long first = ObjectIds.first(office.catalogue.openLease());
-    while (runs.size() < TrashedData.CHUNKS_PER_TICK + 10) {
-      runs.add(first + runs.size());
-      StoredObject run = office.write(runs.getLast(), office.peers);
-      office.catalogue.add(run, Purpose.MAP_OUTPUT);
-      map.getOutputBuilder().addRunsBuilder().setObject(run.getObject());
-    }
-    office.catalogue.states().reserve("/state", 1, ANN.name());
-    office.catalogue.states().publish("/state", state.build());
-    runs.forEach(office.catalogue::release);
+    long first = keepState(TrashedData.CHUNKS_PER_TICK + 10);
     var trashed = new TrashedData(office.catalogue.names.trash, office.catalogue.objects);
 
     office.catalogue.names.remove(Remove.newBuilder().setPath("/state").build(), ANN);
@@ -81,5 +67,40 @@ class KeptStatesTest {
     office.catalogue.names.remove(Remove.newBuilder().setPath("/in").setPurge(true).build(), ANN);
     trashed.tick();
     assertThat(trashed.contains(first)).isFalse();
+  }
+
+  @Test
+  void orBetweenTwoPagesOfACheck() {
+    keepState(FilePages.CHUNKS_PER_PAGE + 10);
+    StoreReply first = office.ask(StoreRequest.newBuilder().setFsck(Fsck.getDefaultInstance()));
+    assertThat(first.hasMore()).isTrue();
+
+    office.purge("/in");
+    StoreReply last = office.ask(StoreRequest.newBuilder().setNextPage(first.getMore()));
+
+    assertThat(last.hasMore()).isFalse();
+    assertThat(last.getFsck().getUnreachable()).isZero();
+  }
+
+  /** Of the one file {@code /in}. Returns its first run. */
+  private long keepState(int runCount) {
+    office.put("/in", 1);
+    var state = KeptState.newBuilder();
+    long content = office.catalogue.select(List.of("/in")).files().manifest(0).start();
+    state.addFilesBuilder().setContent(content).setSplits(1);
+    Winner.Builder map = state.addMapsBuilder();
+    map.getTaskBuilder().addSplits(0);
+    List<Long> runs = new ArrayList<>();
+    long first = ObjectIds.first(office.catalogue.openLease());
+    while (runs.size() < runCount) {
+      runs.add(first + runs.size());
+      StoredObject run = office.write(runs.getLast(), office.peers);
+      office.catalogue.add(run, Purpose.MAP_OUTPUT);
+      map.getOutputBuilder().addRunsBuilder().setObject(run.getObject());
+    }
+    office.catalogue.states().reserve("/state", 1, ANN.name());
+    office.catalogue.states().publish("/state", state.build());
+    runs.forEach(office.catalogue::release);
+    return first;
   }
 }
