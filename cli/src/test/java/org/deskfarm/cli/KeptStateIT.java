@@ -14,6 +14,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** What each release left on a cluster's disks, kept by {@code tools/keep-state}, opens whole. */
 final class KeptStateIT {
+  /** These read some input by other rules, so nothing that their maps made may be used. */
+  private static final List<String> READ_BY_OTHER_RULES =
+      List.of("deskfarm-0.1.0.tar.gz", "deskfarm-0.2.0.tar.gz");
+
   @TempDir Path folder;
 
   static List<Path> archives() throws IOException {
@@ -25,6 +29,7 @@ final class KeptStateIT {
   @ParameterizedTest
   @MethodSource("archives")
   void filesTrashUsersAndJobsAreAllThere(Path archive) throws Exception {
+    boolean mapsAreVoid = READ_BY_OTHER_RULES.contains(archive.getFileName().toString());
     tool("tar", "-xzf", archive);
     try (Farm farm = Farm.start(folder, 6)) {
       farm.ok("trash", "restore", "/trashed.txt");
@@ -38,8 +43,9 @@ final class KeptStateIT {
       assertThat(farm.ok("job", "list").out()).containsPattern("committed.*nightly");
 
       Deskfarm.Result resumed = farm.ok("job", "wait", expected("unfinished-job"), "--json");
-      // Earlier releases read some input by other rules, so their maps are made again.
-      assertThat(resumed.number("finished_maps_rerun")).isPositive();
+      if (mapsAreVoid) {
+        assertThat(resumed.number("finished_maps_rerun")).isPositive();
+      }
       assertThat(farm.ok("cat", "/lines").out().strip()).isEqualTo(expected("lines"));
 
       if (Files.exists(folder.resolve("expected/failed-job"))) {
@@ -61,7 +67,9 @@ final class KeptStateIT {
               "--incremental",
               "/state",
               "--json");
-      assertThat(again.number("reused_input_bytes")).isZero();
+      if (mapsAreVoid) {
+        assertThat(again.number("reused_input_bytes")).isZero();
+      }
       farm.ok("run", "risk", "--input", "/files/claims", "--output", "/plain", "--reducers", 2);
       assertThat(farm.lines("/plain")).isEqualTo(farm.lines("/risk"));
       assertThat(farm.lines("/again")).isEqualTo(farm.lines("/risk"));
