@@ -14,3 +14,11 @@ Each was tried in a test or in the simulator, and none on real processes.
 | A put of a million files holds up others | Shown: its last part takes 5.5 s of the seat's thread, with the JVM's quick compiler alone, and a purge 0.4 s. The other parts take 11 ms at most. It costs only time, so it was left |
 | The estimate of a seat's memory is too low | Measured on a heap, with 400,000 chunks. A running job takes 40 bytes a chunk, and is weighed at 37. A stored chunk is weighed at 201, and takes 153 on a leader that has them all queued for repair, and 47 in each of up to two snapshots. So it can be a fifth too low, which the reserve has to cover. No seat was run out of memory |
 | A majority of wrong clocks sets the dates | Shown: three of five that were 200 days ahead dated a change so, and the dates were right again once the clocks were. The office has no better source of time, and expires no data by it. A move to new subnets was not tried |
+
+## Read, and left
+
+| Suspicion | Why it was left |
+|---|---|
+| A rotted byte in `store/disk` stops its peer at every start | So it does, by reading. The message names the file, nothing is deleted, and the PC counts as absent. A damaged label can't be told from a newer release's |
+| Over 40 long listings at once push out each other's cursors | The client starts again, and then fails with the cause. No listing is cut short |
+| JDK 25.0.0 to 25.0.2 can leave a virtual thread parked for good (JDK-8369227), as the Parquet library's makers have seen | It is a hang in the JDK. The README names 25.0.3, on which the tests ran. The earlier ones weren't tried |

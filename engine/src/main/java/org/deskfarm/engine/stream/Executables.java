@@ -1,5 +1,6 @@
 package org.deskfarm.engine.stream;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
@@ -27,6 +28,22 @@ final class Executables {
   /** For scripts that have no "#!" line. */
   private static final Map<String, String> INTERPRETERS =
       Map.of("py", "python3", "r", "Rscript", "sh", "sh", "pl", "perl", "rb", "ruby");
+
+  /** What only Bash understands, and a plain shell gets wrong without failing the script. */
+  private static final Pattern BASH_SYNTAX =
+      Pattern.compile(
+          """
+          (?: ^ | ; | [&]{2}\\h | \\b(?:if|elif|while|until|then|else|do)\\h ) [\\h!]*  # a command starts
+          (?: \\[\\[\\h
+            | \\[\\h [^\\]\\n]* \\h==\\h
+            | \\(\\( [^()\\n]* \\)\\)
+            | let\\h+ \\w+ [-+]?=
+            | source\\h+ [\\w./$"]
+            | echo\\h+ -e\\h )
+          | \\$'\\\\[tn]
+          | \\{\\d+\\.\\.\\d+}
+          """,
+          Pattern.COMMENTS | Pattern.MULTILINE);
 
   private final Path workingFolder;
   private final String searchPath;
@@ -83,7 +100,12 @@ final class Executables {
       String line = start.substring(2).lines().findFirst().orElse("");
       return SPACES.splitAsStream(line).filter(word -> !word.isEmpty()).toList();
     }
-    return Stream.ofNullable(INTERPRETERS.get(extension(script.toString()))).toList();
+    String extension = extension(script.toString());
+    if (extension.equals("sh")
+        && BASH_SYNTAX.matcher(Files.readString(script, ISO_8859_1)).find()) {
+      return List.of("bash");
+    }
+    return Stream.ofNullable(INTERPRETERS.get(extension)).toList();
   }
 
   private Optional<String> installed(String program) {

@@ -215,6 +215,39 @@ class StreamingContractTest {
     assertThat(job.mapper("./map.sh").run(0)).containsExactly("found\t1\n");
   }
 
+  /** Debian's {@code sh} gives each of these another meaning, and exits with status 0. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "if [[ $line = x ]]; then cat table; fi",
+        "if [ \"$line\" == x ]; then cat table; fi",
+        "n=0; (( n += 1 )); if [ $n = 1 ]; then cat table; fi",
+        "n=0; let n=n+1; if [ $n = 1 ]; then cat table; fi",
+        "echo 'f=table' >settings\nsource ./settings\ncat ${f:-/dev/null}",
+        "echo -e 'found\\t1'",
+        "echo found$'\\t'1",
+        "for n in {1..1}; do printf 'found\\t%s\\n' $n; done"
+      })
+  void aScriptThatNamesNoShellAndIsWrittenForBashGetsBash(String body) throws IOException {
+    job.input("x\n").ship("map.sh", "read line\n" + body + "\n").ship("table", "found\t1\n");
+    assertThat(job.mapper("map.sh").run(0)).containsExactly("found\t1\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "grep '^[[:alpha:]]$' | awk '$1 == \"x\"' >/dev/null",
+        "n=$(( (1 + 2) * 3 )); cat >/dev/null # let [[ this ]] be",
+        "grep -E 'a|((b))' | python3 -c '\nsource = 1\n((1, 2), 3)'",
+        "sed 's/x$//' | grep -v 'y$' >/dev/null"
+      })
+  void anyOtherStillGetsSh(String body) throws IOException {
+    Files.writeString(folder.resolve("plain.sh"), body);
+    assertThat(
+            new Executables(folder, System.getenv("PATH")).resolve(List.of("plain.sh")).getFirst())
+        .endsWith("/sh");
+  }
+
   @Test
   void aTaskCannotChangeTheNextTasksFiles() throws IOException {
     job.input("/in/a", "1\n2\n", 2)
