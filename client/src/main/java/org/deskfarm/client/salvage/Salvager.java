@@ -89,6 +89,7 @@ public final class Salvager {
   private final Requests requests;
   private final Opener opener;
   private final Map<Long, List<Copy>> holders = new HashMap<>();
+  private final List<String> searched = new ArrayList<>();
   private final Jigsaw jigsaw = new Jigsaw();
   private final SortedSet<String> doubts = new TreeSet<>();
   private final SortedSet<String> unreadable = new TreeSet<>();
@@ -116,8 +117,9 @@ public final class Salvager {
     List<String> absent = new ArrayList<>();
     var status = Request.newBuilder().setStatus(StatusRequest.getDefaultInstance());
     for (PeerStatus peer : requests.ask(status).getStatus().getPeersList()) {
-      if (!peer.getRemoved() && !(peer.getPresence() == Presence.PRESENT && search(peer))) {
-        absent.add(peer.getInfo().getContact().getName());
+      if (!peer.getRemoved()) {
+        boolean toldAll = peer.getPresence() == Presence.PRESENT && search(peer);
+        (toldAll ? searched : absent).add(peer.getInfo().getContact().getName());
       }
     }
     Jigsaw.Solution solution = jigsaw.solve(holders::containsKey, awaited());
@@ -160,7 +162,7 @@ public final class Salvager {
           "nothing was discarded, since %d objects may belong to whole files, but all their tags were passed over. With --trust-revoked, what a revoked PC sealed comes back to be checked. To give them up, switch off: %s"
               .formatted(distrusted.size(), String.join(", ", holdersOf(distrusted))));
     }
-    ask(StoreRequest.newBuilder().setDiscardUnnamed(true));
+    ask(StoreRequest.newBuilder().setDiscardUnnamed(true).addAllSearched(searched));
   }
 
   private List<String> holdersOf(Set<Long> objects) {

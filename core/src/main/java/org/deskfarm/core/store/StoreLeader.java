@@ -126,7 +126,10 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case RESTORE -> change(call, record.setRestore(request.getRestore()));
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
       case SALVAGE -> change(call, record.setSalvage(request.getSalvage()));
-      case DISCARD_UNNAMED -> change(call, record.setDiscardUnnamed(true));
+      case DISCARD_UNNAMED -> {
+        replicaReports.tagger.unnamed.requireSearched(Set.copyOf(request.getSearchedList()));
+        change(call, record.setDiscardUnnamed(true));
+      }
       case UNNAMED -> replicaReports.tagger.unnamed.list(request.getUnnamed(), call);
       case ARRIVED -> queries.arrived(request.getArrived(), call);
       case LIST -> queries.list(request.getList(), call);

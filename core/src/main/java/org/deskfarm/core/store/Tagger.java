@@ -35,7 +35,7 @@ final class Tagger {
     courier = new TagCourier(catalogue, recorder);
     reader = new TagReader(catalogue, recorder);
     sweep = new TagSweep(catalogue, members, recorder, courier, reader);
-    unnamed = new UnnamedObjects(catalogue, members, reader);
+    unnamed = new UnnamedObjects(catalogue, sessionManager, members, reader);
     shortfalls = new Shortfalls(catalogue.objects, members, courier, repair);
     confirmations = new Confirmations(catalogue, recorder, courier, shortfalls);
   }

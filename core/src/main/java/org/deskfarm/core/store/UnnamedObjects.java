@@ -7,10 +7,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.roster.Call;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.format.wire.ListUnnamed;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreReply;
@@ -18,11 +22,16 @@ import org.deskfarm.format.wire.TagPage;
 
 /** Tells an administrator of the objects that a lost history may have named, with their tags. */
 final class UnnamedObjects {
+  private static final int NAMED = 10;
+
   private final Catalogue catalogue;
+  private final SessionManager sessionManager;
   private final Members members;
   private final TagReader reader;
 
-  UnnamedObjects(Catalogue catalogue, Members members, TagReader reader) {
+  UnnamedObjects(
+      Catalogue catalogue, SessionManager sessionManager, Members members, TagReader reader) {
+    this.sessionManager = sessionManager;
     this.catalogue = catalogue;
     this.members = members;
     this.reader = reader;
@@ -76,15 +85,9 @@ final class UnnamedObjects {
     if (holder == null || !holder.reconciled) {
       throw silent(request.getPeer());
     }
-    // The catalogue may have a put as unfinished that the lost history went on to commit.
-    LongStream unfinished =
-        catalogue
-            .objects
-            .objectsOf(holder.peer, Kind.UNCOMMITTED)
-            .filter(catalogue.leases::isUndecided);
     LongList objects =
         LongArrayList.toList(
-            LongStream.concat(strays(catalogue, holder), unfinished)
+            heldBy(holder)
                 .filter(id -> request.getAfter() == 0 || id > request.getAfter())
                 .sorted());
     if (objects.isEmpty()) {
@@ -96,6 +99,48 @@ final class UnnamedObjects {
           page -> answer(call, page),
           () -> call.answer(Reply.newBuilder().setRefusal(silent(holder.name()).toMessage())));
     }
+  }
+
+  /**
+   * Refuses a discard whose search passed over a PC that may be running. To a new leader, every PC
+   * seems absent at first.
+   */
+  void requireSearched(Set<String> searched) {
+    List<String> missed =
+        Stream.concat(
+                catalogue.peers.all().stream().map(Peer::name),
+                sessionManager.present().stream().map(Session::name))
+            .distinct()
+            .filter(name -> !searched.contains(name) && mayHaveMoreToTell(name))
+            .limit(NAMED)
+            .toList();
+    if (!missed.isEmpty()) {
+      throw new Refused(
+          UNAVAILABLE,
+          "nothing was discarded, since the search missed PCs that have only just come or gone: %s. Run this again in a minute"
+              .formatted(String.join(", ", missed)));
+    }
+  }
+
+  private boolean mayHaveMoreToTell(String name) {
+    Peer peer = catalogue.peers.named(name);
+    Member member = peer == null ? null : members.reconciled(peer);
+    if (member != null) {
+      return heldBy(member).findAny().isPresent();
+    }
+    return peer == null
+        || sessionManager.session(name) != null
+        || !(peer.lost || (peer.away && sessionManager.settled()));
+  }
+
+  /** The catalogue may have a put as unfinished that the lost history went on to commit. */
+  private LongStream heldBy(Member holder) {
+    LongStream unfinished =
+        catalogue
+            .objects
+            .objectsOf(holder.peer, Kind.UNCOMMITTED)
+            .filter(catalogue.leases::isUndecided);
+    return LongStream.concat(strays(catalogue, holder), unfinished);
   }
 
   private static LongStream strays(Catalogue catalogue, Member member) {

@@ -18,6 +18,7 @@ import static org.deskfarm.lab.sim.trial.Salvaging.wipeSeats;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Move;
@@ -27,6 +28,8 @@ import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that every log and every keeper's copy has lost, while their holders live. */
 class SalvageTest {
@@ -150,6 +153,35 @@ class SalvageTest {
     assertThatThrownBy(() -> admin.salvage(true)).hasMessageContaining("--trust-revoked");
     office.runFor(CALM_MILLIS);
     admin.distrustsTags = false;
+    admin.salvage(true);
+
+    assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingIsDiscardedIfTheSearchMissedHoldersThatRun(boolean backInTime) {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Long> put = put(scene, "/put", 1);
+    List<Pc> late = office.contents.holders(put.getFirst());
+    Rescuer admin = loseCatalogue(office, late);
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+    late.forEach(Pc::leave);
+    office.runFor(500);
+    Requests slowly =
+        request -> {
+          if (backInTime && request.getStore().hasDiscardUnnamed()) {
+            late.forEach(Pc::start);
+            office.runFor(CALM_MILLIS);
+          }
+          return admin.ask(request);
+        };
+
+    assertThatThrownBy(() -> admin.salvage(true, slowly)).hasMessageContaining("search missed");
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
     admin.salvage(true);
 
     assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
