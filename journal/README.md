@@ -50,7 +50,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Keeping a majority](seat-moves.md) through the storm
 - [Letting a restarted seat keep its log](readmission.md)
 - [Keepers](keepers.md): making an acknowledged change outlive every seat
-- [Tags](tags.md): making a file outlive the keepers too, [telling that a put is whole](rings.md), and [seeds that recover](recovery-seeds.md)
+- [Tags](tags.md): making a file outlive the keepers too, [telling a client only then](confirmations.md), [telling that a put is whole](rings.md), and [seeds that recover](recovery-seeds.md)
 - [Leaders that are half broken](sick-leaders.md): wrong clocks, closed ports, long actions and new addresses
 - [Sessions](sessions.md): one rule for every late or repeated message
 - [A job's input](job-input.md), by reference, and what fits in a seat

@@ -34,4 +34,4 @@ A commit whose ring closes comes back in one step. The whole files of any other 
 - A put of which no tag is found leaves no trace, so a folder that many puts filled may lack some.
 - If the only link at hand leads to a file that was purged, the commit passes for incomplete.
 - The stale tag of a purged put, on a PC that was off, can hold back the folder that it was in.
-- A ring that was sealed for files in `/recovered-incomplete` or `/recovering-ID` can meet older links, if the catalogue is lost a second time. They may then close a ring that is not whole.
+- If the catalogue is lost again while a commit's tags are being sealed anew, [its files come back as incomplete](bugs/second_loss_shows_half_a_folder.md).

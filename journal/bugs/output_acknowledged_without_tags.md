@@ -1,11 +1,15 @@
-# An output can be reported with fewer than three tagged copies (open)
+# An output was reported with fewer than three tagged copies
 
 **Found by** a model, while fixing [the same for puts](holder_absent_at_commit_has_no_tag.md).
 
 **How it showed.** In the simulator every disk failed to write tags, the job was reported committed, and then every catalogue was destroyed.
 
-**Cause.** A job's answer waits for tags and further copies only until nothing has gone forward for 3 s, and for copies only in the minute after its commit.
+**Cause.** A job's answer waited for tags only until nothing had gone forward for 3 s. It didn't wait at all if the output had been moved, or in `job list`.
 
-**Why it is open.** The answer is the job's status. Holding it back would make `job status` and `job wait` exit 3 for as long as the disks are full. A fix needs a state between running and committed, which the log and every client would have to learn. It was not tried.
+**Fix.** [One rule for every answer](../confirmations.md). A job commits only with three working holders of each part, and then shows as running, with a named stall, until they have its tags.
 
-**Test.** `ConfirmationsTest.anOutputIsReportedOnlyOnceItsHoldersHaveTags`, expected to fail.
+**Test.** In `ConfirmationsTest`: `anOutputIsReportedOnlyOnceItsHoldersHaveTags`, `anOutputThatIsMovedWaitsAllTheSame`, `aJobCommitsOnlyOnceEachPartHasThreePresentHolders` and `aJobWhosePartIsLostBeforeItHasTagsFails`.
+
+**Cost.** A job stalls while no third PC can take a copy or a tag.
+
+**Wrong guess.** This was thought to need a new job state, which every client would have to learn.

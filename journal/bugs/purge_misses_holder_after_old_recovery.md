@@ -1,4 +1,4 @@
-# A purge misses a holder after a recovery from before the upgrade (open)
+# A purge missed a holder after a recovery from before the upgrade
 
 **Found by** a model, while fixing [the general case](purged_file_returns_after_recovery.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** Files from before level 2 have no commit number, so their tags name the lost history's first era, which this catalogue never had.
 
-**Why it is open.** The same tag could be of a file that was committed after the backup, under a lease number that restored seats have used again. Deleting on it would trade this for a loss. Purge the file again when it shows below `/recovered`.
+**Fix.** The catalogue remembers the objects of such a file when it is purged, and no tag outweighs that. Deleting on the tag alone was rejected: it could be of a later file, under a lease number that restored seats have used again.
 
-**Test.** `LostHistoriesTest.aPurgeAfterARecoveryFromBeforeAnUpgradeReachesAnAbsentHolder`, expected to fail.
+**Test.** `LostHistoriesTest.aPurgeAfterARecoveryFromBeforeAnUpgradeReachesAnAbsentHolder`.
+
+**Cost.** A seat keeps 8 to 20 bytes for each chunk that an earlier release stored and that has been purged, of the 300 that the purge frees.

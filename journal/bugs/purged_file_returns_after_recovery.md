@@ -6,7 +6,7 @@
 
 **Cause.** The holder's tag is of the lost history, so its object is doubted and kept, though this catalogue purged it.
 
-**Fix.** A tag carries the era of its file's commit, not of its sealing. A history that has the commit knows the object, whoever sealed the tag. A file from before feature level 2 counts as of the first era, so [one case is left](purge_misses_holder_after_old_recovery.md).
+**Fix.** A tag carries the era of its file's commit, not of its sealing. A history that has the commit knows the object, whoever sealed the tag. A file from before feature level 2 counts as of the first era, and [needs more](purge_misses_holder_after_old_recovery.md).
 
 **Test.** `LostHistoriesTest.aPurgeAfterARecoveryReachesAnAbsentHolder`, and `aPurgeReachesAnAbsentHolderAfterAllSeatsWerePutBackToABackup` for its twin with no recovery.
 

@@ -10,4 +10,4 @@
 
 **Test.** `AcknowledgementsTest.withOneOfThreeOffAPutWaitsButOtherRequestsDoNot`.
 
-**Cost.** With only two PCs on, `put --replace` of a name that exists can wait and exit 3, where it was refused with 1. A leader of 0.2.0 ignores the mark.
+**Cost.** A leader of 0.2.0 ignores the mark.
