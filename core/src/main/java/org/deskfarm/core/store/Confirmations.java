@@ -112,14 +112,13 @@ final class Confirmations {
     if (wait == null || !isStalled(wait)) {
       return reported.build();
     }
-    LongSet lacking = wait.errand.lacking();
-    if (lacking.longStream().anyMatch(catalogue.holdings::isLost)) {
+    if (wait.errand.lacksALostObject()) {
       reported
           .setState(JobState.FAILED)
           .setFailure("every copy of a part of its output was lost as it was being committed")
           .setNotRetryable("remove " + job.getOutput() + ", which lacks that part");
     } else {
-      reported.getStallBuilder().setObstacle(shortfalls.explain(lacking));
+      reported.getStallBuilder().setObstacle(shortfalls.explain(wait.errand.lacking()));
     }
     return reported.build();
   }

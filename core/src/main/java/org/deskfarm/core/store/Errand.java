@@ -73,6 +73,11 @@ final class Errand {
     return lacking == null ? LongSet.of() : lacking;
   }
 
+  /** What has been purged since the last round is not lost. */
+  boolean lacksALostObject() {
+    return lacking().longStream().filter(this::isHeld).anyMatch(catalogue.holdings::isLost);
+  }
+
   void giveUp() {
     lack(LongSet.of());
   }
