@@ -66,6 +66,24 @@ final class JobsIT {
   }
 
   @Test
+  void filesWithNoRecordsChangeNoAnswer() throws Exception {
+    farm.ok("gen", "claims", "sparse", "--size", "20kB");
+    Path input = folder.resolve("sparse");
+    List<String> expected = RiskOracle.answer(input);
+    Files.createFile(input.resolve("empty.csv"));
+    new GZIPOutputStream(Files.newOutputStream(input.resolve("empty.csv.gz"))).close();
+    farm.ok("put", "sparse", "/sparse");
+
+    farm.ok("run", "risk", "--input", "/sparse", "--output", "/sparse-risk");
+    farm.ok("run", "risk", "--input", "/sparse", "--output", "/kept", "--incremental", "/state");
+    farm.ok("stream", "--input", "/sparse/empty.csv", "--output", "/nothing", "--mapper", "cat");
+
+    assertThat(farm.lines("/sparse-risk")).isEqualTo(expected);
+    assertThat(farm.lines("/kept")).isEqualTo(expected);
+    assertThat(farm.lines("/nothing")).isEmpty();
+  }
+
+  @Test
   void manyMapsShareOneGzipFileUnlessItIsDamagedOrWasPutPackedOnly() throws Exception {
     farm.ok("gen", "claims", "plain", "--size", "24MB");
     Path plain = Files.createDirectory(folder.resolve("one-file"));

@@ -65,7 +65,7 @@ public final class Splits {
     List<Chunk> own = chunksOf(manifest, chunks, index, kind);
     boolean endsFile =
         index + own.size() == chunks.size()
-            && (own.size() == 1 || firstRecord(own.getLast(), kind) < 0);
+            && (own.size() <= 1 || firstRecord(own.getLast(), kind) < 0);
     Split.Builder split =
         Split.newBuilder()
             .setKey(manifest.getKey())
