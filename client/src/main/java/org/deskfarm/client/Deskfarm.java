@@ -71,7 +71,9 @@ public final class Deskfarm implements AutoCloseable {
   public void read(String remote, OutputStream out) throws IOException, InterruptedException {
     ask(
         () -> {
-          cluster.store().cat(List.of(remote), new InterruptibleOutput(out));
+          try (var interruptible = new InterruptibleOutput(out)) {
+            cluster.store().cat(List.of(remote), interruptible);
+          }
           return remote;
         });
   }

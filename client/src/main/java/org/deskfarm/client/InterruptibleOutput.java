@@ -1,17 +1,31 @@
 package org.deskfarm.client;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Writes on a virtual thread, where an interrupt ends a write that a socket is blocked in, by
  * closing the socket. A platform thread would stay in it. No call returns before its write has.
  */
 final class InterruptibleOutput extends OutputStream {
+  private static final int LINGER_SECONDS = 2;
+
   private final OutputStream stream;
+
+  /** One for all writes: a {@code PipedInputStream} fails once its last writer has ended. */
+  private final ThreadPoolExecutor thread =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          LINGER_SECONDS,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofVirtual().factory());
 
   InterruptibleOutput(OutputStream stream) {
     this.stream = stream;
@@ -32,19 +46,28 @@ final class InterruptibleOutput extends OutputStream {
     perform(stream::flush);
   }
 
-  private static void perform(Crew.Task step) throws IOException {
-    var failure = new AtomicReference<@Nullable Throwable>();
-    // Closing passes an interrupt on, and waits all the same.
-    try (var thread = Executors.newVirtualThreadPerTaskExecutor()) {
-      thread.execute(
-          () -> {
-            try {
-              step.run();
-            } catch (Throwable e) {
-              failure.set(e);
-            }
-          });
+  /** Leaves the stream open, and the thread a moment in which a pipe's owner can close that. */
+  @Override
+  public void close() {
+    thread.allowCoreThreadTimeOut(true);
+  }
+
+  private void perform(Crew.Task step) throws IOException {
+    try {
+      thread
+          .submit(
+              () -> {
+                step.run();
+                return step;
+              })
+          .get();
+    } catch (ExecutionException e) {
+      Crew.rethrow(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      // This passes the interrupt on, and waits all the same.
+      thread.close();
+      throw new InterruptedIOException("interrupted");
     }
-    Crew.rethrow(failure.get());
   }
 }

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -39,12 +42,32 @@ class InterruptibleOutputTest {
   }
 
   @Test
+  void aPipesReaderMayRunAheadOfTheWrites() throws Exception {
+    try (var far = new PipedInputStream();
+        var near = new PipedOutputStream(far);
+        var out = new InterruptibleOutput(near)) {
+      out.write('a');
+      assertThat(far.read()).isEqualTo('a');
+      var next = new FutureTask<Integer>(far::read);
+      Thread.ofPlatform().daemon().start(next);
+      Thread.sleep(200);
+
+      out.write('b');
+      out.flush();
+
+      assertThat(next.get()).isEqualTo((int) 'b');
+    }
+  }
+
+  @Test
   void aWriteThatIgnoresItIsWaitedFor() throws IOException {
     var written = new ByteArrayOutputStream();
+    Thread caller = Thread.currentThread();
     var slow =
         new FilterOutputStream(written) {
           @Override
           public void write(byte[] bytes, int offset, int length) {
+            caller.interrupt();
             long end = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(100);
             while (System.nanoTime() - end < 0) {
               Thread.onSpinWait();
@@ -52,9 +75,12 @@ class InterruptibleOutputTest {
             written.write(bytes, offset, length);
           }
         };
-    Thread.currentThread().interrupt();
 
-    new InterruptibleOutput(slow).write('x');
+    try (var out = new InterruptibleOutput(slow)) {
+      out.write('x');
+    } catch (InterruptedIOException _) {
+      // Unless the write had ended before the caller ran again.
+    }
 
     assertThat(Thread.interrupted()).isTrue();
     assertThat(written.size()).isOne();
