@@ -3,6 +3,7 @@ package org.deskfarm.engine.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Currency;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -282,7 +283,7 @@ final class RowFilter {
       return true;
     }
     List<String> values = Header.values(splitter);
-    if ((endsLikeSubtotal(Text.of(values.get(field))) || TOTAL.matcher(values.get(field)).matches())
+    if ((isSubtotal(values.get(field), field) || TOTAL.matcher(values.get(field)).matches())
         && !Allowance.TOTALS.isIn(options)
         && !values.get(field).equals(name(field))
         && values.stream().skip(field + 1).anyMatch(HeaderCheck::isFigure)
@@ -291,6 +292,25 @@ final class RowFilter {
       throw total(splitter.window, splitter.start(field + 1));
     }
     return false;
+  }
+
+  /**
+   * "Temporary Total" is a kind of injury, so the ending is not enough. Either the first rows have
+   * the group, or the user has left out another such row and this label is no common value.
+   */
+  private boolean isSubtotal(String label, int column) {
+    if (header.sample().isEmpty() || !endsLikeSubtotal(Text.of(label))) {
+      return false;
+    }
+    List<String> first =
+        header.sample().stream()
+            .filter(row -> column < row.size())
+            .map(row -> row.get(column))
+            .toList();
+    return first.contains(label.substring(0, label.lastIndexOf(' ')))
+        || (Collections.frequency(first, label) <= 1
+            && options.getSkipPrefixesList().stream()
+                .anyMatch(prefix -> endsLikeSubtotal(Text.of(prefix.replaceFirst("\\W+$", "")))));
   }
 
   /** Advises the row's text up to here, which must be enough to tell it from data. */

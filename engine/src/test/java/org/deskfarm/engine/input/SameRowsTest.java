@@ -49,9 +49,7 @@ class SameRowsTest {
         "Total,550,roof and gutters of the hall|total of other rows",
         ",Total,550|total of other rows",
         "All,15000000000,|data",
-        "Fire Total,550,|total of other rows",
-        "\"2024 Ergebnis\",550,|total of other rows",
-        ",Fire Total,550|total of other rows",
+        "Temporary Total,550,|data",
         "Gesamtergebnis,550,|total of other rows",
         "Total général,550,|total of other rows",
         "Fire Total,550,refinery|data",
@@ -159,6 +157,33 @@ class SameRowsTest {
             rows(
                 "name,code\n" + first + "\nBell,10115\nCole,20095\n", options().setHasHeader(true)))
         .hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Fire Total", "\"Fire Ergebnis\""})
+  void aSubtotalIsRefusedHoweverLongItsGroup(String label) throws IOException {
+    var file = new StringBuilder("claim,paid,note\n");
+    for (int row = 0; row < 60_000; row++) {
+      file.append(row == 50_000 ? label + ",9,\n" : "Fire," + row * 7919 % 1000 + ",roof\n");
+    }
+    StoredFile stored = StoredFile.put(folder, file.toString().getBytes(UTF_8), 22_000_000);
+
+    assertThat(outcome(stored.sources(CSV_ROWS, 2))).contains("line 50002", "total of other rows");
+  }
+
+  @Test
+  void soIsALaterGroupsOnceTheFirstIsLeftOut() {
+    String file = "a,b\n" + "Fire,1\n".repeat(70) + "Fire Total,70\nHome,2\nHome Total,2\n";
+
+    assertThatThrownBy(() -> rows(file, options().addSkipPrefixes("Fire Total,")))
+        .hasMessageContaining("--skip-prefix 'Home Total,'");
+  }
+
+  @Test
+  void aCategoryMayEndInTotal() throws IOException {
+    String file = "a,b\nTemporary Total,1\nFatal,5\nTemporary Total,2\nGrand Total,8\n";
+
+    assertThat(rows(file, options().addSkipPrefixes("Grand Total,"))).hasSize(3);
   }
 
   @Test
