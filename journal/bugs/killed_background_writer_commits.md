@@ -16,4 +16,4 @@ What remains is the script's own doing: a shell without `pipefail` that reports 
 
 **Test.** `ScriptRunTest.aWriterThatFailsAfterItsScriptHasEndedFailsTheAttempt` and `aPipelineIsNotBelievedIfThePcKilledSomethingForMemory`. The second gives the count itself: no real kill for memory was staged.
 
-**Cost.** When the owner's browser is killed for memory, the scripts that were running on that PC run again. A writer such as `grep` that ends late with status 1 now fails the attempt, as it would if it were the mapper.
+**Cost.** When the owner's browser is killed for memory, the scripts that were running on that PC run again. A writer that ends late with an error now fails the attempt, as it would if it were the mapper.

@@ -16,7 +16,7 @@
 
 | Loses records | Is sound | What the system sees |
 |---|---|---|
-| `exec > >(filter)`, which crashes before the script ends | `tee >(grep X)`, with no match | A child reads a pipe and exits with 1. The shell collects that status, and exits with 0 |
+| `exec > >(filter)`, which crashes before the script ends | `tee >(grep X && date)`, with no match | A child reads a pipe and exits with 1. The shell collects that status, and exits with 0 |
 | `work &`, which fails before it writes | A heartbeat that ends with 1 once its script has gone | An orphan holds the output, and exits with 1 |
 
 One that wrote before the script's end, or beside others that succeed, is judged like the second row, since a pipe doesn't say whose its bytes are. Failing them all [was tried, and failed sound jobs](heartbeat_fails_whole_output.md).
@@ -24,4 +24,4 @@ A script that waits for each process that it starts, or uses a pipeline with `pi
 
 **Test.** `ScriptRunTest.aWriterThatFailsAfterItsScriptHasEndedFailsTheAttempt` and `aHeartbeatIsNotBlamedForWhatOthersWrote`. `everyWriterInTheBackgroundIsJudged` is expected to fail.
 
-**Cost.** A few more system calls for each read of a script's output. A `grep` with no match that outlives its script fails the attempt when it feeds a filter, as it already did when it came last.
+**Cost.** A few more system calls for each read of a script's output. A background process whose error [does no harm](grep_with_no_match_fails_job.md) must be waited for.

@@ -188,6 +188,11 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public String programName(ProcessHandle process) {
+    return read(proc(process, "comm")).strip();
+  }
+
+  @Override
   public long outOfMemoryKills() {
     return figure(Path.of("/proc/vmstat"), "oom_kill");
   }

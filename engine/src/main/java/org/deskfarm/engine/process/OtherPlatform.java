@@ -123,6 +123,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public String programName(ProcessHandle process) {
+    return "";
+  }
+
+  @Override
   public long outOfMemoryKills() {
     return 0;
   }

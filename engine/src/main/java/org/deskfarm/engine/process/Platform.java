@@ -117,6 +117,9 @@ public interface Platform {
   /** What tells the pipe at one of a process's descriptors from others; empty if none is known. */
   Optional<String> pipeAt(ProcessHandle process, int descriptor);
 
+  /** The name of the program that a process runs, until it is cleared away; empty if not known. */
+  String programName(ProcessHandle process);
+
   /** How many processes the system has killed for lack of memory; 0 if it doesn't say. */
   long outOfMemoryKills();
 

@@ -31,15 +31,16 @@ record ExitStatus(int value) {
     return value == KILLED_BY_SIGNAL + SIGPIPE;
   }
 
-  TaskException failure(String subject) throws InterruptedException {
+  TaskException failure(String subject, String advice) throws InterruptedException {
     ProcessTree.allowForDeparture(value);
     String message = subject + " exited with status " + value;
     if (NOT_FOUND.contains(value)) {
       return new TaskException(
-          Blame.HOST, message + ": a program that it calls is missing here, or can't be run.");
+          Blame.HOST,
+          message + ": a program that it calls is missing here, or can't be run." + advice);
     }
     return new TaskException(
         Blame.PROGRAM,
-        message + (isSignal() ? " (signal " + (value - KILLED_BY_SIGNAL) + ")." : "."));
+        message + (isSignal() ? " (signal " + (value - KILLED_BY_SIGNAL) + ")." : ".") + advice);
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.OutputPipe;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
@@ -24,6 +25,22 @@ import org.deskfarm.engine.process.ProcessTree;
  */
 final class Leftovers {
   private static final long PAUSE_NANOS = 250_000;
+
+  /** These answer "no" with status 1, and have 2 for trouble. */
+  private static final Set<String> ANSWERING =
+      Set.of("grep", "egrep", "fgrep", "zgrep", "rg", "diff", "cmp");
+
+  private record Ending(String program, ExitStatus status) {
+    boolean isAnswer() {
+      return status.value() == 1 && ANSWERING.contains(program);
+    }
+
+    TaskException failure(String subject) throws InterruptedException {
+      return status.failure(
+          subject + " left a process writing its output, which",
+          " That was %s. If it does no harm, have the script wait for it.".formatted(program));
+    }
+  }
 
   private final ProcessFamily family;
   private final StreamingSettings settings;
@@ -65,39 +82,41 @@ final class Leftovers {
    */
   void judge(String subject, Duration patience, Runnable watch)
       throws IOException, InterruptedException {
-    String culprit = subject + " left a process writing its output, which";
     boolean othersWrote =
         filters.isEmpty() && family.outputBytes() > writtenBefore + OutputPipe.UNCOUNTED_BYTES;
     long deadline = System.nanoTime() + patience.toNanos();
-    List<ExitStatus> failures = new ArrayList<>();
+    List<Ending> failures = new ArrayList<>();
     for (ProcessHandle each : all) {
       boolean filter = filters.contains(each);
       if (!filter && !othersWrote && !lasting.contains(each)) {
         continue;
       }
-      var status = new ExitStatus(await(each, deadline));
+      Ending ending = await(each, deadline);
+      ExitStatus status = ending.status();
       if (ProcessTree.wasTerminated(status.value())) {
         // So a script stops a server that it started. But so, too, a PC leaves.
         ProcessTree.allowForDeparture(status.value());
         watch.run();
-      } else if (status.isFailure(settings) && !status.isBrokenPipe()) {
+      } else if (status.isFailure(settings) && !status.isBrokenPipe() && !ending.isAnswer()) {
         if (filter || (status.isSignal() && lasting.contains(each))) {
-          throw status.failure(culprit);
+          throw ending.failure(subject);
         }
-        failures.add(status);
+        failures.add(ending);
       }
     }
     if (othersWrote && !failures.isEmpty() && failures.size() == all.size()) {
-      throw failures.getFirst().failure(culprit);
+      throw failures.getFirst().failure(subject);
     }
   }
 
-  private static int await(ProcessHandle process, long deadline) {
-    OptionalInt ended = Platform.CURRENT.exitStatus(process);
-    while (ended.isEmpty() && process.isAlive() && System.nanoTime() - deadline < 0) {
+  private static Ending await(ProcessHandle process, long deadline) {
+    while (true) {
+      String program = Platform.CURRENT.programName(process);
+      OptionalInt ended = Platform.CURRENT.exitStatus(process);
+      if (ended.isPresent() || !process.isAlive() || System.nanoTime() - deadline >= 0) {
+        return new Ending(program, new ExitStatus(ended.orElse(0)));
+      }
       LockSupport.parkNanos(PAUSE_NANOS);
-      ended = Platform.CURRENT.exitStatus(process);
     }
-    return ended.orElse(0);
   }
 }

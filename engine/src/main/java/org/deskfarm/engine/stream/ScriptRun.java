@@ -99,7 +99,7 @@ final class ScriptRun {
       errorReader.join();
       pumps.check();
       if (failed) {
-        throw status.failure(subject);
+        throw status.failure(subject, "");
       }
       reader.join();
       feeder.join();

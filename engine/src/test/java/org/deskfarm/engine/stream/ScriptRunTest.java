@@ -136,6 +136,13 @@ class ScriptRunTest {
     assertThat(linesOf(script, () -> 0)).hasSize(30_000);
   }
 
+  @ParameterizedTest
+  @EnabledOnOs(OS.LINUX)
+  @ValueSource(strings = {"sleep 1 | grep ERROR | cat &", "sleep 1 | grep ERROR &"})
+  void aGrepThatFindsNothingHasNotFailed(String monitor) throws Exception {
+    assertThat(linesOf(monitor + " echo whole", () -> 0)).containsExactly("whole");
+  }
+
   @Test
   @EnabledOnOs(OS.LINUX)
   void aGrepThatHoldsLinesBackFailsTheAttempt(@TempDir Path folder) throws Exception {
