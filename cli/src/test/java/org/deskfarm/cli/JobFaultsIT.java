@@ -96,18 +96,27 @@ final class JobFaultsIT {
       job.holdReducers(HeldJob.REDUCERS - 2);
       job.submit();
       Set<Integer> sleepers = new TreeSet<>();
-      for (String task : List.of("map-0", "reduce-" + (HeldJob.REDUCERS - 2))) {
-        sleep(farm, job.awaitHost(task), sleepers);
-        job.release(task);
-      }
-      sleep(farm, farm.leader(), sleepers);
+      sleep(farm, job.awaitHost("map-0"), sleepers);
+      job.release("map-0");
+      String reduce = "reduce-" + (HeldJob.REDUCERS - 2);
+      int reducer = job.awaitHost(reduce);
+      List<Long> outputs = mapOutputs(farm, job);
+      sleep(farm, reducer, sleepers);
+      job.release(reduce);
+      int leader = farm.leader();
+      sleepers.add(leader);
+      // The fourth promise has a job wait two minutes for a run that only sleepers hold.
+      Farm.eventually(
+          "every output has a copy that stays awake",
+          () -> outputs.stream().noneMatch(output -> sleepers.containsAll(farm.holders(output))));
+      sleep(farm, leader, sleepers);
       job.awaitReducers(HeldJob.REDUCERS - 1);
 
       if (beforeTheCommit) {
         wake(farm);
         farm.refused("ls", "/output");
       }
-      job.finish();
+      assertThat(job.finish().getFigures().getFinishedMapsRerun()).isZero();
       String committed = farm.ok("cat", "/output").out();
       if (!beforeTheCommit) {
         wake(farm);

@@ -33,6 +33,40 @@ class NeedlessRerunsTest {
         .isZero();
   }
 
+  @EverySeed
+  void holdersThatSleepOnAreAwaitedForTwoMinutesAndNoLonger(long seed) {
+    var scene = new Scene(seed, 20);
+    scene.office.runFor(60_000);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 6));
+    scene.awaitWinners(job, false, 1);
+    long sleptAt = scene.office.now();
+
+    scene.office.contents.holders(firstRun(scene, job)).forEach(pc -> pc.sleep(false));
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isPositive();
+    assertThat(scene.office.now() - sleptAt).isBetween(120_000L, 150_000L);
+  }
+
+  /** The floor may have no other PC to take the copy. */
+  @EverySeed
+  void aLastCopyIsRescuedSoThatItsHolderMaySleepToo(long seed) {
+    var scene = new Scene(seed, new Office.Plan(7, 2, 2, 0), 12);
+    Office office = scene.office;
+    long job = scene.submit(scene.job(Code.Kind.RANDOM, 10_000, 6));
+    scene.awaitWinners(job, false, 1);
+    long run = firstRun(scene, job);
+    List<Pc> holders = office.contents.holders(run);
+
+    for (Pc holder : holders) {
+      holder.sleep(false);
+      office.runFor(5_000);
+    }
+
+    long sleptAt = office.now();
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
+    assertThat(office.now() - sleptAt).isLessThan(60_000);
+  }
+
   /** The trunk carries this output in some seconds. */
   @EverySeed
   void aFloorThatGoesHomeTakesNoFinishedPartOfAModestOutput(long seed) {
@@ -92,6 +126,10 @@ class NeedlessRerunsTest {
     assertThat(scene.awaitEnd(job).getFigures().getFinishedMapsRerun())
         .as("finished maps that ran again")
         .isZero();
+  }
+
+  private static long firstRun(Scene scene, long job) {
+    return Books.objects(scene.winners(job, false).getFirst()).getFirst();
   }
 
   private static String floor(Pc pc) {
