@@ -93,7 +93,8 @@ final class Backups {
     String floor = worker.session.floor();
     boolean sameFloor = floor.equals(late.worker.session.floor());
     if (Standstills.stuck(late, context.now())) {
-      return !sameFloor || bands.workingFloors() == context.floorBit(floor);
+      return (!sameFloor || bands.workingFloors() == context.floorBit(floor))
+          && !costs.waitsForUntried(worker, late.task);
     }
     return sameFloor
         || job.history.inputBytes() < SMALL_INPUT_BYTES

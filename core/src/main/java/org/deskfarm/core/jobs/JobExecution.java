@@ -126,8 +126,9 @@ final class JobExecution implements Winners.Listener {
       throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
     }
     MapOutputFeed feed = feeds.get(request.getBand());
+    boolean trusted = planner.trusted(reader, context.now());
     feed.noteWanted(request)
-        .forEach(winner -> losses.needed(winner, request.getBand(), context.now()));
+        .forEach(winner -> losses.wanted(winner, request.getBand(), trusted, context.now()));
     if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
       losses.allNeeded(request.getBand(), context.now());
     }
@@ -308,7 +309,10 @@ final class JobExecution implements Winners.Listener {
     // Holders may still be on their way to a leader that is new.
     List<TaskName> lost = context.sessionManager.settled() ? due : List.of();
     Predicate<Attempt> excused = awaitsMaps(losses.anyNeeded());
-    discardAll(standstills.review(attempts.values(), excused)::contains);
+    for (Attempt stuck : standstills.review(attempts.values(), excused)) {
+      planner.madeWay(stuck);
+      discard(stuck);
+    }
     planner.review(attempts.values(), lost, excused);
     if ((attempts.isEmpty() && !planner.stranded().isEmpty())
         || (context.sessionManager.settled() && !JobStatusView.obstacle(this, context).isEmpty())) {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.Timing;
 import org.deskfarm.core.store.ObjectLocations;
+import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
@@ -119,8 +120,18 @@ final class LostOutputs {
         .forEach(range -> allNeeded(job.shuffle.bandOf(range).getNumber(), now));
   }
 
-  /** A reduce needs the map's run for this band. Returns whether the output is in reach. */
-  boolean needed(Winner winner, int band, long now) {
+  /**
+   * A reader could not fetch the map's run for this band. Unless the job trusts that reader, that
+   * says nothing about holders that are present.
+   */
+  void wanted(Winner map, int band, boolean trusted, long now) {
+    if (trusted || Tasks.objects(map.getOutput()).stream().anyMatch(id -> absent(map, id))) {
+      needed(map, band, now);
+    }
+  }
+
+  /** Returns whether the output is in reach. */
+  private boolean needed(Winner winner, int band, long now) {
     boolean readable = readable(winner);
     if (!readable) {
       lose(winner, now).neededUntil.put(band, now + NEED_LASTS_MILLIS);
@@ -211,21 +222,21 @@ final class LostOutputs {
 
   private List<Long> missed(Loss loss, long now) {
     TaskOutput output = loss.winner.getOutput();
-    Stream<Long> needed;
     if (output.getRunsCount() == 0) {
-      needed = now < loss.neededUntil.get(0) ? Tasks.objects(output).stream() : Stream.empty();
-    } else {
-      needed =
-          output.getRunsList().stream()
-              .filter(
-                  run ->
-                      now
-                          < Math.max(
-                              loss.neededUntil.get(run.getBand()),
-                              bandNeededUntil.get(run.getBand())))
-              .map(run -> run.getObject().getId());
+      return now < loss.neededUntil.get(0) ? unreadable(loss.winner).toList() : List.of();
     }
-    return needed.filter(id -> outOfReach(loss.winner, id)).toList();
+    return output.getRunsList().stream()
+        .filter(run -> missed(loss, run, now))
+        .map(run -> run.getObject().getId())
+        .toList();
+  }
+
+  /** A run with a present holder is given up only once a reader has tried for it. */
+  private boolean missed(Loss loss, MapOutput run, long now) {
+    long object = run.getObject().getId();
+    return now < loss.neededUntil.get(run.getBand())
+        ? outOfReach(loss.winner, object)
+        : now < bandNeededUntil.get(run.getBand()) && absent(loss.winner, object);
   }
 
   private Loss lose(Winner winner, long now) {
@@ -244,11 +255,17 @@ final class LostOutputs {
     return Tasks.objects(winner.getOutput()).stream().filter(id -> outOfReach(winner, id));
   }
 
-  /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */
   private boolean outOfReach(Winner winner, long object) {
-    return (winner.getKeptFrom() == 0 && doubted.isEmpty())
-        ? !store.readable(object)
+    return doubted.isEmpty()
+        ? absent(winner, object)
         : store.presentHolders(object).stream().allMatch(doubted::containsKey);
+  }
+
+  /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */
+  private boolean absent(Winner winner, long object) {
+    return winner.getKeptFrom() == 0
+        ? !store.readable(object)
+        : store.presentHolders(object).isEmpty();
   }
 
   /** By band, until when something is needed. */

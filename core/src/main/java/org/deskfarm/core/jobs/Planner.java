@@ -238,7 +238,7 @@ final class Planner {
     }
     if (search == Search.LOCAL) {
       TaskName urgent = urgent(worker);
-      urgent = urgent == null && trusted(worker, now) ? purity.next(worker) : urgent;
+      urgent = urgent == null && trusted(worker.name(), now) ? purity.next(worker) : urgent;
       if (urgent != null) {
         return urgent;
       }
@@ -246,14 +246,14 @@ final class Planner {
     int perSlot =
         speculator.mapsAreShort() || reducing() ? SHORT_ATTEMPTS_PER_SLOT : ATTEMPTS_PER_SLOT;
     // Reduces may be waiting for the very maps that are pending or late, so they keep neither out.
-    if (search == Search.ANYWHERE && reducing() && trusted(worker, now)) {
+    if (search == Search.ANYWHERE && reducing() && trusted(worker.name(), now)) {
       TaskName map = backup(worker, task -> !task.hasRange());
       if (map != null) {
         return map;
       }
     }
     long attempts = worker.attempts.stream().filter(this::keepsOut).count();
-    if (attempts >= (long) perSlot * worker.slots() || !trusted(worker, now)) {
+    if (attempts >= (long) perSlot * worker.slots() || !trusted(worker.name(), now)) {
       return null;
     }
     if (search == Search.ANYWHERE && fetchingBytes(worker) > BUSY_PORT_BYTES) {
@@ -382,6 +382,11 @@ final class Planner {
     }
   }
 
+  /** It stood still, so other peers are offered its task first. */
+  void madeWay(Attempt attempt) {
+    blocklist.gaveUp(Tasks.key(attempt.task), attempt.worker.name());
+  }
+
   private void retry(Attempt attempt) {
     // If a rival is at work, a retry could start after that one has won.
     if (attempt.replaces == 0 && !contested(attempt.task)) {
@@ -399,7 +404,7 @@ final class Planner {
   void review(Collection<Attempt> attempts, List<TaskName> lost, Predicate<Attempt> excused) {
     long now = context.now();
     Set<WorkerState> fit = new LinkedHashSet<>(context.crews.of(job));
-    fit.removeIf(worker -> !trusted(worker, now));
+    fit.removeIf(worker -> !trusted(worker.name(), now));
     bands.review(fit);
     if (!job.shuffle.laidOut()) {
       return;
@@ -472,8 +477,8 @@ final class Planner {
   }
 
   /** When every peer is banned, the fault is not theirs. */
-  private boolean trusted(WorkerState worker, long now) {
-    return !blocklist.banned(worker.name(), now)
+  boolean trusted(String peer, long now) {
+    return !blocklist.banned(peer, now)
         || context.crews.of(job).stream().allMatch(any -> blocklist.banned(any.name(), now));
   }
 

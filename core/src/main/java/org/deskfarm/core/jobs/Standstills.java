@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.Replication;
@@ -45,6 +47,12 @@ final class Standstills {
   /** By floor, the PCs on which an attempt has been stuck since one last succeeded there. */
   private final Map<String, Set<String>> stuckOn = new HashMap<>();
 
+  /** By reduce, when two attempts at it first stood still. */
+  private final Map<TaskName, Long> stillSince = new HashMap<>();
+
+  /** The floor of the last attempt that succeeded. */
+  private String lastSuccessOn = "";
+
   Standstills(Job job, SchedulerContext context, LostOutputs losses) {
     this.job = job;
     this.context = context;
@@ -70,7 +78,7 @@ final class Standstills {
    *
    * @param excused those that wait for input which no other attempt could get either
    */
-  Set<Attempt> review(Collection<Attempt> attempts, Predicate<Attempt> excused) {
+  List<Attempt> review(Collection<Attempt> attempts, Predicate<Attempt> excused) {
     long now = context.now();
     boolean nowhereToStore =
         context.store.outOfRoom() || context.sessionManager.present().size() < Replication.COPIES;
@@ -87,11 +95,11 @@ final class Standstills {
             .add(attempt.worker.name());
       }
     }
-    Set<Attempt> makingWay = new HashSet<>();
+    List<Attempt> makingWay = new ArrayList<>();
     for (List<Attempt> rivals : byTask.values()) {
       if (rivals.size() > 1) {
         makingWay.add(rivals.getFirst());
-        doubtHolders(rivals);
+        doubtHolders(rivals, now);
       }
     }
     return makingWay;
@@ -102,7 +110,9 @@ final class Standstills {
    * where its rival is stuck, and has not been the only one.
    */
   List<Session> failingFloors(Attempt success, Collection<Attempt> attempts) {
-    stuckOn.remove(success.worker.session.floor());
+    stillSince.remove(success.task);
+    lastSuccessOn = success.worker.session.floor();
+    stuckOn.remove(lastSuccessOn);
     if (stuckOn.isEmpty()) {
       return List.of();
     }
@@ -117,24 +127,53 @@ final class Standstills {
         .toList();
   }
 
-  private void doubtHolders(List<Attempt> rivals) {
+  private void doubtHolders(List<Attempt> rivals, long now) {
     TaskName task = rivals.getFirst().task;
-    if (!task.hasRange()
-        || rivals.stream().anyMatch(each -> each.stage != Stage.FETCHING)
-        || floors(rivals.stream().map(each -> each.worker).toList())
-            < floors(context.crews.of(job))) {
+    if (!task.hasRange()) {
       return;
     }
-    int band = job.shuffle.bandOf(task.getRange()).getNumber();
-    var none = new Wants(List.of(), false);
-    List<Wants> all =
-        rivals.stream()
-            .map(each -> wants.getOrDefault(new Reader(each.worker.name(), band), none))
-            .toList();
-    all.stream()
+    boolean overdue = now - stillSince.computeIfAbsent(task, _ -> now) >= DOUBT_MILLIS;
+    Stream.concat(missedByAll(rivals), overdue ? missedByOne(rivals) : Stream.empty())
+        .forEach(object -> losses.doubt(context.store.presentHolders(object), now));
+  }
+
+  /** Nothing, unless they tried from two floors, or seem sound in an office of one. */
+  private Stream<Long> missedByAll(List<Attempt> rivals) {
+    List<Wants> all = rivals.stream().map(this::wantsOf).toList();
+    boolean credible =
+        rivals.stream().allMatch(each -> each.stage == Stage.FETCHING)
+            && (floors(context.crews.of(job)) > 1
+                ? floors(rivals.stream().map(each -> each.worker).toList()) > 1
+                : all.stream().noneMatch(this::blamesMost));
+    return all.stream()
         .flatMap(each -> each.objects.stream())
-        .filter(object -> all.stream().allMatch(each -> each.include(object)))
-        .forEach(object -> losses.doubt(context.store.presentHolders(object), context.now()));
+        .filter(object -> credible && all.stream().allMatch(each -> each.include(object)));
+  }
+
+  /**
+   * The last resort: one reader's word, from a floor that has stored output lately if it can be.
+   */
+  private Stream<Long> missedByOne(List<Attempt> rivals) {
+    return rivals.stream()
+        .filter(each -> !wantsOf(each).objects.isEmpty())
+        .max(Comparator.comparing(each -> each.worker.session.floor().equals(lastSuccessOn)))
+        .stream()
+        .flatMap(each -> wantsOf(each).objects.stream());
+  }
+
+  private Wants wantsOf(Attempt reduce) {
+    int band = job.shuffle.bandOf(reduce.task.getRange()).getNumber();
+    return wants.getOrDefault(new Reader(reduce.worker.name(), band), new Wants(List.of(), false));
+  }
+
+  /** Such a reader is more likely to be ill than most of the office is. */
+  private boolean blamesMost(Wants reader) {
+    long blamed =
+        reader.objects.stream()
+            .flatMap(object -> context.store.presentHolders(object).stream())
+            .distinct()
+            .count();
+    return 2 * blamed > context.sessionManager.present().size();
   }
 
   /** One, or more than one. */

@@ -14,6 +14,7 @@ import org.deskfarm.format.wire.TaskName;
  */
 final class TaskCosts {
   private static final long WARM_WAIT_MILLIS = 400;
+  private static final long UNTRIED_WAIT_MILLIS = 2_000;
 
   private final Job job;
   private final SchedulerContext context;
@@ -71,11 +72,18 @@ final class TaskCosts {
   }
 
   boolean waitsForWarmer(WorkerState worker, TaskName task) {
-    if (!warmerIdle(worker, task.hasRange())) {
-      return false;
-    }
+    return warmerIdle(worker, task.hasRange()) && offeredWithin(task, WARM_WAIT_MILLIS);
+  }
+
+  /** Whether this peer has tried the task in vain, and others may still take it up. */
+  boolean waitsForUntried(WorkerState worker, TaskName task) {
+    return blocklist.doubt(Tasks.key(task), worker.name(), context.now()) > 0
+        && offeredWithin(task, UNTRIED_WAIT_MILLIS);
+  }
+
+  private boolean offeredWithin(TaskName task, long millis) {
     Long since = offeredAt.get(task);
-    return since != null && context.now() - since < WARM_WAIT_MILLIS;
+    return since != null && context.now() - since < millis;
   }
 
   /** Whether this peer is cold, and a warm one had a free slot at the last review. */

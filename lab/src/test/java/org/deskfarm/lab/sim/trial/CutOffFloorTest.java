@@ -2,6 +2,9 @@ package org.deskfarm.lab.sim.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Predicate;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** PCs behind a narrow trunk that answer the leader, and pass no data. */
@@ -44,6 +47,19 @@ class CutOffFloorTest {
     assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isPositive();
   }
 
+  /** Each of the three holds all their runs, so none of them misses what the other floor does. */
+  @EverySeed
+  void aJobOutlastsAFloorOfThreeThatFailsAfterTheMaps(long seed) {
+    var scene = new Scene(seed, new Office.Plan(6, 2, 1, 40_000_000), 24);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 3_000, 8).setPureMap(true));
+    scene.awaitWinners(job, true, 1);
+
+    scene.office.pcs.subList(3, 6).forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
+    scene.office.runFor(900_000);
+
+    scene.awaitCommit(job);
+  }
+
   @EverySeed
   void aMapRunsAgainIfItsHoldersServeNobody(long seed) {
     var scene = new Scene(seed, 12);
@@ -54,5 +70,39 @@ class CutOffFloorTest {
     scene.office.contents.holders(run).forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
 
     assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isPositive();
+  }
+
+  @EverySeed
+  void readersThatAreIllThemselvesCostNoFinishedMap(long seed) {
+    assertThat(rerunsWithIllReaders(new Scene(seed, 8), 2)).isZero();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "ill_readers_rerun_finished_maps",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "If a reduce is tried on two floors in turn, each time on a PC that passes no data,"
+              + " finished maps run again although their holders are sound.",
+      failsWith = "runs again, though its output is in reach")
+  void norDoTheyIfEachFloorHasOne() {
+    for (long seed = 1; seed <= 5; seed++) {
+      // The scene judges each rerun. One is right if the three happen to hold a run's copies.
+      rerunsWithIllReaders(new Scene(seed, new Office.Plan(12, 2, 1, 40_000_000), 12), 3);
+    }
+  }
+
+  /** The one reduce loses its home, and the next PCs to be given it stop passing data. */
+  private static long rerunsWithIllReaders(Scene scene, int ill) {
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 10_000, 1));
+    Predicate<ModelAttempt> soundReduce =
+        attempt -> attempt.task.hasReduce() && attempt.pc.defect == Pc.Defect.NONE;
+    Pc home = scene.awaitAttempt(soundReduce).pc;
+    home.crash();
+    home.start();
+    for (int reader = 0; reader < ill; reader++) {
+      scene.awaitAttempt(soundReduce).pc.defect = Pc.Defect.DROPS_STREAMS;
+    }
+    return scene.awaitCommit(job).getFinishedMapsRerun();
   }
 }

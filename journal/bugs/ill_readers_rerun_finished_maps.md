@@ -1,0 +1,23 @@
+# Readers that pass no data had finished maps run again (open on two floors)
+
+**Found by** a model, as fixer, while it checked [an earlier fix](floor_that_passes_no_data_stops_job.md) against the fourth promise. Shown in the simulator only.
+
+**The promise.** To map again when no reader can fetch a run from any holder keeps it: no host has left, and waiting might never end. To do so while a sound holder is present does not.
+
+**How it showed.** With two of six PCs passing no data, 9 of 15 jobs mapped again what sound PCs held.
+
+**Causes, and their fixes.**
+
+| Cause | Fix |
+|---|---|
+| On one floor, any two readers that stood still were believed, and an ill one misses every run | A reader that blames most of the office is not believed for ten minutes |
+| The backup could go back to the PC that had just made way for it, again and again | That PC waits 2 s for another to take the task |
+| Once a floor was doubted, its ill readers' failures counted against its sound holders | Only the failures of readers that the job trusts count against a present holder |
+| When a home left, every run on a doubted floor counted as missed, though nobody had tried for it | A run with a present holder is given up only after a reader has tried |
+
+**Tests.** `CutOffFloorTest.readersThatAreIllThemselvesCostNoFinishedMap` and `DoubtedHoldersTest`.
+
+**Cost.** If most PCs of an office with one floor do pass no data, a job can wait ten minutes longer.
+
+**Still open.** On two floors, an ill reader on each is believed. Their reports are the same as those of a whole ill floor and one sound reader, so it would take a third reader, and another minute in the commoner case.
+That was not built, as it costs only time. The [last resort](ill_floor_of_three_stops_job.md) can also believe an ill reader. `CutOffFloorTest.norDoTheyIfEachFloorHasOne` is expected to fail.
