@@ -8,11 +8,10 @@ The job committed 0 records.
 **Cause.** `.sh` chose `sh`. Debian's is dash, for which `[[` is a missing command, so the condition is false and the script ends with status 0.
 `==`, `((`, `let`, `source`, `echo -e`, `$'\t'` and `{1..3}` go wrong as quietly. Arrays and `<<<` are syntax errors there, and so always failed the job.
 
-**Fix.** `Executables` gives `bash` to such a file if it has one of those.
+**Fix.** Where `sh` is dash, `Executables` runs such a file with `bash -O xpg_echo`. The option makes `echo "a\tb"` print a tab, as dash does, so scripts for dash keep their answers.
 
-**Not chosen.** Bash for every `.sh`: dash's `echo "a\tb"` prints a tab and Bash's doesn't, so scripts that work would change their answers.
-A refusal: where `sh` is Bash, these scripts already work.
+**What failed.** The first fix gave plain Bash to files in which a pattern found Bash's syntax. [It made a new wrong answer](comment_switches_script_to_bash.md), and missed `|| [[`, `echo -ne` and `s+=`.
 
-**Test.** `StreamingContractTest.aScriptThatNamesNoShellAndIsWrittenForBashGetsBash`. All 8 cases fail without the fix. `anyOtherStillGetsSh` has lookalikes.
+**Test.** `StreamingContractTest.aScriptThatNamesNoShellAndIsWrittenForBashGetsBash`. Its first 8 cases were seen to fail without a fix.
 
-**Cost.** It goes by a pattern, not a parser. A script for dash that has such text inside a quoted program gets Bash, and Bash's `echo`. `#!/bin/sh` settles it.
+**Cost.** Bash is slower than dash. It expands an unquoted `{a,b}`, which dash doesn't. `echo "$line"` still reads backslashes in the data, as it did.

@@ -1,6 +1,5 @@
 package org.deskfarm.engine.stream;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
@@ -28,22 +27,6 @@ final class Executables {
   /** For scripts that have no "#!" line. */
   private static final Map<String, String> INTERPRETERS =
       Map.of("py", "python3", "r", "Rscript", "sh", "sh", "pl", "perl", "rb", "ruby");
-
-  /** What only Bash understands, and a plain shell gets wrong without failing the script. */
-  private static final Pattern BASH_SYNTAX =
-      Pattern.compile(
-          """
-          (?: ^ | ; | [&]{2}\\h | \\b(?:if|elif|while|until|then|else|do)\\h ) [\\h!]*  # a command starts
-          (?: \\[\\[\\h
-            | \\[\\h [^\\]\\n]* \\h==\\h
-            | \\(\\( [^()\\n]* \\)\\)
-            | let\\h+ \\w+ [-+]?=
-            | source\\h+ [\\w./$"]
-            | echo\\h+ -e\\h )
-          | \\$'\\\\[tn]
-          | \\{\\d+\\.\\.\\d+}
-          """,
-          Pattern.COMMENTS | Pattern.MULTILINE);
 
   private final Path workingFolder;
   private final String searchPath;
@@ -91,7 +74,7 @@ final class Executables {
     return !argumentOfEnv.startsWith("-") && !argumentOfEnv.contains("=");
   }
 
-  private static List<String> namedInterpreter(Path script) throws IOException {
+  private List<String> namedInterpreter(Path script) throws IOException {
     String start;
     try (InputStream in = Files.newInputStream(script)) {
       start = new String(in.readNBytes(256), UTF_8);
@@ -101,11 +84,17 @@ final class Executables {
       return SPACES.splitAsStream(line).filter(word -> !word.isEmpty()).toList();
     }
     String extension = extension(script.toString());
-    if (extension.equals("sh")
-        && BASH_SYNTAX.matcher(Files.readString(script, ISO_8859_1)).find()) {
-      return List.of("bash");
+    if (extension.equals("sh") && shIsDash() && installed("bash").isPresent()) {
+      // Dash takes Bash's own syntax for missing commands, and carries on. The option keeps its
+      // echo.
+      return List.of("bash", "-O", "xpg_echo");
     }
     return Stream.ofNullable(INTERPRETERS.get(extension)).toList();
+  }
+
+  private boolean shIsDash() throws IOException {
+    Optional<String> sh = installed("sh");
+    return sh.isPresent() && Path.of(sh.get()).toRealPath().endsWith("dash");
   }
 
   private Optional<String> installed(String program) {

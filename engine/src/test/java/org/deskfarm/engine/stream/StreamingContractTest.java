@@ -224,6 +224,8 @@ class StreamingContractTest {
         "n=0; (( n += 1 )); if [ $n = 1 ]; then cat table; fi",
         "n=0; let n=n+1; if [ $n = 1 ]; then cat table; fi",
         "echo 'f=table' >settings\nsource ./settings\ncat ${f:-/dev/null}",
+        "test \"$line\" == y || [[ $line = y ]] || f+=table; cat ${f:-/dev/null}",
+        "echo -ne 'found\\t'; echo 1",
         "echo -e 'found\\t1'",
         "echo found$'\\t'1",
         "for n in {1..1}; do printf 'found\\t%s\\n' $n; done"
@@ -233,19 +235,12 @@ class StreamingContractTest {
     assertThat(job.mapper("map.sh").run(0)).containsExactly("found\t1\n");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "grep '^[[:alpha:]]$' | awk '$1 == \"x\"' >/dev/null",
-        "n=$(( (1 + 2) * 3 )); cat >/dev/null # let [[ this ]] be",
-        "grep -E 'a|((b))' | python3 -c '\nsource = 1\n((1, 2), 3)'",
-        "sed 's/x$//' | grep -v 'y$' >/dev/null"
-      })
-  void anyOtherStillGetsSh(String body) throws IOException {
-    Files.writeString(folder.resolve("plain.sh"), body);
-    assertThat(
-            new Executables(folder, System.getenv("PATH")).resolve(List.of("plain.sh")).getFirst())
-        .endsWith("/sh");
+  @Test
+  void oneThatIsWrittenForShGivesWhatShGives() throws IOException {
+    String script = "read line # a key; source is the input\necho \"$line\\t1\"\n";
+    job.input("x\n").ship("map.sh", script);
+    List<String> bySh = job.mapper("sh map.sh").run(0);
+    assertThat(job.mapper("map.sh").run(0)).isEqualTo(bySh).hasSize(1);
   }
 
   @Test
