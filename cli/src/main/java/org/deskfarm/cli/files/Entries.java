@@ -4,6 +4,7 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.Table;
 import org.deskfarm.cli.text.Units;
@@ -32,12 +33,22 @@ final class Entries {
   }
 
   static Table table(List<Entry> entries) {
+    return table(entries, entry -> Units.date(entry.getCreatedMillis()));
+  }
+
+  static Table trashTable(List<Entry> entries) {
+    return table(
+        entries,
+        entry ->
+            entry.getExpiresMillis() == 0
+                ? "held after a recovery"
+                : "kept until " + Units.date(entry.getExpiresMillis()));
+  }
+
+  private static Table table(List<Entry> entries, Function<Entry, String> when) {
     var table = new Table("lrlll");
     for (Entry entry : entries) {
-      String date =
-          entry.getExpiresMillis() == 0
-              ? Units.date(entry.getCreatedMillis())
-              : "kept until " + Units.date(entry.getExpiresMillis());
+      String date = when.apply(entry);
       table.row(type(entry), Units.bytes(entry.getSize()), entry.getOwner(), date, entry.getPath());
     }
     return table;

@@ -17,7 +17,7 @@ public final class TrashCommand extends Subcommand {
   void list(@Mixin JsonOption format) throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
       List<Entry> entries = cluster.names().trash();
-      format.print(terminal(), () -> Entries.json(entries), () -> Entries.table(entries));
+      format.print(terminal(), () -> Entries.json(entries), () -> Entries.trashTable(entries));
     }
   }
 

@@ -206,6 +206,7 @@ public final class Catalogue implements JobStorage {
       }
       case ERA -> holdings.eras.begin(record.getEra());
       case TAGGED -> holdings.untagged.remove(record.getTagged());
+      case LOST_UNTAGGED -> holdings.untagged.lose(record.getLostUntagged());
       case DOUBTED -> {
         record.getDoubted().getObjectsList().forEach(leases::doubt);
         trash.hold();

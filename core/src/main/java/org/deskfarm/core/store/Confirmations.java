@@ -86,7 +86,10 @@ final class Confirmations {
     UntaggedCommit commit =
         job == null ? untagged.numbered(reply.getStore().getCommitted()) : commitOf(job);
     Wait wait;
-    if (commit != null) {
+    if (job != null && commit != null && commit.getLost()) {
+      tellAsReported(waiter, job);
+      return;
+    } else if (commit != null) {
       wait = waitFor(commit);
     } else if (request.getStore().getOpen().getForPut()
         && reply.getStore().hasOpened()
@@ -109,22 +112,21 @@ final class Confirmations {
     }
     JobStatus.Builder reported = job.toBuilder().setState(JobState.RUNNING);
     Wait wait = commits.get(commit.getNumber());
-    if (wait == null || !isStalled(wait)) {
-      return reported.build();
-    }
-    if (wait.errand.lacksALostObject()) {
+    if (commit.getLost()) {
       reported
           .setState(JobState.FAILED)
           .setFailure("every copy of a part of its output was lost as it was being committed")
-          .setNotRetryable("remove " + job.getOutput() + ", which lacks that part");
-    } else {
+          .setNotRetryable(
+              "remove %s, which lacks that part. Any output that it replaced is in the trash"
+                  .formatted(job.getOutput()));
+    } else if (wait != null && isStalled(wait)) {
       reported.getStallBuilder().setObstacle(shortfalls.explain(wait.errand.lacking()));
     }
     return reported.build();
   }
 
   void tick() {
-    untagged.all().forEach(this::waitFor);
+    untagged.all().stream().filter(commit -> !commit.getLost()).toList().forEach(this::review);
     long now = loop.now();
     versions.values().removeIf(wait -> now - wait.askedAt > ABANDONED_MILLIS && giveUp(wait));
     commits.values().stream().filter(this::isStalled).toList().forEach(this::tellOfStall);
@@ -145,6 +147,26 @@ final class Confirmations {
 
   private @Nullable UntaggedCommit commitOf(JobStatus job) {
     return job.getState() == JobState.COMMITTED ? untagged.ofJob(job.getJob()) : null;
+  }
+
+  /** A failure is logged before it is told, or the job would commit once its output was purged. */
+  private void review(UntaggedCommit commit) {
+    Wait wait = waitFor(commit);
+    if (commit.getJob() != 0
+        && !wait.logging
+        && isStalled(wait)
+        && wait.errand.lacksALostObject()) {
+      wait.logging = true;
+      recorder.append(
+          StoreRecord.newBuilder().setLostUntagged(commit.getNumber()),
+          () -> {
+            commits.remove(commit.getNumber());
+            wait.errand.giveUp();
+            wait.askers
+                .values()
+                .forEach(asker -> tellAsReported(asker.waiter, requireNonNull(asker.job)));
+          });
+    }
   }
 
   private Wait waitFor(UntaggedCommit commit) {
@@ -214,10 +236,14 @@ final class Confirmations {
       Asker asker = each.getValue();
       if (asker.job != null && loop.now() - asker.since >= LEAST_HOLD_MILLIS) {
         wait.askers.remove(each.getKey());
-        var status = JobReply.newBuilder().setStatus(asReported(asker.job));
-        asker.waiter.instead().accept(Reply.newBuilder().setJob(status));
+        tellAsReported(asker.waiter, asker.job);
       }
     }
+  }
+
+  private void tellAsReported(Waiter waiter, JobStatus job) {
+    var status = JobReply.newBuilder().setStatus(asReported(job));
+    waiter.instead().accept(Reply.newBuilder().setJob(status));
   }
 
   /** A large commit may take longer than a client waits for a coordinator that is silent. */

@@ -32,6 +32,10 @@ final class UntaggedCommits {
     }
   }
 
+  void lose(long number) {
+    byNumber.computeIfPresent(number, (_, commit) -> commit.toBuilder().setLost(true).build());
+  }
+
   Collection<UntaggedCommit> all() {
     return byNumber.values();
   }

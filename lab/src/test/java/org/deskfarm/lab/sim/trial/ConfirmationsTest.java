@@ -3,6 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.lab.sim.trial.Salvaging.CALM_MILLIS;
 import static org.deskfarm.lab.sim.trial.Salvaging.PCS;
+import static org.deskfarm.lab.sim.trial.Salvaging.change;
 import static org.deskfarm.lab.sim.trial.Salvaging.chunks;
 import static org.deskfarm.lab.sim.trial.Salvaging.loseCatalogue;
 import static org.deskfarm.lab.sim.trial.Salvaging.move;
@@ -18,6 +19,7 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ListJobs;
 import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
@@ -112,7 +114,7 @@ class ConfirmationsTest {
   }
 
   @Test
-  void aJobWhosePartIsLostBeforeItHasTagsFails() {
+  void aJobWhosePartIsLostBeforeItHasTagsFailsForGood() {
     var scene = new Scene(1, PCS);
     Office office = scene.office;
     long job = commitWithoutTags(scene);
@@ -129,6 +131,13 @@ class ConfirmationsTest {
 
     JobStatus end = scene.awaitEnd(job);
     assertThat(end.getFailure()).as("of %s", end).contains("was lost");
+
+    var remove = Remove.newBuilder().setPath("/output0").setRecursive(true).setPurge(true);
+    change(scene.user, StoreRequest.newBuilder().setRemove(remove));
+    office.runFor(CALM_MILLIS);
+    office.leader().crash();
+    assertThat(scene.status(job).getState()).isEqualTo(JobState.FAILED);
+    assertThat(listed(scene, "failed")).containsExactly(JobState.FAILED);
   }
 
   @Test
