@@ -9,7 +9,7 @@ order, and then it keeps its copy.
 ## What was built
 
 - A position names the last entry that changed something for a client. Clock and roster records don't count, or every branch would at once have changes of its own.
-- Seatings, beats and copies' labels carry a lineage: where the last 16 reigns began.
+- Seatings, beats and copies' labels carry a lineage: where the last 16 reigns began, or [all that are known](bugs/second_history_after_many_elections.md) if that is too few.
 - A directory ignores another branch, unless that has all its clients' changes and more. Then it goes over, and its log stops voting. This one rule also makes a restored leader yield.
 - A log's first record has its file's inode and creation time. A copy votes only with a leader's consent, or once it has heard every other seat.
 - Recovery surveys, freezes, reads again, has the founder prepare in memory, and confirms. The confirmation holds for 3 s by the founder's two clocks.

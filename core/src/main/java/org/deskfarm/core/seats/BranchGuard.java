@@ -1,5 +1,6 @@
 package org.deskfarm.core.seats;
 
+import org.deskfarm.format.wire.Lineage;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.SeatMessage;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,14 @@ final class BranchGuard {
   /** Whether a leader's beat or verdict shows that it lacks a commit which this peer has seen. */
   boolean refuses(SeatMessage message) {
     return Lineages.lacks(message.getLineage(), directory.seen());
+  }
+
+  /** Whether a new leader's beat, or a removal, tells too few reigns to be held to this log. */
+  boolean needsWholeLineage(SeatMessage message) {
+    Lineage told = message.getLineage();
+    return (message.getTerm() > vettedTerm || !message.hasBeat())
+        && (Lineages.stopsShortOf(told, directory.seen())
+            || (unchecked != null && Lineages.stopsShortOf(told, unchecked)));
   }
 
   /** Takes a leader that is not refused. Returns whether the log must be set aside first. */

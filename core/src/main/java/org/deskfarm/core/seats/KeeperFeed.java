@@ -6,7 +6,6 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.Keep;
 import org.deskfarm.format.wire.Kept;
-import org.deskfarm.format.wire.Lineage;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RecoveryMessage;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class KeeperFeed {
   private final Machine machine;
   private final AgreedClock clock;
   private final StateAudit audit;
-  private final Lineage lineage;
+  private final MembershipManager members;
   private @Nullable Link link;
   private @Nullable Kept kept;
   private @Nullable CopyLabel sent;
@@ -57,7 +56,7 @@ final class KeeperFeed {
       MembershipManager members,
       Contact contact) {
     audit = members.audit;
-    lineage = members.seating().getLineage();
+    this.members = members;
     this.ports = ports;
     this.machine = machine;
     this.clock = clock;
@@ -149,7 +148,7 @@ final class KeeperFeed {
 
   /** A draft outlasts its leader, and what the keeper says of it is no verdict on the next one. */
   private boolean isOwn(Kept answer) {
-    return answer.getLast().getLineage().equals(lineage);
+    return Lineages.endAlike(answer.getLast().getLineage(), members.wholeLineage());
   }
 
   /** The keeper is awake, and its disk is at work on the piece. */
@@ -206,7 +205,7 @@ final class KeeperFeed {
   }
 
   private void send(CopyLabel.Builder label, ByteString content) {
-    sent = label.setLineage(lineage).build();
+    sent = label.setLineage(members.seating().getLineage()).build();
     ask(Keep.newBuilder().setPiece(ports.shelf().seal(sent, content)));
   }
 

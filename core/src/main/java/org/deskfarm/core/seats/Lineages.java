@@ -15,11 +15,49 @@ final class Lineages {
   private Lineages() {}
 
   static Lineage of(long epoch, List<Position> reigns) {
-    int from = Math.max(0, reigns.size() - REIGNS_TOLD);
-    return Lineage.newBuilder()
-        .setEpoch(epoch)
-        .addAllReigns(reigns.subList(from, reigns.size()))
-        .build();
+    return Lineage.newBuilder().setEpoch(epoch).addAllReigns(reigns).build();
+  }
+
+  /** Short enough for every beat. */
+  static Lineage abridge(Lineage whole) {
+    int count = whole.getReignsCount();
+    return count <= REIGNS_TOLD
+        ? whole
+        : whole.toBuilder()
+            .clearReigns()
+            .addAllReigns(whole.getReignsList().subList(count - REIGNS_TOLD, count))
+            .setAbridged(true)
+            .build();
+  }
+
+  /** With the earlier reigns put back, if one of these others has its first. */
+  static Lineage restore(Lineage told, List<Lineage> others) {
+    for (Lineage other : others) {
+      int first = isAbridged(told) ? other.getReignsList().indexOf(told.getReigns(0)) : -1;
+      if (first > 0) {
+        return other.toBuilder()
+            .clearReigns()
+            .addAllReigns(other.getReignsList().subList(0, first))
+            .addAllReigns(told.getReignsList())
+            .build();
+      }
+    }
+    return told;
+  }
+
+  /** Whether it takes the whole lineage to say if the history has this commit. */
+  static boolean stopsShortOf(Lineage told, Position commit) {
+    return isAbridged(told)
+        && commit.getEpoch() == told.getEpoch()
+        && commit.getIndex() > 0
+        && commit.getIndex() < told.getReigns(0).getIndex();
+  }
+
+  /** Whether one leader told both, at whatever length. */
+  static boolean endAlike(Lineage one, Lineage other) {
+    return (one.getReignsCount() == 0 || other.getReignsCount() == 0)
+        ? one.equals(other)
+        : one.getReignsList().getLast().equals(other.getReignsList().getLast());
   }
 
   /** Whether this history has the commit, or has superseded its epoch. */
@@ -61,6 +99,10 @@ final class Lineages {
       return !Positions.before(end, commit);
     }
     return commit.getIndex() <= end.getIndex() && includes(head.getLineage(), commit);
+  }
+
+  private static boolean isAbridged(Lineage lineage) {
+    return lineage.getAbridged() && lineage.getReignsCount() > 0;
   }
 
   private static int term(Lineage lineage) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
@@ -16,6 +17,7 @@ import org.deskfarm.format.wire.Lineage;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftOperation;
 import org.deskfarm.format.wire.SeatBeat;
 import org.deskfarm.format.wire.SeatCharter;
@@ -58,7 +60,11 @@ final class MembershipManager {
   private final FollowerProgress followers;
   private final Readmissions readmissions;
   private final int term;
-  private final Lineage lineage;
+  private final Lineage wholeLineage;
+
+  /** The members whose next beat carries it. */
+  private final Set<Member> vetting = new HashSet<>();
+
   private final Beats beats;
   private final Invitations invitations = new Invitations();
   private final List<Member> removed = new ArrayList<>();
@@ -97,7 +103,7 @@ final class MembershipManager {
     self = charter.getMember();
     term = consensus.term();
     StoredSeat log = consensus.stored();
-    lineage = log.lineage();
+    wholeLineage = log.lineage();
     audit = new StateAudit(loop, consensus, digests, self);
     followers = new FollowerProgress(loop, consensus, directory);
     twins = new Twins(beats, followers);
@@ -106,7 +112,7 @@ final class MembershipManager {
         Seating.newBuilder()
             .setEpoch(charter.getEpoch())
             .setTerm(term)
-            .setLineage(lineage)
+            .setLineage(Lineages.abridge(wholeLineage))
             .setSize(directory.size())
             .setLeader(raftTransport.contact())
             .addAllKeepers(
@@ -138,12 +144,31 @@ final class MembershipManager {
 
   void keepersAre(List<Contact> keepers) {
     if (leadership != null && !keepers.equals(seating.getKeepersList())) {
-      seating =
-          seating.toBuilder()
-              .clearKeepers()
-              .addAllKeepers(keepers)
-              .setRevision(seating.getRevision() + 1)
-              .build();
+      revise(seating.toBuilder().clearKeepers().addAllKeepers(keepers));
+    }
+  }
+
+  Lineage wholeLineage() {
+    return wholeLineage;
+  }
+
+  void tellWholeLineage(Member member) {
+    if (others().contains(member)) {
+      vetting.add(member);
+    }
+  }
+
+  /** If this commit is of another branch, everyone must be able to see where the two part. */
+  void showBranchOf(Position commit) {
+    if (Lineages.lacks(wholeLineage, commit)
+        && Lineages.stopsShortOf(seating.getLineage(), Positions.change(commit))) {
+      revise(seating.toBuilder().setLineage(wholeLineage));
+    }
+  }
+
+  private void revise(Seating.Builder next) {
+    seating = next.setRevision(seating.getRevision() + 1).build();
+    if (leadership != null) {
       directory.learn(self.getName(), seating);
     }
   }
@@ -460,10 +485,7 @@ final class MembershipManager {
             term,
             membership.getVotersList().stream().map(Member::getName).toList());
       }
-      seating = next.setRevision(seating.getRevision() + 1).build();
-      if (leadership != null) {
-        directory.learn(self.getName(), seating);
-      }
+      revise(next);
     }
   }
 
@@ -482,6 +504,7 @@ final class MembershipManager {
             .setEpoch(seating.getEpoch())
             .setFrom(self.getId())
             .setTerm(term)
-            .setLineage(lineage));
+            .setLineage(
+                message.hasBeat() && vetting.remove(to) ? wholeLineage : seating.getLineage()));
   }
 }

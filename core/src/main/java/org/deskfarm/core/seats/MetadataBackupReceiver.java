@@ -129,7 +129,11 @@ final class MetadataBackupReceiver {
   }
 
   private void tell(Link leader, long serial) {
-    var kept = Kept.newBuilder().setSerial(serial).setDraft(drafting);
+    var kept =
+        Kept.newBuilder()
+            .setSerial(serial)
+            .setDraft(drafting)
+            .setCopyChange(Positions.change(copyEnd));
     if (last != null) {
       kept.setLast(last)
           .setRevokedSealer(sealers.stream().anyMatch(notary::bars))

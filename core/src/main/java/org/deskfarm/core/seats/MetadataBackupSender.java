@@ -108,6 +108,7 @@ final class MetadataBackupSender {
   void receive(Link from, Kept answer) {
     KeeperFeed feed = feeds.get(from.remote().name());
     if (feed != null) {
+      membershipManager.showBranchOf(answer.getCopyChange());
       boolean lacking = feed.answered(answer);
       if (feed.disowns(answer)) {
         disownedBy(from.remote().name());

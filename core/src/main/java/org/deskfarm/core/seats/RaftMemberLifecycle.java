@@ -279,7 +279,14 @@ final class RaftMemberLifecycle {
       directory.tell(link);
       return false;
     }
-    if ((removal || distrust == null) && branch.submitTo(message)) {
+    boolean submits = removal || distrust == null;
+    if (submits && branch.needsWholeLineage(message)) {
+      SeatMessage.Builder question = inquiry(requireNonNull(charter));
+      question.getInquiryBuilder().setWantsWholeLineage(true);
+      raftTransport.send(link, question);
+      return false;
+    }
+    if (submits && branch.submitTo(message)) {
       onDisk.setAside(this::log);
     }
     return true;

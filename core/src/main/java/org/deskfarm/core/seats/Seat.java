@@ -109,8 +109,11 @@ final class Seat {
   }
 
   /** Notes that someone has seen a commit which this history lacks. */
-  void contradict() {
+  void contradict(Position seen) {
     contradicted = true;
+    if (membershipManager != null) {
+      membershipManager.showBranchOf(seen);
+    }
   }
 
   boolean contradicted() {
@@ -203,6 +206,12 @@ final class Seat {
   /** If this member leads a quorum, tells one that is out of touch whether it still belongs. */
   void judge(Link link, Member asker, SeatMessage inquiry) {
     MembershipManager judge = membershipManager;
+    boolean whole = inquiry.getInquiry().getWantsWholeLineage();
+    // This takes no quorum, since the asker may be needed for one.
+    if (judge != null && whole) {
+      judge.tellWholeLineage(asker);
+      judge.showBranchOf(inquiry.getInquiry().getSeen());
+    }
     if (lead != null && judge != null) {
       lead.log()
           .read(
@@ -216,7 +225,7 @@ final class Seat {
                       inquiry,
                       SeatMessage.newBuilder()
                           .setVerdict(verdict)
-                          .setLineage(judge.seating().getLineage()));
+                          .setLineage(whole ? judge.wholeLineage() : judge.seating().getLineage()));
                 }
               });
     }

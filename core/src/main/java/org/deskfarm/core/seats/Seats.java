@@ -182,7 +182,7 @@ public final class Seats implements Network.Receiver {
       lead.log()
           .read(
               () -> {
-                seat.contradict();
+                seat.contradict(seen);
                 if (message.hasHello() && !seat.includes(Positions.change(seen))) {
                   lead.backupSender().disownedBy(from.remote().name());
                 }

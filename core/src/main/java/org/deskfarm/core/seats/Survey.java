@@ -15,6 +15,7 @@ import org.deskfarm.core.access.Releases;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.Holdings;
+import org.deskfarm.format.wire.Lineage;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,13 @@ public record Survey(
    * The newest state of the catalogue that a peer holds.
    *
    * @param sealed it is a sealed copy, not a seat's or standby's log
+   * @param lineage the head's, as far back as any log that answered can tell it
    */
-  public record Source(Contact peer, CopyHead head, boolean sealed) {
+  public record Source(Contact peer, CopyHead head, boolean sealed, Lineage lineage) {
+    public Source(Contact peer, CopyHead head, boolean sealed) {
+      this(peer, head, sealed, head.getLineage());
+    }
+
     /** Whether it has all the clients' changes that the other has, be they committed or not. */
     public boolean covers(Source other) {
       return holds(other.lastChange());
@@ -65,7 +71,7 @@ public record Survey(
     }
 
     private boolean holds(Position commit) {
-      return Lineages.holds(head, commit);
+      return Lineages.holds(head.toBuilder().setLineage(lineage).build(), commit);
     }
   }
 
@@ -75,6 +81,7 @@ public record Survey(
     List<Source> sources = new ArrayList<>();
     List<Contact> desktops = new ArrayList<>();
     List<Position> seen = new ArrayList<>(List.of(seating.getSeen()));
+    List<Lineage> logs = answers.values().stream().map(held -> held.getLog().getLineage()).toList();
     answers.forEach(
         (name, held) -> {
           Contact peer = requireNonNull(contacts.get(name));
@@ -86,7 +93,8 @@ public record Survey(
             sources.add(new Source(peer, held.getLog(), false));
           }
           if (held.hasCopy()) {
-            sources.add(new Source(peer, held.getCopy(), true));
+            Lineage lineage = Lineages.restore(held.getCopy().getLineage(), logs);
+            sources.add(new Source(peer, held.getCopy(), true, lineage));
           }
         });
     sources.sort(

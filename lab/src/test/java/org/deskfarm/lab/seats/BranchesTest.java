@@ -154,6 +154,83 @@ class BranchesTest {
     assertThat(office.pcs).allMatch(pc -> pc.disk.logsSetAside().size() == 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aHistoryFromDiskImagesYieldsAlsoAfterManyElections(int seed) {
+    var office = new Office(seed, 3);
+    Pc intact = forkBehindOneSeat(office);
+    holdManyElections(office);
+
+    intact.start();
+    office.timeline.runFor(20_000);
+
+    Client admin = office.admin();
+    assertThat(admin.survey().leader()).isNull();
+    assertThat(admin.recover()).isTrue();
+    assertThat(admin.change()).isEqualTo(2);
+  }
+
+  @Test
+  void keepersKeepWhatRestoredSeatsLackAlsoAfterManyElections() {
+    var office = new Office(1, 3, 4);
+    office.client().change();
+    List<VirtualSeatDisk> backups = office.desktops().stream().map(pc -> pc.disk.image()).toList();
+    office.client().change();
+    office.timeline.runFor(2_000);
+    office.laptops().forEach(Pc::crash);
+    // This one keeps the second history.
+    office.laptops().getFirst().wipe();
+    office.laptops().getFirst().start();
+    restore(office.desktops(), backups);
+    office.desktops().forEach(Pc::start);
+    office.timeline.runFor(10_000);
+    holdManyElections(office);
+
+    office.laptops().forEach(Pc::start);
+    office.timeline.runFor(60_000);
+
+    Client admin = office.admin();
+    assertThat(admin.survey().best().orElseThrow().sealed()).isTrue();
+    assertThat(admin.recover()).isTrue();
+    assertThat(admin.change()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSeatThatMissedManyElectionsOfItsOwnHistoryJustCatchesUp(boolean needed) {
+    var office = new Office(1, 3);
+    office.client().change();
+    office.timeline.runFor(2_000);
+    Pc absent = office.followers().getFirst();
+    absent.crash();
+    holdManyElections(office);
+
+    if (needed) {
+      office.leader().crash();
+    }
+    absent.start();
+
+    assertThat(office.client().change()).isEqualTo(2);
+    office.pcs.forEach(Pc::start);
+    assertThat(office.client().put(15_000)).isTrue();
+    assertThat(absent.disk.logsSetAside()).isEmpty();
+  }
+
+  @Test
+  void aSeatThatWasReplacedManyElectionsAgoErasesItsLog() {
+    var office = new Office(1, 8);
+    office.client().change();
+    Pc absent = office.followers().getFirst();
+    absent.crash();
+    office.awaitFullSeats();
+    holdManyElections(office);
+
+    absent.start();
+
+    assertThat(office.timeline.runUntil(() -> !absent.disk.holdsLog(), 10_000)).isTrue();
+    assertThat(absent.disk.logsSetAside()).isEmpty();
+  }
+
   @Test
   void aLogWhoseLastChangeNobodyKnewToBeCommittedIsSetAsideBeforeItIsCutBack() {
     var office = new Office(1, 3);
@@ -315,6 +392,18 @@ class BranchesTest {
     }
 
     assertThat(admin.survey().answers()).isEqualTo(7);
+  }
+
+  /** More than a lineage usually tells of. */
+  private static void holdManyElections(Office office) {
+    for (int election = 0; election < 20; election++) {
+      int reigns = office.reigns;
+      Pc leader = office.leader();
+      leader.crash();
+      leader.start();
+      assertThat(office.timeline.runUntil(() -> office.reigns > reigns, 30_000)).isTrue();
+      office.timeline.runFor(2_000);
+    }
   }
 
   private static void restoreTheOthersWhileTheLeaderSleeps(Office office, Runnable afterElection) {
