@@ -14,6 +14,7 @@ So that a second loss can't shut the name out for that long, the leader logs wit
 
 **Cost.** One field in the log. A PC that joins under such a name is listed as seen just now, until it first reports.
 
-**Limits.** A plain revocation after a restore, and the one that `--rejoin` makes, still go by the clock: they bar the certificate that the catalogue lists, but perhaps not a later one of that name from the lost history.
+**Limits.** After a restore with no recovery, a plain revocation and `--rejoin` still go by the clock and by what the peers remember. They may miss a later certificate of that name from the lost history, which `--unlisted` bars.
+The first version [missed more](rejoin_leaves_century_certificate.md).
 
 **Rejected.** Moving the register's own generation ahead. Later admissions would then no longer follow the clock, which is what orders them across a loss.

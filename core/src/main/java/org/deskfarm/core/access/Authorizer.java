@@ -184,18 +184,27 @@ public final class Authorizer {
     } else if (request.hasRevokePeers()) {
       logged.getRevokePeersBuilder().setEvenIfUnlisted(anyName);
     }
+    logged.setAfterLoss(request.hasEnrol() && anyName);
     return logged.build();
   }
 
-  private long barredBelow(AccessRequest admission) {
-    AddUser user = admission.getAddUser();
-    return switch (admission.getKindCase()) {
-      case ENROL -> notary.barredBelow(new Identity(Role.PEER, admission.getEnrol().getName()));
-      case ADD_USER ->
-          notary.barredBelow(
-              new Identity(user.getAdmin() ? Role.ADMIN : Role.USER, user.getName()));
-      default -> 0;
-    };
+  private long barredBelow(AccessRequest change) {
+    AddUser user = change.getAddUser();
+    Revoke revoke = change.getRevoke();
+    Stream<Identity> named =
+        switch (change.getKindCase()) {
+          case ENROL -> Stream.of(new Identity(Role.PEER, change.getEnrol().getName()));
+          case ADD_USER ->
+              Stream.of(new Identity(user.getAdmin() ? Role.ADMIN : Role.USER, user.getName()));
+          case REVOKE ->
+              (revoke.getPeer() ? Stream.of(Role.PEER) : Stream.of(Role.USER, Role.ADMIN))
+                  .map(role -> new Identity(role, revoke.getName()));
+          case REVOKE_PEERS ->
+              change.getRevokePeers().getNamesList().stream()
+                  .map(name -> new Identity(Role.PEER, name));
+          default -> Stream.empty();
+        };
+    return named.mapToLong(notary::barredBelow).max().orElse(0);
   }
 
   public Objection objectionTo(String peer) {

@@ -45,6 +45,14 @@ public final class PrincipalRegistry {
   /** A lost history may have certified a name by a fast clock, but by none that is this fast. */
   private static final Duration BEYOND_ANY_CLOCK = Duration.ofDays(36_500);
 
+  /**
+   * What decides the generation of an admission or a revocation.
+   *
+   * @param afterLoss the name may have a certificate that this history doesn't know
+   * @param barredBelow the name's revocation as the peers remember it
+   */
+  private record Occasion(long now, boolean afterLoss, long barredBelow) {}
+
   private final Catalogue catalogue;
   private final Map<Identity, Holder> holders = new LinkedHashMap<>();
   private final Map<Identity, Revocation> revocations = new LinkedHashMap<>();
@@ -72,16 +80,18 @@ public final class PrincipalRegistry {
     if (!change.hasAppoint() && !change.hasDrain() && issuer.getKey().isEmpty()) {
       return reply.setAccess(AccessReply.newBuilder().setNoIssuer(true));
     }
-    long barred = change.getBarredBelow();
+    boolean afterLoss =
+        change.getAfterLoss()
+            || change.getRevoke().getEvenIfUnlisted()
+            || change.getRevokePeers().getEvenIfUnlisted();
+    var when = new Occasion(now, afterLoss, change.getBarredBelow());
     switch (change.getKindCase()) {
       case APPOINT -> appoint(change.getAppoint(), caller);
       case INVITE -> reply.getAccessBuilder().setHolder(invite(change.getInvite(), now));
-      case ENROL ->
-          reply.getAccessBuilder().setHolder(enrol(change.getEnrol(), caller, now, barred));
-      case ADD_USER ->
-          reply.getAccessBuilder().setHolder(addUser(change.getAddUser(), now, barred));
-      case REVOKE -> revoke(change.getRevoke(), caller, now, reply);
-      case REVOKE_PEERS -> revokePeers(change.getRevokePeers(), now, reply);
+      case ENROL -> reply.getAccessBuilder().setHolder(enrol(change.getEnrol(), caller, when));
+      case ADD_USER -> reply.getAccessBuilder().setHolder(addUser(change.getAddUser(), when));
+      case REVOKE -> revoke(change.getRevoke(), caller, when, reply);
+      case REVOKE_PEERS -> revokePeers(change.getRevokePeers(), when, reply);
       case GRANT_PRIORITY -> grant(change.getGrantPriority());
       case DRAIN -> drain(change.getDrain());
       case READMITTED -> readmit(change.getReadmitted());
@@ -150,7 +160,10 @@ public final class PrincipalRegistry {
   private void readmit(Revocation shown) {
     Identity identity = identity(shown.getRole(), shown.getName());
     if (outdatesRevocation(identity, shown.getGeneration())) {
-      generation = Math.max(generation, shown.getGeneration());
+      // One that is just above its name's revocation isn't from the clock, and may be far ahead.
+      if (shown.getGeneration() > latestOf(identity) + 1) {
+        generation = Math.max(generation, shown.getGeneration());
+      }
       revocations.computeIfPresent(
           identity, (_, old) -> old.toBuilder().setReadmitted(true).build());
     }
@@ -170,7 +183,8 @@ public final class PrincipalRegistry {
       throw new Refused(INVALID, "an invitation is for at least one PC, and for up to 90 days");
     }
     String name = "invitation-" + Long.toString(nextGeneration(now), Character.MAX_RADIX);
-    Holder.Builder holder = admit(Role.GUEST, name, invite.getPublicKey(), now, 0);
+    Holder.Builder holder =
+        admit(Role.GUEST, name, invite.getPublicKey(), new Occasion(now, false, 0));
     holders.values().removeIf(old -> old.getExpiresMillis() != 0 && old.getExpiresMillis() < now);
     return put(
         holder
@@ -181,10 +195,10 @@ public final class PrincipalRegistry {
             .build());
   }
 
-  private Holder enrol(Enrol enrol, String guest, long now, long barred) {
+  private Holder enrol(Enrol enrol, String guest, Occasion when) {
     Holder invitation = holders.get(new Identity(Role.GUEST, guest));
     Holder known = holders.get(new Identity(Role.PEER, enrol.getName()));
-    if (invitation == null || now > invitation.getExpiresMillis()) {
+    if (invitation == null || when.now() > invitation.getExpiresMillis()) {
       throw new Refused(FORBIDDEN, "the token has expired or been revoked; ask for a new one");
     } else if (known != null && known.getPublicKey().equals(enrol.getPublicKey())) {
       return known;
@@ -197,22 +211,22 @@ public final class PrincipalRegistry {
               .formatted(enrol.getName()));
     } else if (isPeer(enrol.getName())) {
       requireAdmissible(enrol.getName(), enrol.getPublicKey());
-      revokePeers(List.of(enrol.getName()), false, false, now);
+      revokePeers(List.of(enrol.getName()), false, when);
     }
-    Holder.Builder peer = admit(Role.PEER, enrol.getName(), enrol.getPublicKey(), now, barred);
+    Holder.Builder peer = admit(Role.PEER, enrol.getName(), enrol.getPublicKey(), when);
     // 0.1.0 had no feature level, and its records must replay to what its snapshots hold.
     peer.setInvitation(enrol.getRelease().getHighestFeatureLevel() > 0 ? guest : "");
     put(invitation.toBuilder().setUsesLeft(invitation.getUsesLeft() - 1).build());
     return put(peer.setMayHoldSeat(enrol.getMayHoldSeat() && invitation.getMayHoldSeat()).build());
   }
 
-  private Holder addUser(AddUser user, long now, long barred) {
+  private Holder addUser(AddUser user, Occasion when) {
     // Files and jobs belong to a name, so users and administrators can't share one.
     if (person(user.getName()) != null) {
       throw new Refused(EXISTS, "the name " + user.getName() + " is taken");
     }
     Role role = user.getAdmin() ? Role.ADMIN : Role.USER;
-    return put(admit(role, user.getName(), user.getPublicKey(), now, barred).build());
+    return put(admit(role, user.getName(), user.getPublicKey(), when).build());
   }
 
   private void grant(PriorityGrant grant) {
@@ -227,10 +241,10 @@ public final class PrincipalRegistry {
     put(user.toBuilder().setHighestPriority(grant.getPriority()).build());
   }
 
-  private void revoke(Revoke revoke, String admin, long now, Reply.Builder reply) {
+  private void revoke(Revoke revoke, String admin, Occasion when, Reply.Builder reply) {
     String name = revoke.getName();
     if (revoke.getPeer()) {
-      revokePeers(List.of(name), revoke.getForce(), revoke.getEvenIfUnlisted(), now);
+      revokePeers(List.of(name), revoke.getForce(), when);
       return;
     }
     Identity target = person(name);
@@ -246,10 +260,10 @@ public final class PrincipalRegistry {
     } else if (name.equals(admin) && (target == null || bothRoles || target.role() == Role.ADMIN)) {
       throw new Refused(FORBIDDEN, "you can't revoke yourself; ask another administrator");
     } else if (target == null || bothRoles) {
-      bar(new Identity(Role.USER, name), true, now);
-      bar(new Identity(Role.ADMIN, name), true, now);
+      bar(new Identity(Role.USER, name), when);
+      bar(new Identity(Role.ADMIN, name), when);
     } else {
-      bar(target, false, now);
+      bar(target, when);
     }
     if (target == null) {
       reply.getAccessBuilder().setUnlisted(true);
@@ -264,7 +278,7 @@ public final class PrincipalRegistry {
     catalogue.departures().drain(name);
   }
 
-  private void revokePeers(RevokePeers revoke, long now, Reply.Builder reply) {
+  private void revokePeers(RevokePeers revoke, Occasion when, Reply.Builder reply) {
     List<String> names = revoke.getNamesList();
     List<String> forgotten =
         names.stream()
@@ -278,24 +292,21 @@ public final class PrincipalRegistry {
               .formatted(forgotten.getFirst()));
     }
     revokePeers(
-        names.stream().filter(name -> !forgotten.contains(name)).toList(),
-        revoke.getForce(),
-        revoke.getEvenIfUnlisted(),
-        now);
+        names.stream().filter(name -> !forgotten.contains(name)).toList(), revoke.getForce(), when);
     for (String name : forgotten) {
-      bar(new Identity(Role.PEER, name), true, now);
+      bar(new Identity(Role.PEER, name), when);
       reply.getAccessBuilder().setUnlisted(true);
     }
   }
 
-  private void revokePeers(List<String> names, boolean force, boolean afterLoss, long now) {
+  private void revokePeers(List<String> names, boolean force, Occasion when) {
     for (String name : names) {
       if (!isPeer(name)) {
         throw unlisted("peer", name);
       }
     }
     catalogue.departures().dismiss(names.stream().distinct().toList(), force);
-    names.forEach(name -> bar(new Identity(Role.PEER, name), afterLoss, now));
+    names.forEach(name -> bar(new Identity(Role.PEER, name), when));
   }
 
   /** Answers are part of the state, so at level 1 they are the last release's. */
@@ -306,11 +317,12 @@ public final class PrincipalRegistry {
         "there is no " + kind + " named " + name + (catalogue.rules().atLeast(2) ? advice : ""));
   }
 
-  /** {@code afterLoss}: the name may have a certificate that this history doesn't know. */
-  private void bar(Identity target, boolean afterLoss, long now) {
-    generation = nextGeneration(now);
-    long lead = afterLoss && catalogue.rules().atLeast(2) ? BEYOND_ANY_CLOCK.toMillis() : 0;
-    long below = Math.max(generation + lead, latestOf(target) + 1);
+  private void bar(Identity target, Occasion when) {
+    generation = nextGeneration(when.now());
+    long lead = when.afterLoss() && catalogue.rules().atLeast(2) ? BEYOND_ANY_CLOCK.toMillis() : 0;
+    // A lost history may have admitted the name just above the revocation that the peers remember.
+    long latest = Math.max(latestOf(target), when.barredBelow() == 0 ? 0 : when.barredBelow() + 1);
+    long below = Math.max(generation + lead, latest + 1);
     holders.remove(target);
     var barred = Revocation.newBuilder().setRole(target.role().name()).setName(target.name());
     revocations.put(target, barred.setGeneration(below).build());
@@ -344,10 +356,10 @@ public final class PrincipalRegistry {
     }
   }
 
-  private Holder.Builder admit(Role role, String name, ByteString key, long now, long barred) {
+  private Holder.Builder admit(Role role, String name, ByteString key, Occasion when) {
     requireAdmissible(name, key);
-    generation = nextGeneration(now);
-    long latest = Math.max(barred, latestOf(new Identity(role, name)));
+    generation = nextGeneration(when.now());
+    long latest = Math.max(when.barredBelow(), latestOf(new Identity(role, name)));
     return Holder.newBuilder()
         .setRole(role.name())
         .setName(name)

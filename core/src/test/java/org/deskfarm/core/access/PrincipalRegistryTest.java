@@ -161,6 +161,39 @@ class PrincipalRegistryTest {
     assertThat(register.revocations().getFirst().getGeneration()).isGreaterThan(again);
   }
 
+  /** Each way is enough: the office knows that it was recovered, or its peers remember. */
+  @ParameterizedTest
+  @ValueSource(strings = {"rejoin after a recovery", "rejoin", "revoke"})
+  void aNameThatALostHistoryRevokedAndAdmittedAgainCanBePutOut(String how) {
+    var invite =
+        Invite.newBuilder().setPublicKey(KEY).setLifetimeMillis(100).setUses(5).setMayRejoin(true);
+    String guest = apply(AccessRequest.newBuilder().setInvite(invite), "admin", NOW).getName();
+    enrol("pc", guest, NOW);
+    var backup = AccessImage.newBuilder();
+    register.save(backup);
+    var pc = RevokePeers.newBuilder().addNames("pc").setEvenIfUnlisted(true);
+    apply(AccessRequest.newBuilder().setRevokePeers(pc), "admin", NOW);
+    long remembered = register.revocations().getFirst().getGeneration();
+    long stolen = enrol("pc", guest, NOW).getGeneration();
+    register = new PrincipalRegistry(catalogue, backup.build());
+
+    var rejoin =
+        AccessRequest.newBuilder().setEnrol(Enrol.newBuilder().setName("pc").setPublicKey(KEY));
+    switch (how) {
+      case "rejoin after a recovery" -> apply(rejoin.setAfterLoss(true), guest, NOW + 50);
+      case "rejoin" -> apply(rejoin.setBarredBelow(remembered), guest, NOW + 50);
+      default ->
+          apply(
+              AccessRequest.newBuilder()
+                  .setRevokePeers(pc.clearEvenIfUnlisted())
+                  .setBarredBelow(remembered),
+              "admin",
+              NOW + 50);
+    }
+
+    assertThat(register.revocations().getFirst().getGeneration()).isGreaterThan(stolen);
+  }
+
   @Test
   void peersAreRevokedAllOrNone() {
     enrol("pc", invite(1, true), NOW);
