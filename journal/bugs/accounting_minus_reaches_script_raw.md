@@ -6,7 +6,7 @@
 
 **Cause.** The pattern of numbers allowed spaces after a currency, but not after a minus.
 
-**Fix.** It allows them after a minus or a bracket, for `Row` too.
+**Fix.** It allows them after a minus or a bracket, for `Row` too. Not before a leading zero: a model, as tester, showed that the first fix made -7 of the code `- 007`.
 
 **Test.** `SameRowsTest.anAccountingFormatMayPadAfterItsMinus`.
 

@@ -35,7 +35,7 @@ record SpelledNumber(Column column, String written, BigDecimal value) {
    */
   private static Pattern pattern(String grouping, String decimal) {
     return Pattern.compile(
-        "\\h*+(?:\\p{Sc}\\h*+)?(?<sign>[-+\\u2212]|(?<bracket>\\())?(?:(?<!\\+)\\h++)?(?:\\p{Sc}\\h*+)?(?<number>"
+        "\\h*+(?:\\p{Sc}\\h*+)?(?<sign>[-+\\u2212]|(?<bracket>\\())?(?:(?<!\\+)\\h++(?!0\\d))?(?:\\p{Sc}\\h*+)?(?<number>"
             + "(?<whole>[1-9]\\d{0,2}(?:[\\h'\\u2019%s]\\d{3})+|".formatted(grouping)
             + (grouping.equals(",") ? "[1-9]\\d?(?:,\\d\\d)+,\\d{3}|" : "")
             + "\\d*)(?:%s(?<fraction>\\d*))?".formatted(decimal)

@@ -367,6 +367,8 @@ class SameRowsTest {
 
     assertThat(rows(file, options().setDecimalMark(",")))
         .containsExactly("1|-1800.00", "2|-12.50", "3|-7.00");
+    assertThat(rows("a;b\n1;- 007\n2;( 030)\n3;-  0,50\n", options().setDecimalMark(",")))
+        .containsExactly("1|- 007", "2|( 030)", "3|-0.50");
   }
 
   @Test
