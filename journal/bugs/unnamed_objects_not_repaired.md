@@ -15,9 +15,11 @@ It logs nothing and deletes nothing, so a step that is cut short is found again.
 | Enter the objects in the catalogue, with no name | It would take any peer's word for ids and sizes, and fill the seats' memory. Salvage, discarding and the tags' sweep all take the catalogue to mean "decided" |
 | Keep three present copies | Nobody knows what absent PCs hold, so every evening would copy a third of these objects, and nothing trims them. It is three while all PCs are present, and two otherwise |
 
-**Test.** `UnnamedRepairTest`. Both its cases fail without the fix, under all five seeds. The simulator's seeds from 4,000,000 run with it.
+**Test.** `UnnamedRepairTest`. Its first two cases fail without the fix, under all five seeds. The simulator's seeds from 4,000,000 run with it.
 On eight real peers, a chunk that waited kept three copies while its four holders lost their disks in turn.
 
 **Cost.** Unnamed files may take more room until they are named or discarded, but none of a disk's last 15%. The copies take repair's usual share of the links, 16 at a time.
+
+**On the way.** At first, while no disk had room, each survey had the sources read their copies again for their sizes. The third case shows that.
 
 **What remains.** A chunk that the catalogue still has in an unfinished put is repaired as such, and its new copies get no tag until it has a name again.

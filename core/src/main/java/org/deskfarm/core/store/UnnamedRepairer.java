@@ -2,6 +2,8 @@ package org.deskfarm.core.store;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -71,6 +73,10 @@ final class UnnamedRepairer {
   private final Deque<Unasked> unasked = new ArrayDeque<>();
   private final Deque<Rescue> waiting = new ArrayDeque<>();
   private final Long2ObjectMap<Rescue> underway = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The sizes of those that no disk had room for, so that they are not read again in vain. */
+  private final Long2LongMap unplaced = new Long2LongOpenHashMap();
+
   private int asking;
   private long surveyAt;
 
@@ -95,7 +101,7 @@ final class UnnamedRepairer {
     underway.values().stream()
         .filter(rescue -> rescue.step == Step.AWAITING_LINKS)
         .forEach(this::copyIfLinksAreFree);
-    while (underway.size() < MOST_AT_ONCE && !waiting.isEmpty()) {
+    for (int room = MOST_AT_ONCE - underway.size(); room > 0 && !waiting.isEmpty(); room--) {
       begin(waiting.remove());
     }
     while (waiting.isEmpty() && asking < MOST_AT_ONCE && !unasked.isEmpty()) {
@@ -116,9 +122,11 @@ final class UnnamedRepairer {
     }
     Member target = targetFor(rescue.object, size);
     if (target == null || !repairer.mayRescueUnwanted()) {
+      unplaced.put(id, size);
       underway.remove(id);
       return;
     }
+    unplaced.remove(id);
     rescue.step = Step.TAGGING;
     rescue.size = size;
     rescue.target = target;
@@ -199,7 +207,9 @@ final class UnnamedRepairer {
   private void begin(Rescue rescue) {
     long id = rescue.object.id();
     rescue.deadline = loop.now() + PATIENCE_MILLIS;
-    if (!hopeless(rescue, loop.now()) && repairer.mayRescueUnwanted()) {
+    if (!hopeless(rescue, loop.now())
+        && repairer.mayRescueUnwanted()
+        && targetFor(rescue.object, unplaced.get(id)) != null) {
       underway.put(id, rescue);
       rescue.source.session.order(StoreOrder.newBuilder().setVerify(id).build());
     }

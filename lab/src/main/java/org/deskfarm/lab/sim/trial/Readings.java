@@ -25,6 +25,10 @@ final class Readings {
     vouchedAt.put(object, office.now());
   }
 
+  long lastVouchedFor(long object) {
+    return vouchedAt.getOrDefault(object, Long.MIN_VALUE);
+  }
+
   void building(Acquire order) {
     if (order.getParity()) {
       var built =
@@ -49,8 +53,7 @@ final class Readings {
 
   private void requireReadSince(long time, long object, String deed) {
     office.trace.require(
-        vouchedAt.getOrDefault(object, Long.MIN_VALUE) >= time - JUST_READ_MILLIS
-            || !office.ledger.needs(object),
+        lastVouchedFor(object) >= time - JUST_READ_MILLIS || !office.ledger.needs(object),
         "promise 1:",
         deed,
         Trace.object(object),

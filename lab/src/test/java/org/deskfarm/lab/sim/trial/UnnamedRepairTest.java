@@ -9,6 +9,7 @@ import static org.deskfarm.lab.sim.trial.Salvaging.wipeSeats;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 
 /** A file that the catalogue has lost, and that waits a long time to be brought back. */
 class UnnamedRepairTest {
@@ -29,6 +30,27 @@ class UnnamedRepairTest {
   @EverySeed
   void itOutlivesAllItsHoldersIfTheyLeaveInTurn(long seed) {
     outlivesItsHolders(seed, 2, Pc::crash);
+  }
+
+  @Test
+  void whileNoDiskHasRoomItsLastCopyIsNotReadAgainAndAgain() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    long chunk = put(scene, "/put", 1).getFirst();
+    wipeSeats(office);
+    office.contents.holders(chunk).stream().skip(1).forEach(pc -> office.contents.rot(pc, chunk));
+    office.pcs.forEach(pc -> pc.disk.full = true);
+    office.pcs.forEach(Pc::start);
+    assertThat(new Rescuer(office).recover()).isPresent();
+    office.runFor(BETWEEN_FAULTS_MILLIS);
+    long settled = office.now();
+
+    office.runFor(BETWEEN_FAULTS_MILLIS);
+    assertThat(office.readings.lastVouchedFor(chunk)).isLessThan(settled);
+
+    office.pcs.forEach(pc -> pc.disk.full = false);
+    office.runFor(BETWEEN_FAULTS_MILLIS);
+    assertThat(office.contents.copies(chunk)).isEqualTo(3);
   }
 
   private static void outlivesItsHolders(long seed, int copies, Consumer<Pc> fault) {
