@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Reliance;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells an administrator what the store would miss without some peers, going by the other copies
@@ -36,6 +37,7 @@ final class Handovers {
 
   private static final class Handover {
     final Long2ObjectMap<Readers> objects = new Long2ObjectOpenHashMap<>();
+    @Nullable TagHandover tags;
     long askedAt;
     long lacking;
     long recountAt = Long.MIN_VALUE;
@@ -62,8 +64,10 @@ final class Handovers {
     handovers.values().removeIf(each -> loop.now() - each.askedAt > FORGOTTEN_MILLIS);
   }
 
-  /** For a drain, which needs three sound copies of everything on peers that stay. */
-  Reliance ofDraining(String name) {
+  /**
+   * For a drain, which needs three sound copies of everything on peers that stay, with any tags.
+   */
+  Reliance ofDraining(String name, TagReader reader) {
     Peer peer = catalogue.peers.named(name);
     Handover handover = handover(true, List.of(name));
     if (peer == null) {
@@ -88,20 +92,27 @@ final class Handovers {
     if (wanting == 0 && mayHaveUnlisted(peer)) {
       wanting = withFewerCopies(COPIES, handover);
     }
+    if (wanting == 0 && catalogue.rules.atLeast(2)) {
+      if (handover.tags == null) {
+        handover.tags = new TagHandover(table, members, reader, peer);
+      }
+      wanting = handover.tags.left();
+    }
     return Reliance.newBuilder().setShortOfCopies(wanting).build();
   }
 
   /**
    * For a revocation, which is refused if the peers have every copy of something. Another copy of
    * each is read first, so that the catalogue no longer lists those that have rotted. A peer that
-   * is absent may have been stolen, and is not kept waiting for that.
+   * is absent may have been stolen, and is not kept waiting for that, once it is known to be
+   * absent.
    */
   Reliance ofRevoked(List<String> names) {
     List<Peer> leaving =
         names.stream().map(catalogue.peers::named).filter(Objects::nonNull).toList();
     Handover handover = handover(false, names);
     Set<String> without = Set.copyOf(names);
-    long unread = 0;
+    long unread = leaving.stream().filter(members::mayBeArriving).count();
     long only = 0;
     for (Member member : members.reconciled(leaving)) {
       for (long id : table.objectsOf(member.peer)) {

@@ -88,6 +88,11 @@ final class Members {
         || (peer.number < graceUntil.size() && loop.now() < graceUntil.getLong(peer.number));
   }
 
+  /** Whether the peer doesn't count yet, but may only be slow to find this leader. */
+  boolean mayBeArriving(Peer peer) {
+    return !counts(peer) && (here(peer) || !sessionManager.settled());
+  }
+
   /** Whether there is no reason to think that more copies are about to count. */
   boolean complete() {
     return sessionManager.settled() && reconciledCount == sessionManager.present().size();

@@ -232,7 +232,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       return handovers.ofRevoked(request.getToRevokeList());
     }
     unnamed.requireSpare(List.of(request.getRelianceOn()), COPIES);
-    return handovers.ofDraining(request.getRelianceOn());
+    return handovers.ofDraining(request.getRelianceOn(), replicaReports.tagger.reader);
   }
 
   /** How many peers that may hold a seat are present or away. */

@@ -93,7 +93,7 @@ final class TagReader {
     }
   }
 
-  private static Stream<SealedTag> tagsIn(TagPage page) {
+  static Stream<SealedTag> tagsIn(TagPage page) {
     return page.getBatchesList().stream().flatMap(batch -> batch.getTagsList().stream());
   }
 

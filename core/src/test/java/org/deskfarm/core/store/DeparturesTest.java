@@ -104,6 +104,18 @@ class DeparturesTest {
   }
 
   @Test
+  void aRevocationWaitsForAPeerThatHasYetToFindANewLeader() {
+    var office = new FakeOffice(5, 1);
+    office.putProtected("/claims", 1);
+    office.peers.forEach(FakePeer::leave);
+    office.failOver();
+    office.loop.after(1_500, office.peer("0")::join);
+    var revocation = AccessRequest.newBuilder().addToRevoke("0");
+
+    assertThat(office.awaitHandover(revocation, 5_000).getShortOfCopies()).isOne();
+  }
+
+  @Test
   void aLostPeerIsNeededWhileItMayHaveWhatOthersLack() {
     var office = new FakeOffice(12, 1);
     long id = office.putProtected("/claims", 1).getFirst();
