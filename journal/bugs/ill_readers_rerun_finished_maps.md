@@ -11,13 +11,16 @@
 | Cause | Fix |
 |---|---|
 | On one floor, any two readers that stood still were believed, and an ill one misses every run | A reader that blames most of the office is not believed for ten minutes |
-| The backup could go back to the PC that had just made way for it, again and again | That PC waits 2 s for another to take the task |
+| The backup could go back to the PC that had made way for it, at a minute each time | That PC waits 2 s for another to take the task |
 | Once a floor was doubted, its ill readers' failures counted against its sound holders | Only the failures of readers that the job trusts count against a present holder |
 | When a home left, every run on a doubted floor counted as missed, though nobody had tried for it | A run with a present holder is given up only after a reader has tried |
 
 **Tests.** `CutOffFloorTest.readersThatAreIllThemselvesCostNoFinishedMap` and `DoubtedHoldersTest`.
+The wait of 2 s has no test of its own. With every PC of eight ill, a PC got the reduce twice in six tries in 5 of 5 seeds without it, and in 3 of 30 with it. Why those three did was not traced, so that test was left out.
 
 **Cost.** If most PCs of an office with one floor do pass no data, a job can wait ten minutes longer.
 
 **Still open.** On two floors, an ill reader on each is believed. Their reports are the same as those of a whole ill floor and one sound reader, so it would take a third reader, and another minute in the commoner case.
 That was not built, as it costs only time. The [last resort](ill_floor_of_three_stops_job.md) can also believe an ill reader. `CutOffFloorTest.norDoTheyIfEachFloorHasOne` is expected to fail.
+
+**A wrong guess.** A job that took over 300 s was put down to two ill PCs passing its reduce back and forth. It was slow because they and a PC that had crashed held one run, and a new leader waits two minutes for that PC.

@@ -13,7 +13,7 @@ That needs some maps to finish before the first sleeper sleeps, which happens on
 | With a pause of up to 4 s before the first sleep | 33 | 3, each with runs that only the sleepers held |
 | With a pause of 2 to 4 s, and the fix | 109 | 0. In 29 the leader had a last copy at first |
 
-**Fix.** Before the leader sleeps, the test waits until every run has a copy on a PC that stays awake. Mostly that is so at once, and otherwise after about 2 s. Its limits are the same, and it now also demands that no finished map runs again.
+**Fix.** Before the leader sleeps, the test waits until every run has a copy on a PC that stays awake. Mostly that is so at once, and otherwise after about 2 s. A model that had not made the change checked it. Its limits are the same, and it now also demands that no finished map runs again.
 
 **Tests.** The two halves are forced in the simulator: `NeedlessRerunsTest.holdersThatSleepOnAreAwaitedForTwoMinutesAndNoLonger` and `aLastCopyIsRescuedSoThatItsHolderMaySleepToo`.
 
