@@ -10,4 +10,4 @@
 
 **Test.** `SalvageTest.aQuarantineOutlivesTheCatalogueUntilItIsCleared`, and `QuarantineNoteTest`.
 
-**Cost.** A PC that was cleared while off, and returns only after a recovery, must be cleared again. One that has been off since before its quarantine has no note. The reason and the list of outputs are not kept.
+**Cost.** A PC that was cleared while off, and has not been on since before a recovery, must be cleared again. One that has been off since before its quarantine has no note. The reason and the list of outputs are not kept.

@@ -9,7 +9,7 @@
 **Fix.** What is in the trash at a recovery, or when a lost history's tags are first met, neither expires nor makes way for later outputs until `--discard-unnamed`. `admin recover` says so.
 Reading the restore from the tags was rejected: they follow a restore late, and the next sweep writes over them.
 
-**Test.** `NamespaceTest.whatARecoveryFindsInTheTrashStaysUntilUnnamedObjectsAreDiscarded`.
+**Test.** `NamespaceTest.whatARecoveryFindsInTheTrashStaysUntilUnnamedObjectsAreDiscarded` and `aCatalogueFromBeforeAnUpgradeHoldsItsTrashOnceItHasRisen`.
 
 **Cost.** The file must be restored again, as any lost change must be made again. The trash keeps its room until then, unless it is emptied.
-A catalogue that is recovered at feature level 1 is not held, since earlier releases must apply its records alike.
+A catalogue that is recovered at feature level 1 is held only from its rise to level 2, since earlier releases must apply its records alike.

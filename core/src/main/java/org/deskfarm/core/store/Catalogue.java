@@ -204,7 +204,7 @@ public final class Catalogue implements JobStorage {
         leases.discardUnknown();
         trash.release();
       }
-      case ERA -> holdings.eras.begin(record.getEra());
+      case ERA -> beginEra(record.getEra());
       case TAGGED -> holdings.untagged.remove(record.getTagged());
       case LOST_UNTAGGED -> holdings.untagged.lose(record.getLostUntagged());
       case DOUBTED -> {
@@ -392,6 +392,14 @@ public final class Catalogue implements JobStorage {
   @Override
   public void publish(String path, String owner, List<NamedFile> files) {
     outputs.publish(path, owner, files);
+  }
+
+  private void beginEra(long mark) {
+    // A recovery at feature level 1 could not hold the trash.
+    if (!holdings.eras.anyBegun() && leases.anyUndecided()) {
+      trash.hold();
+    }
+    holdings.eras.begin(mark);
   }
 
   private void join(PeerInfo info) {

@@ -149,6 +149,21 @@ class NamespaceTest {
   }
 
   @Test
+  void aCatalogueFromBeforeAnUpgradeHoldsItsTrashOnceItHasRisen() {
+    catalogue.rules.follow(1);
+    put(ANN, "/restored", "a");
+    remove(ANN, "/restored");
+    catalogue.recovered(new Random(1));
+
+    catalogue.rules.follow(2);
+    apply(ADMIN, StoreRecord.newBuilder().setEra(7));
+    var days = TimePassed.newBuilder().setMillis(Trash.KEPT_MILLIS);
+    apply(ADMIN, StoreRecord.newBuilder().setTimePassed(days));
+
+    assertThat(list("/", true)).containsExactly("/restored");
+  }
+
+  @Test
   void anothersReplacedOutputsPushNoneOfYoursOutOfTheTrash() {
     for (Identity user : List.of(ANN, BOB)) {
       for (int night = 0; night < 4; night++) {
