@@ -45,17 +45,19 @@ final class Margins {
     place = width > 2 && header.names().getFirst().isEmpty() && areNumbered(rows) ? 1 : 0;
     labelled = rows.stream().filter(row -> row.get(place).equals(LABEL)).toList();
     others = rows.stream().filter(row -> !row.get(place).equals(LABEL)).toList();
+    var usual = new UsualValues(header);
+    String mark = options.getDecimalMark();
     possible =
         !options.hasOutput()
             && !Allowance.TOTALS.isIn(options)
             && width > 1
             && !others.isEmpty()
-            && labelled.size() <= 1;
+            && labelled.size() <= 1
+            && labelled.stream().allMatch(row -> usual.maySumUpOthers(row, place + 1, mark));
     firstRowsHaveSum =
         possible
             && !labelled.isEmpty()
-            && new UsualValues(header)
-                .isSumOfOthers(labelled.getFirst(), place + 1, options.getDecimalMark());
+            && usual.isSumOfOthers(labelled.getFirst(), place + 1, mark);
   }
 
   private static boolean areNumbered(List<List<String>> rows) {

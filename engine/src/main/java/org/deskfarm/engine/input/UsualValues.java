@@ -119,6 +119,33 @@ final class UsualValues {
     return false;
   }
 
+  /**
+   * False if each figure of one of the first rows is too small or too large to be the others' sum,
+   * mean or extreme.
+   */
+  boolean maySumUpOthers(List<String> total, int firstColumn, String decimalMark) {
+    return IntStream.range(firstColumn, width)
+        .filter(column -> HeaderCheck.isFigure(total.get(column)))
+        .anyMatch(column -> isWithinOthers(total, column, decimalMark));
+  }
+
+  private boolean isWithinOthers(List<String> total, int column, String decimalMark) {
+    double least = Double.POSITIVE_INFINITY;
+    double most = 0;
+    for (List<String> row : rows) {
+      double term = amount(row.get(column), decimalMark);
+      if (term <= 0) {
+        // With a blank, a loss or an unknown spelling, the bounds say too little.
+        return true;
+      } else if (!row.equals(total)) {
+        least = Math.min(least, term);
+        most += term;
+      }
+    }
+    double own = amount(total.get(column), decimalMark);
+    return own >= least * ROUNDED_DOWN && own * ROUNDED_DOWN <= most;
+  }
+
   private static double amount(String written, String decimalMark) {
     BigDecimal value = SpelledNumber.valueOf(written, decimalMark.isEmpty() ? "." : decimalMark);
     return value == null ? 0 : value.doubleValue();

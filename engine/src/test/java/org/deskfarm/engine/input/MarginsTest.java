@@ -73,6 +73,13 @@ class MarginsTest {
     assertThat(rowsFromTables).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"All,5", "All,0.05", "All,400"})
+  void aRateThatCannotSumUpTheOthersIsData(String last) throws IOException {
+    assertThat(outcome(Records.local("cover,rate\nFire,100\nTheft,80\n" + last), Records.DEFAULTS))
+        .isEqualTo("3 rows");
+  }
+
   @Test
   void aSumThatWasSortedToTheTopIsRefused() throws IOException {
     assertThat(outcome(Records.local("a,b\nAll,4\nz,3\nx,1\n"), Records.DEFAULTS))
