@@ -8,10 +8,16 @@ The job committed 0 records.
 **Cause.** `.sh` chose `sh`. Debian's is dash, for which `[[` is a missing command, so the condition is false and the script ends with status 0.
 `==`, `((`, `let`, `source`, `echo -e`, `$'\t'` and `{1..3}` go wrong as quietly. Arrays and `<<<` are syntax errors there, and so always failed the job.
 
-**Fix.** Where `sh` is dash, `Executables` runs such a file with `bash -O xpg_echo`. The option makes `echo "a\tb"` print a tab, as dash does, so scripts for dash keep their answers.
+**Fix, in part.** The script still gets `sh`. `StandardError` fails the task when dash itself says that `[[`, `let`, `source` or a `+=` was not found, and the message names `#!/bin/bash`.
 
-**What failed.** The first fix gave plain Bash to files in which a pattern found Bash's syntax. [It made a new wrong answer](comment_switches_script_to_bash.md), and missed `|| [[`, `echo -ne` and `s+=`.
+**What failed.** Both attempts to choose the shell made new wrong answers in plain use, and were undone.
 
-**Test.** `StreamingContractTest.aScriptThatNamesNoShellAndIsWrittenForBashGetsBash`. Its first 8 cases were seen to fail without a fix.
+1. Plain Bash for files in which a pattern found Bash's syntax: [a comment matched](comment_switches_script_to_bash.md).
+2. `bash -O xpg_echo` for all of them: [Bash's `read` differs too](posix_script_under_bash.md).
 
-**Cost.** Bash is slower than dash. It expands an unquoted `{a,b}`, which dash doesn't. `echo "$line"` still reads backslashes in the data, as it did.
+**Still open.** Dash says nothing of `echo -e`, `$'\t'` or `{1..3}`. Its words for `==` are also its words for an unquoted variable in a script that works.
+A file that names no shell has two honest readings, but refusing them all would break every such script of 0.2.0.
+
+**Tests.** `ShellsTest`. `aScriptForBashGivesWhatBashGives` is expected to fail.
+
+**Cost.** A script whose `source` failed without harm now fails.

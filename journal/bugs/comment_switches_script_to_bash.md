@@ -6,8 +6,8 @@
 
 **Cause.** The first fix of [bash_script_run_by_sh](bash_script_run_by_sh.md) chose the shell by a pattern. Its author had seen the risk, and judged it rare. A tester needed ten minutes.
 
-**Fix.** There is no pattern, and `echo` behaves as the PC's `sh` does.
+**Fix.** It was undone: such a script gets `sh`.
 
-**Test.** `StreamingContractTest.oneThatIsWrittenForShGivesWhatShGives`.
+**Test.** `ShellsTest.aScriptForDashRunsAsItDoesOutside`.
 
 **Cost.** None.

@@ -74,7 +74,7 @@ final class Executables {
     return !argumentOfEnv.startsWith("-") && !argumentOfEnv.contains("=");
   }
 
-  private List<String> namedInterpreter(Path script) throws IOException {
+  private static List<String> namedInterpreter(Path script) throws IOException {
     String start;
     try (InputStream in = Files.newInputStream(script)) {
       start = new String(in.readNBytes(256), UTF_8);
@@ -83,18 +83,7 @@ final class Executables {
       String line = start.substring(2).lines().findFirst().orElse("");
       return SPACES.splitAsStream(line).filter(word -> !word.isEmpty()).toList();
     }
-    String extension = extension(script.toString());
-    if (extension.equals("sh") && shIsDash() && installed("bash").isPresent()) {
-      // Dash takes Bash's own syntax for missing commands, and carries on. The option keeps its
-      // echo.
-      return List.of("bash", "-O", "xpg_echo");
-    }
-    return Stream.ofNullable(INTERPRETERS.get(extension)).toList();
-  }
-
-  private boolean shIsDash() throws IOException {
-    Optional<String> sh = installed("sh");
-    return sh.isPresent() && Path.of(sh.get()).toRealPath().endsWith("dash");
+    return Stream.ofNullable(INTERPRETERS.get(extension(script.toString()))).toList();
   }
 
   private Optional<String> installed(String program) {

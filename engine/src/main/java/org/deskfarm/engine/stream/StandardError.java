@@ -26,6 +26,12 @@ final class StandardError implements LineSplitter.Receiver {
    */
   private static final byte[] HELD_BACK = ": binary file matches".getBytes(UTF_8);
 
+  private static final byte[] NOT_FOUND = ": not found".getBytes(UTF_8);
+
+  /** What dash says of Bash's own commands, before it carries on. */
+  private static final Pattern BASH_ONLY =
+      Pattern.compile(": \\d+: (?:\\[\\[|let|source|\\w+\\+=.*): not found$");
+
   private final TaskContext context;
   private final LogTail log;
 
@@ -41,14 +47,28 @@ final class StandardError implements LineSplitter.Receiver {
         || !obey(new String(bytes, start, end - start, UTF_8))) {
       log.write(bytes, start, end - start);
       log.write('\n');
-      if (Arrays.equals(
-          bytes, Math.max(start, end - HELD_BACK.length), end, HELD_BACK, 0, HELD_BACK.length)) {
-        throw new TaskException(
-            Blame.PROGRAM,
-            "grep left out matching lines, because they have a NUL or are not UTF-8. Give the"
-                + " input's --encoding, such as windows-1252, or use grep -a.");
-      }
+      failOnNotice(bytes, start, end);
     }
+  }
+
+  private static void failOnNotice(byte[] bytes, int start, int end) {
+    if (endsWith(bytes, start, end, HELD_BACK)) {
+      throw new TaskException(
+          Blame.PROGRAM,
+          "grep left out matching lines, because they have a NUL or are not UTF-8. Give the"
+              + " input's --encoding, such as windows-1252, or use grep -a.");
+    }
+    if (endsWith(bytes, start, end, NOT_FOUND)
+        && BASH_ONLY.matcher(new String(bytes, start, end - start, UTF_8)).find()) {
+      throw new TaskException(
+          Blame.PROGRAM,
+          "sh passed over a command that only Bash has. Begin the script with #!/bin/bash.");
+    }
+  }
+
+  private static boolean endsWith(byte[] bytes, int start, int end, byte[] suffix) {
+    return Arrays.equals(
+        bytes, Math.max(start, end - suffix.length), end, suffix, 0, suffix.length);
   }
 
   private boolean obey(String line) {

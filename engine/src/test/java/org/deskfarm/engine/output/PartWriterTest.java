@@ -40,7 +40,9 @@ class PartWriterTest {
       assertThat(id).isEqualTo(ATTEMPT + extents.size());
       extents.add(ObjectIndex.extent(id, scratch.resolve(ObjectIds.name(id)), 0, 2));
     }
-    var file = new StoredFile(Manifest.newBuilder().addAllChunks(chunks).build(), extents);
+    var file =
+        new StoredFile(
+            Manifest.newBuilder().setKey(StoredFile.KEY).addAllChunks(chunks).build(), extents);
     assertThat(Records.rows(file.sources(RecordKind.CSV_ROWS, 1), Records.DEFAULTS))
         .containsExactly("2:[a=1, b=x\ny and more]", "4:[a=2, b=z]");
   }

@@ -215,34 +215,6 @@ class StreamingContractTest {
     assertThat(job.mapper("./map.sh").run(0)).containsExactly("found\t1\n");
   }
 
-  /** Debian's {@code sh} gives each of these another meaning, and exits with status 0. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "if [[ $line = x ]]; then cat table; fi",
-        "if [ \"$line\" == x ]; then cat table; fi",
-        "n=0; (( n += 1 )); if [ $n = 1 ]; then cat table; fi",
-        "n=0; let n=n+1; if [ $n = 1 ]; then cat table; fi",
-        "echo 'f=table' >settings\nsource ./settings\ncat ${f:-/dev/null}",
-        "test \"$line\" == y || [[ $line = y ]] || f+=table; cat ${f:-/dev/null}",
-        "echo -ne 'found\\t'; echo 1",
-        "echo -e 'found\\t1'",
-        "echo found$'\\t'1",
-        "for n in {1..1}; do printf 'found\\t%s\\n' $n; done"
-      })
-  void aScriptThatNamesNoShellAndIsWrittenForBashGetsBash(String body) throws IOException {
-    job.input("x\n").ship("map.sh", "read line\n" + body + "\n").ship("table", "found\t1\n");
-    assertThat(job.mapper("map.sh").run(0)).containsExactly("found\t1\n");
-  }
-
-  @Test
-  void oneThatIsWrittenForShGivesWhatShGives() throws IOException {
-    String script = "read line # a key; source is the input\necho \"$line\\t1\"\n";
-    job.input("x\n").ship("map.sh", script);
-    List<String> bySh = job.mapper("sh map.sh").run(0);
-    assertThat(job.mapper("map.sh").run(0)).isEqualTo(bySh).hasSize(1);
-  }
-
   @Test
   void aTaskCannotChangeTheNextTasksFiles() throws IOException {
     job.input("/in/a", "1\n2\n", 2)
