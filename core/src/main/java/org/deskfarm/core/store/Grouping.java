@@ -7,16 +7,33 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.deskfarm.format.ObjectIds;
 
 /** Sorts chunks into parity groups. */
-final class Grouping {
+public final class Grouping {
   /** How many chunks of about the same size are considered for each place in a group. */
   private static final int WINDOW = 24;
 
-  /** What the table says of a chunk, which is asked for dozens of times. */
-  private record Waiting(long id, long size, List<Peer> holders) {}
+  /** What the table says of a chunk, which is asked for dozens of times. Holders are numbers. */
+  public record Waiting(long id, long size, List<Integer> holders) {}
 
   private Grouping() {}
+
+  /** For a model that deals out parity itself: where that of these chunks will start. */
+  public static long startOfParity(int lease, List<Waiting> chunks, int peers) {
+    return startOfParity(lease, split(new ArrayList<>(chunks), Layout.width(peers)));
+  }
+
+  /**
+   * Two logs that agree on it agree on each group's chunks and their order, and so on the bytes.
+   */
+  static long startOfParity(int lease, List<LongList> groups) {
+    return ObjectIds.startOfParity(
+        lease,
+        groups.stream()
+            .flatMapToLong(group -> LongStream.concat(group.longStream(), LongStream.of(0))));
+  }
 
   /**
    * Groups of nearly equal width. A group's chunks are alike in size, so that little parity is
@@ -24,7 +41,14 @@ final class Grouping {
    */
   static List<LongList> split(ObjectTable table, LongList chunks, int width) {
     var waiting = new ArrayList<Waiting>(chunks.size());
-    chunks.forEach(id -> waiting.add(new Waiting(id, table.size(id), table.holders(id))));
+    for (long id : chunks) {
+      List<Integer> holders = table.holders(id).stream().map(peer -> peer.number).toList();
+      waiting.add(new Waiting(id, table.size(id), holders));
+    }
+    return split(waiting, width);
+  }
+
+  private static List<LongList> split(List<Waiting> waiting, int width) {
     waiting.sort(Comparator.comparingLong(Waiting::size));
     var groups = new ArrayList<LongList>();
     for (int left = Math.ceilDiv(waiting.size(), width); left > 0; left--) {
@@ -34,7 +58,7 @@ final class Grouping {
       for (int places = Math.ceilDiv(waiting.size(), left); places > 0; places--) {
         Waiting chunk = waiting.remove(leastShared(waiting, shares, longest));
         group.add(chunk.id);
-        chunk.holders.forEach(peer -> shares.addTo(peer.number, 1));
+        chunk.holders.forEach(peer -> shares.addTo(peer, 1));
       }
       groups.add(group);
     }
@@ -50,8 +74,8 @@ final class Grouping {
         break;
       }
       int shared = 0;
-      for (Peer peer : chunk.holders) {
-        shared += shares.get(peer.number);
+      for (int peer : chunk.holders) {
+        shared += shares.get(peer);
       }
       if (shared < fewest) {
         best = i;

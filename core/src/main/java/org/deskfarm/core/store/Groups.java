@@ -176,11 +176,9 @@ final class Groups {
     int lease = leases.open();
     leases.close(lease);
     var planned = new ArrayList<Group>();
-    long next =
-        rules.atLeast(2)
-            ? ObjectIds.startOfParity(lease, chunks.longStream())
-            : ObjectIds.first(lease);
-    for (LongList data : Grouping.split(table, chunks, width)) {
+    List<LongList> split = Grouping.split(table, chunks, width);
+    long next = rules.atLeast(2) ? Grouping.startOfParity(lease, split) : ObjectIds.first(lease);
+    for (LongList data : split) {
       var sizes = data.longStream().map(table::size).summaryStatistics();
       long paritySize = ObjectWriter.paritySize(sizes.getMax());
       int count = Layout.parityCount(data.size(), sizes.getSum(), paritySize);

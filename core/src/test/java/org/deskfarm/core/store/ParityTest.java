@@ -252,6 +252,21 @@ class ParityTest {
   }
 
   @Test
+  void theSameChunksInAnotherOrderGetOtherParityIds() {
+    List<Group> groups = new ArrayList<>();
+    for (int apart : new int[] {1, 2}) {
+      var office = new FakeOffice(12, 5);
+      List<Long> chunks =
+          office.publish(
+              "/out", 4, i -> office.peers.subList(i == apart ? 3 : 0, i == apart ? 6 : 3));
+      groups.add(requireNonNull(office.catalogue.objects.group(chunks.getFirst())));
+    }
+    long[] order = groups.getFirst().data().toArray();
+    assertThat(groups.getLast().data().toArray()).containsOnly(order).isNotEqualTo(order);
+    assertThat(groups).map(Group::key).doesNotHaveDuplicates();
+  }
+
+  @Test
   void otherChunksUnderTheSameLeasesGetOtherParityIds() {
     List<Long> keys = new ArrayList<>();
     for (int chunks : new int[] {4, 5}) {

@@ -5,15 +5,16 @@ import static org.deskfarm.format.text.ChunkCutter.DEFAULT_CHUNK_SIZE;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.seats.Caller;
 import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.store.Grouping;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddChunks;
@@ -90,6 +91,7 @@ final class Operator {
   void put(String path, Crowd crowd, RandomGenerator random)
       throws IOException, InterruptedException {
     int lease = begin(path);
+    List<Grouping.Waiting> ungrouped = new ArrayList<>();
     for (int from = 0; from < CHUNKS_PER_PUT; from += CHUNKS_PER_REQUEST) {
       var place = Place.newBuilder().setCount(CHUNKS_PER_REQUEST).setSize(CHUNK_BYTES);
       var add = AddChunks.newBuilder().setLease(lease);
@@ -97,6 +99,8 @@ final class Operator {
           ask(StoreRequest.newBuilder().setPlace(place)).getPlacements().getPlacementsList()) {
         long number = (long) from + add.getChunksCount();
         ObjectRef object = object(lease, number);
+        List<Integer> holders = placement.getTargetsList().stream().map(StandIn::numberOf).toList();
+        ungrouped.add(new Grouping.Waiting(object.getId(), object.getSize(), holders));
         add.addChunksBuilder()
             .addAllCopies(StandIn.write(object, placement, crowd::tell))
             .getChunkBuilder()
@@ -114,9 +118,9 @@ final class Operator {
     // A put of this size is planned in two halves, each under a lease of its own.
     int half = CHUNKS_PER_PUT / 2;
     for (int plan = 0; plan < 2; plan++) {
-      long first = object(lease, (long) plan * half).getId();
       long parity =
-          ObjectIds.startOfParity(lease + 1 + plan, LongStream.range(first, first + half));
+          Grouping.startOfParity(
+              lease + 1 + plan, ungrouped.subList(plan * half, (plan + 1) * half), crowd.size);
       for (int number = 0; number < half; number++) {
         crowd.tell(
             new Note(Note.Kind.WRITE, random.nextInt(crowd.size), parity + number, CHUNK_BYTES));

@@ -73,7 +73,7 @@ final class StandIn implements Directory.Memory {
     return Copy.newBuilder().setPeer(PREFIX + number).setDisk(number + 1).build();
   }
 
-  private static int numberOf(Contact peer) {
+  static int numberOf(Contact peer) {
     return Integer.parseInt(peer.getName().substring(PREFIX.length()));
   }
 

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.store.Grouping;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.object.ObjectWriter;
@@ -144,6 +145,7 @@ final class History {
     int lease =
         seat.load(StoreRecord.newBuilder().setBeginPut(begin), age).getPutBegun().getLease();
     var add = AddChunks.newBuilder().setLease(lease);
+    List<Grouping.Waiting> ungrouped = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       long id = ObjectIds.first(lease) + i;
       PutChunk.Builder put = add.addChunksBuilder();
@@ -154,6 +156,8 @@ final class History {
         holder.write(id, sizes[i]);
         put.addCopies(holder.copy());
       }
+      ungrouped.add(
+          new Grouping.Waiting(id, sizes[i], holders.stream().map(pc -> pc.number).toList()));
       if (read) {
         countReach(holders);
       }
@@ -165,8 +169,7 @@ final class History {
             .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)),
         age);
     // The commit has planned an object of parity for each chunk, under the next lease.
-    long first = ObjectIds.first(lease);
-    long firstParity = ObjectIds.startOfParity(lease + 1, LongStream.range(first, first + count));
+    long firstParity = Grouping.startOfParity(lease + 1, ungrouped, site.pcs.size());
     for (int i = 0; i < count; i++) {
       long id = firstParity + i;
       Pc holder = any(site.pcs);
