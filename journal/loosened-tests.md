@@ -57,3 +57,17 @@ A model that wrote none of them read each change. These are not as strict as bef
 - `UpgradeTest` counts the logs that are marked against the older release, and no seat goes back in it. That 0.2.0 refuses such a log was shown only by hand, by its author and by a tester.
 - `JigsawTest` accepts a late part as an incomplete commit. `RecoveredFoldersTest.theLatePartsOfAnAlteredOutputComeBackWithTheRest` is stricter than the old test.
 - `ScriptRunTest`'s failing writer that reads no pipe, and `BookmarkTest`'s later backup that is put back in place, are expected failures.
+
+## Tests that changed with the last fixes
+
+Models that wrote none of them read each change.
+
+- `JobFaultsIT`'s three sleepers could be the only holders of a run. The job then rightly waits two minutes, and the test allowed one: 3 of 33 runs with a delayed first sleep failed so.
+  It now waits for a copy that stays awake. Its limits are the same, and it also demands that no map runs again. `NeedlessRerunsTest` has the other case. The reader found the old test wrong.
+
+These are not as strict as before:
+
+- `KeptStateIT` demands new maps and no reuse only of the archives of 0.1.0 and 0.2.0. Of later ones it demands the right answers alone.
+- `BookmarkTest`: a log that went on without its bookmark passes for the original only under 0.2.0. With another cache folder it is a copy.
+- `HeadersTest.otherRowsMayEndWithADelimiter`: distinct quoted ids with a trailing comma look like R's row names, and now need `--allow trailing`.
+- The simulator's `User` accepts a stall or a failure for a commit that is logged and lacks its tags, and `Scene.awaitEnd` waits 60 s longer for it. This hid [a bug](bugs/failed_job_turns_committed.md), which a tester found.

@@ -8,7 +8,7 @@ The job committed 0 records.
 **Cause.** `.sh` chose `sh`. Debian's is dash, for which `[[` is a missing command, so the condition is false and the script ends with status 0.
 `==`, `((`, `let`, `source`, `echo -e`, `$'\t'` and `{1..3}` go wrong as quietly. Arrays and `<<<` are syntax errors there, and so always failed the job.
 
-**Fix, in part.** The script still gets `sh`. `StandardError` fails the task when dash itself says that `[[`, `let`, `source` or a `+=` was not found, and the message names `#!/bin/bash`.
+**Fix, in part.** The script still gets `sh`. `StandardError` fails the task when dash itself says that `[[`, `let`, `declare`, `source`, or a word with `++` or `+=` was not found, and the message names `#!/bin/bash`.
 
 **What failed.** Both attempts to choose the shell made new wrong answers in plain use, and were undone.
 
@@ -20,4 +20,4 @@ A file that names no shell has two honest readings, but refusing them all would 
 
 **Tests.** `ShellsTest`. `aScriptForBashGivesWhatBashGives` is expected to fail.
 
-**Cost.** A script whose `source` failed without harm now fails.
+**Cost.** A script whose `source` failed without harm now fails, as in `source x || . x`.

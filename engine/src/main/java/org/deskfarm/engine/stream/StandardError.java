@@ -30,7 +30,7 @@ final class StandardError implements LineSplitter.Receiver {
 
   /** What dash says of Bash's own commands, before it carries on. */
   private static final Pattern BASH_ONLY =
-      Pattern.compile(": \\d+: (?:\\[\\[|let|source|\\w+\\+=.*): not found$");
+      Pattern.compile(": \\d+: (?:\\[\\[|let|declare|source|\\w+\\+[+=].*): not found$");
 
   private final TaskContext context;
   private final LogTail log;

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.stream;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -33,6 +34,8 @@ class ShellsTest {
       strings = {
         "if [[ $line = x ]]; then echo $line; fi",
         "n=0; let n=n+1; echo $n",
+        "n=0; ((n++)); echo $n",
+        "declare -i n=1; echo $n",
         "all+=$line; echo $all",
         "echo 'rate=2' >settings; source ./settings; echo $rate"
       })
@@ -57,6 +60,23 @@ class ShellsTest {
       failsWith = "-e x")
   void aScriptForBashGivesWhatBashGives() throws IOException {
     assertThat(job("echo -e \"$line\\t1\"").run(0)).containsExactly("x\t1\n");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "bash_read_joins_lines",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "Bash's `read` joins two lines if the first ends with an accented letter that isn't"
+              + " UTF-8. It takes a file in windows-1252 that is read without `--encoding`.",
+      failsWith = "\"1\t1")
+  void bashReadsEveryLineOfAFileThatIsNotUtf8() throws IOException {
+    ScriptJob job =
+        new ScriptJob(folder)
+            .input("/in/data", "café\nthe\n".getBytes(ISO_8859_1), 1 << 24)
+            .ship("map.sh", "#!/bin/bash\nwhile read -r _; do n=$((n + 1)); done\necho \"$n\t1\"\n")
+            .mapper("map.sh");
+    assertThat(job.run(0)).containsExactly("2\t1\n");
   }
 
   private ScriptJob job(String body) throws IOException {
