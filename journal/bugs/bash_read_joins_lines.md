@@ -10,6 +10,6 @@
 It does the same outside deskfarm, under such a locale, and says nothing.
 
 **Options, none tried.** The C locale for all scripts would change how R and `awk` count characters. Refusing lines that aren't UTF-8 would end jobs that pass such bytes through rightly.
-Refusing only a line that ends inside a character, and only for a script that names Bash, looks sound.
+Refusing only a line that ends inside a character, and only for a script that names Bash, would still end one that merely wraps `awk`.
 
 **Test.** `ShellsTest.bashReadsEveryLineOfAFileThatIsNotUtf8`, expected to fail.
