@@ -8,6 +8,6 @@
 
 **Fix.** A first value that ends in ` Total`, ` Ergebnis` or ` Totaal` is such a label too, [if the file shows such a group](category_ending_in_total_is_refused.md). The list has Excel's grand totals in German, French, Spanish, Portuguese, Italian and Dutch. The rest of the row must still fit a total.
 
-**Test.** `SameRowsTest.anOddRowIsJudgedAlikeWhereverItIs` and `aSubtotalIsRefusedHoweverLongItsGroup`.
+**Test.** `SameRowsTest.anOddRowIsJudgedAlikeWhereverItIs` and `aSubtotalIsRefusedHoweverLongItsGroup`. `aFrenchSubtotalIsRefused` is expected to fail.
 
 **Cost.** Each subtotal takes a `--skip-prefix` of its own, so a large sheet is better saved without them. A label that comes first, as in French `Total Incendie`, can't be told from `Total loss`, and is data. The sheet's grand total is refused, which is the user's cue.

@@ -9,7 +9,7 @@
 **Fix.** `Margins` goes by the table's shape. The row is refused if it is the file's last, has only figures after its label and the index's empty levels, and the first rows each have
 a key of their own, none of them `All`. In a table that fits in the first 64 rows, a figure must also lie between the others' least and their sum: a model, as tester, showed that a table of rates was refused otherwise. A split is now told whether it ends its file. An `All` that was sorted to another place among the first rows is refused if it holds their sum.
 
-**Test.** `MarginsTest`, with a cut at every byte of the small tables. By hand: 61 pivot tables from pandas, of sums, means and distinct counts, with one or two levels, were all refused.
+**Test.** `MarginsTest`, with a cut at every byte of the small tables. By hand: 61 pivot tables from pandas, of sums, means and distinct counts, with one or two levels, were all refused. `aMarginThatHoldsASpreadIsRefused` and `aMarginIsRefusedWithACutInTheBlankLinesAfterIt` are expected to fail.
 
 **Cost.** A table of keys whose last row of data is `All`, such as a price for all covers together, needs `--allow totals` if it could be a margin.
 A margin is still missed if it holds a spread that lies outside those bounds, or if blank lines were added after it and a cut falls just there.

@@ -8,6 +8,6 @@
 
 **Fix.** A thread that waits for a program from before the task is passed over. Virtual threads count only if the classes that the job has loaded can start one, as their bytecode shows.
 
-**Test.** `IsolationTest.aJobIsNotBlamedForTheEnginesThreads`, in a real worker, and `soDoesAVirtualThread`.
+**Test.** `IsolationTest.aJobIsNotBlamedForTheEnginesThreads`, in a real worker, and `soDoesAVirtualThread`. `norIsOneThatUsesReflection` is expected to fail. At first the job in these tests read no column, so the Parquet library started no thread and that case proved nothing.
 
 **Cost.** A worker always ends after a task whose code can start a virtual thread. Over Parquet, a job that calls methods by reflection or changes the whole process must still keep its `Emitter` out of static fields.

@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +94,33 @@ class MarginsTest {
 
     assertThat(outcome(StoredFile.put(folder, file, 100).sources(CSV_ROWS, 2), Records.DEFAULTS))
         .contains("line 102: the row looks like a total");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "pandas_margins_double_the_sum",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "pandas's last row `All` is read as data if it holds a spread, or if blank lines follow"
+              + " it and the file is cut there.",
+      failsWith = "3 rows")
+  void aMarginThatHoldsASpreadIsRefused() throws IOException {
+    // The standard deviations of 1, 2, 3, of 101, 102, 103, and of all six.
+    String file = "cover,paid\nFire,1.0\nTheft,1.0\nAll,54.78\n";
+
+    assertThat(outcome(Records.local(file), Records.DEFAULTS)).contains("total of other rows");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "pandas_margins_double_the_sum",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "pandas's last row `All` is read as data if it holds a spread, or if blank lines follow"
+              + " it and the file is cut there.",
+      failsWith = "bytes in . slices")
+  void aMarginIsRefusedWithACutInTheBlankLinesAfterIt() throws IOException {
+    assertThat(everyOutcome("a,b\nx,1\nz,3\nAll,2\n\n\n")).contains("total of other rows");
   }
 
   private static String longTable(String key, int rows) {

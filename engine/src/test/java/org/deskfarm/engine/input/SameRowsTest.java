@@ -19,6 +19,8 @@ import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,6 +179,21 @@ class SameRowsTest {
 
     assertThatThrownBy(() -> rows(file, options().addSkipPrefixes("Fire Total,")))
         .hasMessageContaining("--skip-prefix 'Home Total,'");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "excel_subtotals_double_the_sum",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Excel's French subtotals, such as `Total Incendie`, are read as data. Only the grand"
+              + " total is refused.",
+      failsWith = "Expecting code to raise a throwable")
+  void aFrenchSubtotalIsRefused() {
+    String file =
+        "garantie,montant\nIncendie,1\nIncendie,2\nTotal Incendie,3\nVol,5\nTotal Vol,5\n";
+
+    assertThatThrownBy(() -> rows(file, options())).hasMessageContaining("total of other rows");
   }
 
   @Test

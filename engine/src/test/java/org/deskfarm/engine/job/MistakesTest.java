@@ -30,6 +30,8 @@ import org.deskfarm.api.Row;
 import org.deskfarm.api.Text;
 import org.deskfarm.api.TextField;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -197,6 +199,49 @@ class MistakesTest {
     } finally {
       Thread.setDefaultUncaughtExceptionHandler(before);
     }
+  }
+
+  public static final class Hiding extends GeneratorJob {
+    @Override
+    public void generate(int task, int tasks, Emitter out) throws InterruptedException {
+      Runnable work =
+          () -> {
+            throw new IllegalStateException("no rate");
+          };
+      if (parameter("how", "").equals("scheduled")) {
+        try (var pool = Executors.newScheduledThreadPool(1)) {
+          pool.execute(work);
+        }
+      } else {
+        Thread.ofPlatform().uncaughtExceptionHandler((_, _) -> {}).start(work).join();
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "default_handler_hides_exception",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "A Java job commits without a thread's records if a scheduled pool, or a handler that the"
+              + " job gave the thread, takes its exception.",
+      failsWith = "Expecting code to raise a throwable")
+  void aScheduledPoolHidesNoException() {
+    assertThatThrownBy(LocalJob.of(Hiding.class).parameter("how", "scheduled").reducers(0)::run)
+        .hasMessageContaining("no rate");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "default_handler_hides_exception",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "A Java job commits without a thread's records if a scheduled pool, or a handler that the"
+              + " job gave the thread, takes its exception.",
+      failsWith = "Expecting code to raise a throwable")
+  void aThreadsOwnHandlerHidesNoException() {
+    assertThatThrownBy(LocalJob.of(Hiding.class).parameter("how", "handler").reducers(0)::run)
+        .hasMessageContaining("no rate");
   }
 
   public static final class Late extends GeneratorJob {

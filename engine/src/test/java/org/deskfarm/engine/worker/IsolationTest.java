@@ -24,6 +24,8 @@ import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,10 +141,22 @@ class IsolationTest {
           }
         }
         public static class Keeping extends CsvJob {
+          static final Column PAID = Column.named("paid");
           static Emitter kept;
-          public void map(Row row, Emitter out) { kept = out; }
+          // The reader of Parquet starts its threads only once a column is read.
+          public void map(Row row, Emitter out) { kept = out; row.getString(PAID); }
           public void finishMap(Emitter out) {
             kept.output().append(String.valueOf(new File("job.jar").exists())).endLine();
+          }
+        }
+        public static class ReflectiveKeeping extends Keeping {
+          public void finishMap(Emitter out) {
+            try {
+              Object length = String.class.getMethod("length").invoke("four");
+              kept.output().append(length.toString()).endLine();
+            } catch (ReflectiveOperationException e) {
+              throw new IllegalStateException(e);
+            }
           }
         }
         public static class Virtual extends GeneratorJob {
@@ -263,20 +277,35 @@ class IsolationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aJobIsNotBlamedForTheEnginesThreads(boolean parquet) throws Exception {
+    assertThat(output(map("Keeping", parquet))).isEqualTo("true");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "threadless_job_blamed_for_engines_threads",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "Over Parquet, a Java job with no threads fails if it calls methods by reflection and"
+              + " keeps its `Emitter` in a static field.",
+      failsWith = "VirtualThread-unblocker")
+  void norIsOneThatUsesReflection() throws Exception {
+    assertThat(output(map("ReflectiveKeeping", true))).isEqualTo("4");
+  }
+
+  private TaskResult map(String job, boolean parquet) throws Exception {
     try (InputStream file =
         parquet
             ? getClass().getResourceAsStream("/parquet/one-column.parquet")
-            : new ByteArrayInputStream("id\n1\n".getBytes(UTF_8))) {
+            : new ByteArrayInputStream("paid\n1\n".getBytes(UTF_8))) {
       workloads.put("/in", file, 1 << 24);
     }
     var program =
         Program.newBuilder()
-            .setJava(inspect("Keeping"))
+            .setJava(inspect(job))
             .setRecords(RecordKind.CSV_ROWS)
             .setMemoryBytes(200_000_000);
     Workload map = shipment.with(workloads.maps(program.build(), 0).getFirst());
-
-    assertThat(output(workers.run(map, (_, _) -> {}))).isEqualTo("true");
+    return workers.run(map, (_, _) -> {});
   }
 
   @Test
