@@ -21,6 +21,8 @@ import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,6 +148,26 @@ class NamesTest {
 
     seat.have(ANN, emptyTrash("/" + typed));
     assertThat(refusal(ANN, emptyTrash("/" + stored))).contains("nothing of yours");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "trash_empty_leaves_other_spelling",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "If the trash holds a name with its accents written in two ways, `trash empty` of that"
+              + " name succeeds and leaves one of them.",
+      failsWith = "a restore of what was emptied")
+  void emptyingANameTakesEverySpellingOfItFromTheTrash() {
+    for (String spelling : List.of(JOINED, APART)) {
+      put(seat, ANN, "/" + spelling);
+      seat.have(ANN, remove("/" + spelling));
+    }
+
+    seat.have(ANN, emptyTrash("/" + JOINED));
+
+    var restore = StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath("/" + JOINED));
+    assertThat(refusal(ANN, store(restore))).as("a restore of what was emptied").isNotEmpty();
   }
 
   @Test

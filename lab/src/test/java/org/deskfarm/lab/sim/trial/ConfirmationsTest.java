@@ -23,6 +23,8 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** No client is told that something is stored until three holders have each tag. */
@@ -138,6 +140,43 @@ class ConfirmationsTest {
     office.leader().crash();
     assertThat(scene.status(job).getState()).isEqualTo(JobState.FAILED);
     assertThat(listed(scene, "failed")).containsExactly(JobState.FAILED);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "failed_job_leaves_old_output_in_trash",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "If every copy of a part is lost just as its job commits, the job fails, and the output"
+              + " that it replaced stays in the trash.",
+      failsWith = "the output after a job that failed")
+  void aJobThatFailsForALostPartLeavesTheOutputThatItWouldReplace() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 100, 1)));
+    List<Long> old = office.ledger.names.chunks("/output0");
+    office.pcs.forEach(pc -> pc.disk.failsTags = true);
+    long job =
+        scene.submit(scene.job(Code.Kind.STEADY, 100, 1).setOutput("/output0").setReplace(true));
+    office.await("it commits", 60_000, () -> office.ledger.outcome(job) != null);
+    List<Long> parts = office.ledger.names.chunks("/output0");
+    office.history.letFork();
+
+    for (Pc pc : List.copyOf(office.contents.holders(parts.getFirst()))) {
+      pc.crash();
+      pc.replaceDisk(new ObjectDisk(pc.disk.id + 1));
+    }
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+    office.pcs.forEach(Pc::start);
+
+    JobState end = scene.awaitEnd(job).getState();
+    List<Long> named = chunks(new Rescuer(office), "/output0");
+    if (end == JobState.FAILED) {
+      assertThat(named).as("the output after a job that failed").isEqualTo(old);
+    } else {
+      assertThat(end).isEqualTo(JobState.COMMITTED);
+      assertThat(named).isNotEmpty().noneMatch(id -> office.contents.holders(id).isEmpty());
+    }
   }
 
   @Test

@@ -21,12 +21,17 @@ import java.util.List;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.QuarantinedPeer;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -205,6 +210,61 @@ class SalvageTest {
     assertThat(admin.ask(status).getStatus().getQuarantinedList())
         .extracting(QuarantinedPeer::getPeer)
         .containsExactlyInAnyOrder(doubted.get(0).name(), doubted.get(1).name());
+  }
+
+  @Test
+  @KnownBug(
+      slug = "recovery_undoes_clear_of_absent_pc",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "`peer clear` of a PC that has been off since before a recovery is undone when the PC"
+              + " returns, and must be repeated.",
+      failsWith = "it was in quarantine before the coordinator was recovered")
+  void aPcThatHasBeenOffSinceBeforeARecoveryStaysCleared() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    Pc doubted = office.pcs.getLast();
+    scene.quarantine(doubted.name());
+    office.runFor(CALM_MILLIS);
+    office.history.letFork();
+    office.pcs.forEach(Pc::cutPower);
+    for (Contact seat : office.history.seating().getSeatsList()) {
+      office.named(seat.getName()).seatDisk = new VirtualSeatDisk(office.timeline, false);
+    }
+    Rescuer admin = recover(office, List.of(doubted));
+
+    scene.clear(doubted.name());
+    var status = Request.newBuilder().setStatus(StatusRequest.getDefaultInstance());
+    assertThat(admin.ask(status).getStatus().getQuarantinedCount()).isZero();
+    doubted.start();
+    office.runFor(CALM_MILLIS);
+
+    assertThat(admin.ask(status).getStatus().getQuarantinedList()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "empty_files_never_come_back",
+      rank = Rank.LOST_DATA,
+      summary =
+          "If every copy of the catalogue is lost, a put of only empty files, or an output with no"
+              + " records, doesn't come back, and nothing says so.",
+      failsWith = "what came back.*could not find.*/recovered/empty.*/recovered/output0")
+  void anEmptyPutAndAnOutputWithNoRecordsOutliveTheCatalogue() {
+    var scene = new Scene(1, PCS);
+    put(scene, "/empty/file", 0);
+    var job = scene.job(Code.Kind.STEADY, 100, 1).setInputs(0, "/empty/file");
+    scene.awaitCommit(scene.submit(job));
+    scene.office.runFor(CALM_MILLIS);
+
+    Rescuer admin = loseCatalogue(scene.office, List.of());
+
+    var list = StoreRequest.newBuilder().setList(ListFiles.newBuilder().setPath("/recovered"));
+    assertThat(
+            admin.ask(Request.newBuilder().setStore(list)).getStore().getListing().getEntriesList())
+        .as("what came back")
+        .extracting(Entry::getPath)
+        .contains("/recovered/input", "/recovered/empty", "/recovered/output0");
   }
 
   @Test
