@@ -14,3 +14,4 @@ The catalogue alone can't tell which objects should have one, since a kept state
 **Cost.** A drain waits for a sweep: seconds, or some minutes at 60 TB. If other holders' disks can't write tags, it waits until they can.
 
 **What remains.** A trim and `peer revoke` go by copies alone. A trim leaves the older holders' tags, and a revocation never promised three copies.
+`TagHandoverTest` has an expected failure for each.

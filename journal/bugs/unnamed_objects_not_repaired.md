@@ -23,3 +23,4 @@ On eight real peers, a chunk that waited kept three copies while its four holder
 **On the way.** At first, while no disk had room, each survey had the sources read their copies again for their sizes. The third case shows that.
 
 **What remains.** A chunk that the catalogue still has in an unfinished put is repaired as such, and its new copies get no tag until it has a name again.
+`UnnamedRepairTest` has an expected failure for it, in which the file is lost.

@@ -29,3 +29,4 @@ On eight real peers, a forged copy that nobody read was replaced after five minu
 
 **What remains.** Parity stays wrong if the bad copy goes before it is ever compared, if it is found at feature level 1, or if the leader changes between the holder's report and its record.
 A rebuild from such parity fails its checks, and gives no wrong bytes. Copies that are all wrong alike are found only by a reader, and nothing could mend them.
+`CopyAuditTest` has an expected failure for the first of the three.

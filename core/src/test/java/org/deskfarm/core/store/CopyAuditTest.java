@@ -7,6 +7,8 @@ import java.util.List;
 import org.deskfarm.format.wire.DoubtCopies;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,5 +78,33 @@ class CopyAuditTest {
     office.holders(id).forEach(FakePeer::leave);
     office.run(100);
     assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id));
+  }
+
+  @Test
+  @KnownBug(
+      slug = "unread_copy_with_bad_seal_counts",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "Parity that was built from a copy with good checksums and wrong bytes stays wrong if"
+              + " that copy is lost before it is compared, so it can't rebuild the chunk.",
+      failsWith = "the chunk as its parity rebuilds it.*but was: \\[")
+  void parityIsBuiltAgainThoughTheBadCopyIsLostBeforeItIsCompared() {
+    var office = new FakeOffice(12, 1);
+    long id = office.putProtected("/file", 4).getFirst();
+    FakePeer source = office.holders(id).getFirst();
+    source.forge(id);
+    requireNonNull(office.catalogue.objects.group(id))
+        .parity()
+        .forEach(parity -> office.holders(parity).getFirst().forge(parity));
+
+    source.damage(id);
+    office.run(2 * PASS_MILLIS);
+
+    office.peers.forEach(peer -> peer.failsAcquires = true);
+    office.holders(id).forEach(FakePeer::leave);
+    office.run(100);
+    assertThat(office.fetch(id, "low"))
+        .as("the chunk as its parity rebuilds it")
+        .isEqualTo(office.truth.get(id));
   }
 }

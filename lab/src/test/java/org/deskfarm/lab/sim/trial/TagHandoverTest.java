@@ -8,6 +8,9 @@ import static org.deskfarm.lab.sim.trial.Salvaging.put;
 import java.util.List;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
 
 class TagHandoverTest {
   private static final long POLL_MILLIS = 500;
@@ -33,11 +36,72 @@ class TagHandoverTest {
     assertThat(untagged).anyMatch(pc -> Receipts.tagged(pc, chunk));
   }
 
+  @Test
+  @KnownBug(
+      slug = "drain_before_tags",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A full disk gives up its copy, and `peer revoke` goes ahead, without waiting until the"
+              + " other holders have the tags by which `admin recover` finds a file.",
+      failsWith = "holders that have the tag.*but was: 2")
+  void aTrimWaitsUntilThreeOtherHoldersHaveTheTag() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    long chunk = put(scene, "/put", 1).getFirst();
+    office.runFor(CALM_MILLIS);
+    List<Pc> tagged = leaveTagsOn(office, chunk, 3);
+
+    tagged.getFirst().disk.full = true;
+    office.runFor(4 * CALM_MILLIS);
+
+    assertThat(office.contents.holders(chunk))
+        .filteredOn(pc -> Receipts.tagged(pc, chunk))
+        .as("holders that have the tag")
+        .hasSize(3);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "drain_before_tags",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A full disk gives up its copy, and `peer revoke` goes ahead, without waiting until the"
+              + " other holders have the tags by which `admin recover` finds a file.",
+      failsWith = "the only holder of the tag may be revoked")
+  void aRevocationWaitsUntilAnotherHolderHasTheTag() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    long chunk = put(scene, "/put", 1).getFirst();
+    office.runFor(CALM_MILLIS);
+    String tagged = leaveTagsOn(office, chunk, 1).getFirst().name();
+    var question = AccessRequest.newBuilder().setRelianceOn(tagged).addToRevoke(tagged);
+
+    assertThat(mayGo(office, new Rescuer(office), question))
+        .as("the only holder of the tag may be revoked")
+        .isFalse();
+  }
+
+  /** Returns the holders that keep the chunk's tag. No other disk can write one. */
+  private static List<Pc> leaveTagsOn(Office office, long chunk, int holders) {
+    List<Pc> tagged = office.contents.holders(chunk).subList(0, holders);
+    assertThat(tagged).allMatch(pc -> Receipts.tagged(pc, chunk));
+    for (Pc pc : office.pcs) {
+      if (!tagged.contains(pc)) {
+        pc.disk.failsTags = true;
+        pc.disk.tags.remove(chunk);
+      }
+    }
+    return tagged;
+  }
+
   private static boolean mayGo(Office office, Rescuer admin, Pc pc) {
-    var question = AccessRequest.newBuilder().setRelianceOn(pc.name());
+    return mayGo(office, admin, AccessRequest.newBuilder().setRelianceOn(pc.name()));
+  }
+
+  private static boolean mayGo(Office office, Rescuer admin, AccessRequest.Builder question) {
     for (long end = office.now() + 2 * CALM_MILLIS; office.now() < end; ) {
       var answer = admin.ask(Request.newBuilder().setAccess(question)).getAccess();
-      if (answer.getReliance().getShortOfCopies() == 0) {
+      if (answer.getReliance().getShortOfCopies() + answer.getReliance().getUnread() == 0) {
         return true;
       }
       office.runFor(POLL_MILLIS);

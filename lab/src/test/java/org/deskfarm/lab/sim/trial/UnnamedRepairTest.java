@@ -7,8 +7,13 @@ import static org.deskfarm.lab.sim.trial.Salvaging.chunks;
 import static org.deskfarm.lab.sim.trial.Salvaging.put;
 import static org.deskfarm.lab.sim.trial.Salvaging.wipeSeats;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** A file that the catalogue has lost, and that waits a long time to be brought back. */
@@ -17,14 +22,7 @@ class UnnamedRepairTest {
 
   @EverySeed
   void itOutlivesAllItsHoldersDisksIfTheyFailInTurn(long seed) {
-    outlivesItsHolders(
-        seed,
-        3,
-        pc -> {
-          pc.crash();
-          pc.replaceDisk(new ObjectDisk(pc.disk.id + 1));
-          pc.start();
-        });
+    outlivesItsHolders(seed, 3, UnnamedRepairTest::loseDisk);
   }
 
   @EverySeed
@@ -51,6 +49,56 @@ class UnnamedRepairTest {
     office.pcs.forEach(pc -> pc.disk.full = false);
     office.runFor(BETWEEN_FAULTS_MILLIS);
     assertThat(office.contents.copies(chunk)).isEqualTo(3);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "unnamed_objects_not_repaired",
+      rank = Rank.LOST_DATA,
+      summary =
+          "If the catalogue goes back to the middle of a put, new copies of its chunks get no tags."
+              + " The file is lost if a chunk's first holders all lose their disks before `admin"
+              + " recover` brings it back.",
+      failsWith = "new holders that have the tag.*not to be empty")
+  void newCopiesGetTagsThoughTheCatalogueHasThePutAsUnfinished() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    List<Long> put = new ArrayList<>();
+    List<Reply> answer = new ArrayList<>();
+    scene.user.station.loop.execute(() -> scene.user.put("/put", 9, put, answer::add));
+    office.await("some chunks are logged", 10_000, () -> put.size() == 8);
+    Pc restored = office.leader();
+    VirtualSeatDisk backup = restored.seatDisk.image();
+    office.await("it is acknowledged", 60_000, () -> !answer.isEmpty());
+    assertThat(answer.getFirst().hasRefusal()).isFalse();
+    wipeSeats(office);
+    restored.seatDisk = backup;
+    office.pcs.forEach(Pc::start);
+    var admin = new Rescuer(office);
+    assertThat(admin.recover()).isPresent();
+    long chunk = put.getFirst();
+    List<Pc> holders = office.contents.holders(chunk);
+    assertThat(holders).filteredOn(pc -> Receipts.tagged(pc, chunk)).hasSizeGreaterThan(2);
+
+    for (Pc holder : holders) {
+      office.runFor(BETWEEN_FAULTS_MILLIS);
+      loseDisk(holder);
+    }
+    office.runFor(BETWEEN_FAULTS_MILLIS);
+
+    assertThat(office.contents.copies(chunk)).isGreaterThanOrEqualTo(3);
+    assertThat(office.contents.holders(chunk))
+        .filteredOn(pc -> Receipts.tagged(pc, chunk))
+        .as("new holders that have the tag")
+        .isNotEmpty();
+    admin.salvage(false);
+    assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
+  }
+
+  private static void loseDisk(Pc pc) {
+    pc.crash();
+    pc.replaceDisk(new ObjectDisk(pc.disk.id + 1));
+    pc.start();
   }
 
   private static void outlivesItsHolders(long seed, int copies, Consumer<Pc> fault) {
