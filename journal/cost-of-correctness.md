@@ -27,6 +27,24 @@ Times are seconds, in the order of the runs. A warm time is the median of three 
 - The first warm jobs took about twice as long in three runs of six. Their CPU time was usual, and their maps spent 164 and 320 s storing, against 47 to 72. See below.
 - The bed sizes a storm by the calm jobs, so those two runs got a shorter one. Only the first storm can be compared with the old build's.
 
+## The release
+
+The same command, on the release's code:
+
+| | 984e075f | 21ceacd6 |
+|---|---|---|
+| Put | 10.5, 12.2, 13.1 | 12.7, 12.0, 13.8 |
+| Cold | **8.04**, 4.23, 4.30 | 4.10, 4.33, 5.09 |
+| Warm | **4.55**, 3.01, 3.01 | 2.86, 2.97, **6.64** |
+| A storm of six jobs | 26.7, 28.6 | **49.3**, 29.7 |
+| A shorter storm | 17.8 (four jobs) | **31.1** (three) |
+| The storm over calm time | 0.91, 1.22, 1.34 | 2.32, 1.38, 1.51 |
+| Finished maps run again in it | 5, 2, 1 | 0, 0, 0 |
+| A job after the storm | 3.38, 3.00, 2.96 | 3.00, 3.04, 2.91 |
+
+Calm jobs cost the same, and each build had one run with a slow disk. **In two storms of three, the second job took 22.6 s** where it otherwise takes 4, with its maps done after 2.2 s.
+That wait was not traced. It ends at about the time that the storm does, so the job may have waited for a sleeping PC: a commit now needs three holders that are present, and their tags.
+
 ## The slow first jobs are the machine's disk
 
 Each run put 8 GB, synced, and ran eight jobs, reading `/proc/diskstats` around each.
