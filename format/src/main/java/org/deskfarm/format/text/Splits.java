@@ -76,6 +76,9 @@ public final class Splits {
     if (manifest.hasReading()) {
       split.setReading(manifest.getReading());
     }
+    if (manifest.getSummary().hasVerdict()) {
+      split.setVerdict(manifest.getSummary().getVerdict());
+    }
     if (manifest.getTailOffset() > 0 && !manifest.getIndivisible()) {
       int tail = chunks.size() - 1;
       while (chunks.get(tail).getOffset() > manifest.getTailOffset()) {

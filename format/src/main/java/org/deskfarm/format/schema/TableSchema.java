@@ -1,0 +1,130 @@
+package org.deskfarm.format.schema;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.deskfarm.format.text.ColumnNames;
+import org.deskfarm.format.wire.ColumnList;
+import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.TypedColumn;
+
+/**
+ * Files as one table. Columns match by name, and come in the order in which they are first met.
+ *
+ * @param files those that have columns, in the order in which they were given
+ */
+public record TableSchema(List<Field> fields, List<TableFile> files) {
+  /**
+   * A column of the table.
+   *
+   * @param column with a type that holds its values in every file
+   * @param range unless it has none, or that of some file isn't known
+   * @param files how many files have it. It is NULL in the others
+   */
+  public record Field(TypedColumn column, Optional<ValueRange> range, int files) {}
+
+  /**
+   * A file of the table, whose manifest has its schema.
+   *
+   * @param fields for each of the file's own columns, its place in the table; or -1 for one with
+   *     neither a name nor a value, which a delimiter at the end of each row makes
+   */
+  public record TableFile(NamedFile file, ColumnList own, List<Integer> fields) {
+    public FileSummary summary() {
+      return file.getManifest().getSummary();
+    }
+
+    /** For each of the file's own columns. */
+    public List<Optional<ValueRange>> ranges() {
+      return ValueRanges.unpack(own.getColumnsList(), summary().getRangesList());
+    }
+  }
+
+  /**
+   * Joins files that have their schemas.
+   *
+   * @throws IllegalArgumentException with a message for the user, if two files' types conflict
+   */
+  public static TableSchema of(List<NamedFile> judged) {
+    Map<String, Integer> places = new HashMap<>();
+    List<Widening> columns = new ArrayList<>();
+    Map<ByteString, TableFile> alike = new HashMap<>();
+    List<TableFile> files = new ArrayList<>();
+    for (NamedFile file : judged) {
+      TableFile first =
+          alike.computeIfAbsent(file.getManifest().getColumns(), _ -> place(file, places, columns));
+      var member = new TableFile(file, first.own, first.fields);
+      List<Optional<ValueRange>> ranges = member.ranges();
+      for (int own = 0; own < ranges.size(); own++) {
+        if (member.fields.get(own) >= 0) {
+          columns
+              .get(member.fields.get(own))
+              .add(member, member.own.getColumns(own), ranges.get(own));
+        }
+      }
+      if (!ranges.isEmpty()) {
+        files.add(member);
+      }
+    }
+    return new TableSchema(columns.stream().map(Widening::field).toList(), List.copyOf(files));
+  }
+
+  public long rows() {
+    return files.stream().mapToLong(file -> file.summary().getRows()).sum();
+  }
+
+  /**
+   * The files in which nothing shows that the first row is a header. A query that names one of a
+   * file's columns shows it.
+   */
+  public List<TableFile> unproven() {
+    return files.stream().filter(file -> file.summary().getVerdict().getHeaderUnproven()).toList();
+  }
+
+  /** Finds a file's columns in the table, and adds those that are new. */
+  private static TableFile place(
+      NamedFile file, Map<String, Integer> places, List<Widening> columns) {
+    ColumnList own = ColumnTypes.unpack(file.getManifest().getColumns());
+    List<String> names = distinctNames(own);
+    List<String> keys = ColumnNames.comparable(names);
+    List<Integer> fields = new ArrayList<>();
+    for (int place = 0; place < names.size(); place++) {
+      TypedColumn column = own.getColumns(place);
+      if (column.getName().isEmpty() && column.getType() == ColumnType.NO_VALUES) {
+        fields.add(-1);
+        continue;
+      }
+      // The very spelling comes first, since a file may have Dx alone and another both dx and Dx.
+      String spelling = "=" + names.get(place);
+      Integer known = places.getOrDefault(spelling, places.get(keys.get(place)));
+      int field = known == null || fields.contains(known) ? columns.size() : known;
+      if (field == columns.size()) {
+        columns.add(new Widening(names.get(place)));
+        places.putIfAbsent(spelling, field);
+        places.putIfAbsent(keys.get(place), field);
+      }
+      fields.add(field);
+    }
+    return new TableFile(file, own, List.copyOf(fields));
+  }
+
+  /** As DuckDB names them: column0 for one that has no name, and paid_1 for the second paid. */
+  private static List<String> distinctNames(ColumnList own) {
+    Set<String> names = new LinkedHashSet<>();
+    for (TypedColumn column : own.getColumnsList()) {
+      String written = column.getName().isEmpty() ? "column" + names.size() : column.getName();
+      String name = written;
+      for (int repeat = 1; !names.add(name); repeat++) {
+        name = written + "_" + repeat;
+      }
+    }
+    return List.copyOf(names);
+  }
+}
