@@ -10,4 +10,4 @@
 
 **Test.** `TagStoreTest.aFileThatFailsToBeReadIsOwnedUpToAndTriedAgain` and `LostHistoriesTest.tagsThatCannotBeReadStopEveryDeletion`.
 
-**Cost.** A PC with a file of tags that never reads keeps some garbage.
+**Cost.** A PC with a file of tags that never reads keeps [the objects that it spoke of](bad_tag_file_keeps_garbage.md).

@@ -31,6 +31,10 @@ final class TagFiles {
     this.volume = volume;
   }
 
+  Path folder() {
+    return folder;
+  }
+
   /** In ascending order. It also removes a write that was cut short. */
   List<Long> list() throws IOException {
     if (Files.notExists(folder)) {
@@ -70,20 +74,25 @@ final class TagFiles {
 
   /** Returns once it is synced. It takes the place of any file of that number, all at once. */
   void write(long number, TagBatch batch) throws IOException, InterruptedException {
+    byte[] content = batch.toByteArray();
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + content.length);
+    bytes.putInt(MAGIC_AND_VERSION).putInt(checksum(ByteBuffer.wrap(content))).put(content).flip();
+    replace(fileOf(number), bytes);
+  }
+
+  /** The same for any file in the folder. */
+  void replace(Path path, ByteBuffer bytes) throws IOException, InterruptedException {
     if (Files.notExists(folder)) {
       Files.createDirectories(folder);
       volume.syncFolder(folder.resolve(".."));
     }
-    byte[] content = batch.toByteArray();
-    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + content.length);
-    bytes.putInt(MAGIC_AND_VERSION).putInt(checksum(ByteBuffer.wrap(content))).put(content).flip();
     try (FileChannel file = FileChannel.open(draft(), CREATE, TRUNCATE_EXISTING, WRITE)) {
       while (bytes.hasRemaining()) {
         file.write(bytes);
       }
       volume.syncFile(file);
     }
-    retrying(() -> volume.rename(draft(), fileOf(number)));
+    retrying(() -> volume.rename(draft(), path));
     volume.syncFolder(folder);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,6 +14,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.ObjectList;
@@ -110,6 +113,63 @@ class TagStoreTest {
     }
   }
 
+  @Test
+  void anUnreadableFileCastsDoubtOnlyOnItsOwnObjectsAndGoesOnceTheyHaveNewTags() throws Exception {
+    try (TagStore store = open(_ -> false)) {
+      keep(store, Map.of(1L, 10L), LEADER);
+      keep(store, Map.of(2L, 20L), LEADER);
+    }
+    Path file = folder.resolve("tags/2");
+    Files.delete(file);
+    Files.createDirectory(file);
+
+    try (TagStore store = open(_ -> false)) {
+      TagPage sure = read(store, List.of(1L, 7L, 2L, 8L));
+      assertThat(sure.getUnsure()).isFalse();
+      assertThat(sure.getObjectsList()).containsExactly(1L, 7L);
+      TagPage unsure = read(store, List.of(2L, 8L));
+      assertThat(unsure.getUnsure()).isTrue();
+      assertThat(unsure.getObjectsList()).containsExactly(2L);
+
+      keep(store, Map.of(2L, 20L), LEADER);
+
+      assertThat(read(store, List.of(2L, 8L)).getUnsure()).isFalse();
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  @Test
+  void aBatchGoesAheadOfTheTidyingAfterAMove() throws Exception {
+    var syncs = new AtomicInteger();
+    var held = new Semaphore(Integer.MAX_VALUE);
+    var volume =
+        new SystemVolume(folder) {
+          @Override
+          public void syncFile(FileChannel file) {
+            held.acquireUninterruptibly();
+            syncs.incrementAndGet();
+          }
+        };
+    var syncsAtAnswer = new LinkedBlockingQueue<Integer>();
+    var files = new TagFiles(folder.resolve("tags"), volume);
+    try (var store = new TagStore(files, _ -> false, _ -> syncsAtAnswer.add(syncs.get()))) {
+      Map<Long, Long> moved = new HashMap<>();
+      for (long day = 1; day <= 50; day++) {
+        store.execute(batch(Map.of(day, 1L, 100 + day, 1L), LEADER));
+        syncsAtAnswer.take();
+        moved.put(day, 2L);
+      }
+      held.drainPermits();
+      store.execute(batch(moved, LEADER));
+      store.execute(batch(Map.of(999L, 1L), LEADER));
+      int before = syncs.get();
+      held.release(1_000);
+
+      assertThat(syncsAtAnswer.take()).isEqualTo(before + 1);
+      assertThat(syncsAtAnswer.take()).isEqualTo(before + 2);
+    }
+  }
+
   private TagStore open(Predicate<ByteString> revoked) throws IOException {
     var files = new TagFiles(folder.resolve("tags"), new SystemVolume(folder));
     return new TagStore(files, revoked, events::add);
@@ -117,6 +177,12 @@ class TagStoreTest {
 
   private void keep(TagStore store, Map<Long, Long> digests, ByteString sealer)
       throws InterruptedException {
+    store.execute(batch(digests, sealer));
+    assertThat(events.take().getKept())
+        .isEqualTo(digests.values().stream().mapToLong(d -> d).sum());
+  }
+
+  private static TagOrder batch(Map<Long, Long> digests, ByteString sealer) {
     var batch = TagBatch.newBuilder();
     batch.getKeyBuilder().addCertificates(sealer);
     digests.forEach(
@@ -127,9 +193,7 @@ class TagStoreTest {
                 .setDigest(digest)
                 .getContentBuilder()
                 .setCiphertext(ByteString.copyFromUtf8("secret")));
-    store.execute(TagOrder.newBuilder().setKeep(batch).build());
-    assertThat(events.take().getKept())
-        .isEqualTo(digests.values().stream().mapToLong(d -> d).sum());
+    return TagOrder.newBuilder().setKeep(batch).build();
   }
 
   private Map<Long, Long> list(TagStore store) throws InterruptedException {
