@@ -12,6 +12,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.FileList;
 import org.deskfarm.core.store.Footprint;
+import org.deskfarm.core.store.JobMemoryLimit;
 import org.deskfarm.core.store.JobStorage;
 import org.deskfarm.core.store.Paths;
 import org.deskfarm.core.store.Selection;
@@ -49,10 +50,12 @@ final class Admission {
 
   private final JobTable jobs;
   private final JobStorage storage;
+  private final JobMemoryLimit memory;
   private boolean memoryWanted;
   private @Nullable Refused lastForMemory;
 
-  Admission(JobTable jobs) {
+  Admission(JobTable jobs, JobMemoryLimit memory) {
+    this.memory = memory;
     this.jobs = jobs;
     storage = jobs.storage();
   }
@@ -216,7 +219,7 @@ final class Admission {
   /** Failed jobs give way, if that could be enough. The job is then to be decided on again. */
   private void checkRoom(long waitingBytes, long workBytes, int slots) {
     try {
-      storage.checkRoom(waitingBytes, workBytes);
+      memory.checkJob(waitingBytes, workBytes);
     } catch (Refused full) {
       long kept = 0;
       for (Job failed : jobs.suspended()) {
@@ -224,7 +227,7 @@ final class Admission {
             Footprint.ofJob(failed.splits.files()) + JobWeight.waiting(failed.spec, failed.splits);
         kept += Math.max(JobWeight.work(failed.spec, failed.splits, slots), JobWeight.done(failed));
       }
-      memoryWanted = kept > 0 && storage.hasRoom(waitingBytes - kept, workBytes);
+      memoryWanted = kept > 0 && memory.holdsJob(waitingBytes - kept, workBytes);
       lastForMemory = full;
       throw full;
     }

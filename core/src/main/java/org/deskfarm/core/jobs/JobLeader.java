@@ -61,7 +61,7 @@ public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
       ObjectLocations store,
       Replica.Log log) {
     this.jobs = jobs;
-    admission = new Admission(jobs);
+    admission = new Admission(jobs, store.jobMemoryLimit());
     context = new SchedulerContext(loop, sessionManager, store, log);
     scheduler = new Scheduler(context, jobs, this::follow);
     this.principals = principals;

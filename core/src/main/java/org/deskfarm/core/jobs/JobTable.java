@@ -103,7 +103,7 @@ public final class JobTable {
     long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
     JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(id);
     if (record.hasResume() && !suspended.containsKey(id)) {
-      throw Retries.refusal(history.status());
+      throw JobStates.notRetryable(history.status());
     } else if (record.hasPriority() && !inUse(id)) {
       throw new Refused(Reason.INVALID, "job " + id + " has already ended");
     } else if (record.hasCancel() && history.state() == JobState.COMMITTED) {

@@ -3,7 +3,6 @@ package org.deskfarm.core.jobs;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +13,11 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobResumption;
-import org.deskfarm.format.wire.JobState;
-import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.RetryJob;
 
 /** The leader's side of {@code job retry}: who may, and when a failed job's work is given up. */
 final class Retries {
-  /** From a failure in the evening until someone is at a desk. */
-  static final long KEEP_MILLIS = Duration.ofHours(16).toMillis();
-
   private static final int MOST_SUSPENDED = 50;
 
   /** Of a disk. The store starts to give up parity a little below this, and that matters more. */
@@ -54,7 +48,7 @@ final class Retries {
     JobHistory history = jobs.ownHistory(request.getJob(), caller);
     Job job = jobs.suspended(history.id());
     if (job == null) {
-      throw refusal(history.status());
+      throw JobStates.notRetryable(history.status());
     }
     job.checkUnchanged();
     String output = job.spec.getOutput();
@@ -75,18 +69,6 @@ final class Retries {
         .setOutput(jobs.storage().planOutput(output, owner, job.spec.getReplace()))
         .setMemoryBytes(Math.max(0, request.getMemoryBytes()))
         .setLeader(context.mark);
-  }
-
-  /** Why a job that isn't suspended can't be retried. */
-  static Refused refusal(JobStatus job) {
-    String why =
-        job.getState() != JobState.FAILED
-            ? "it is " + JobStates.word(job) + ", and only a failed job can be"
-            : (job.getNotRetryable().isEmpty()
-                    ? "none of its work was kept"
-                    : job.getNotRetryable())
-                + "; submit it again";
-    return new Refused(Reason.INVALID, "job " + job.getJob() + " can't be retried: " + why);
   }
 
   /** {@code memoryWanted}: a job is short of the memory that suspended jobs take. */

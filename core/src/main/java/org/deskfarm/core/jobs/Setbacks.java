@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * excused, and so doesn't use up the job's {@link RetryBudget}.
  */
 final class Setbacks {
+  /** From a failure in the evening until someone is at a desk. */
+  private static final long KEEP_MILLIS = Duration.ofHours(16).toMillis();
+
   /** Each such failure costs the object a bad copy, and it has no more than these. */
   private static final int EXCUSES_PER_OBJECT = 6;
 
@@ -80,7 +84,7 @@ final class Setbacks {
             .setAlone(context.hasOneWorker(job))
             .setNeedsSecondOpinion(true)
             .setExcused(excused)
-            .setKeepMillis(Retries.KEEP_MILLIS)
+            .setKeepMillis(KEEP_MILLIS)
             .setResult(result);
     return new Verdict(
         failed,

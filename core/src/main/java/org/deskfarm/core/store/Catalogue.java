@@ -47,9 +47,6 @@ public final class Catalogue implements JobStorage {
   private final CodeShelf code = new CodeShelf(clock, objects, holdings);
   final Puts puts = new Puts(rules, clock, leases, objects, holdings, names, code);
 
-  /** Set while this seat leads. Applying a record never uses it. */
-  @Nullable MemoryLimit memoryLimit;
-
   private LongSupplier footprintBesides = () -> 0;
 
   public static Catalogue restore(List<ByteString> snapshot) {
@@ -126,18 +123,6 @@ public final class Catalogue implements JobStorage {
   /** Has the footprint count what else a seat keeps. */
   public void sharesMemoryWith(LongSupplier bytes) {
     footprintBesides = bytes;
-  }
-
-  @Override
-  public void checkRoom(long waitingBytes, long workBytes) {
-    if (memoryLimit != null) {
-      memoryLimit.checkJob(waitingBytes, workBytes);
-    }
-  }
-
-  @Override
-  public boolean hasRoom(long waitingBytes, long workBytes) {
-    return memoryLimit == null || memoryLimit.holdsJob(waitingBytes, workBytes);
   }
 
   @Override

@@ -32,16 +32,6 @@ public interface JobStorage {
    */
   FileList legacyInput(List<String> paths);
 
-  /**
-   * For the leader: refuses unless a job can wait, and later run, in every seat's memory.
-   *
-   * @param workBytes what it adds once it has begun
-   */
-  void checkRoom(long waitingBytes, long workBytes);
-
-  /** Whether {@link #checkRoom} would pass. */
-  boolean hasRoom(long waitingBytes, long workBytes);
-
   /** For the leader: whether a name or pattern still has this {@link OpenedVersion}. */
   boolean stillOpensAs(String typed, long version);
 

@@ -17,7 +17,7 @@ import org.deskfarm.format.wire.Seating;
  * Refuses what would not fit in the memory of every seat. Whatever is logged is on all of them, so
  * one record too many would end them all, and again at each restart.
  */
-final class MemoryLimit {
+final class MemoryLimit implements JobMemoryLimit {
   private final Catalogue catalogue;
   private final Replica.Log log;
   private long reservedForJobs;
@@ -33,13 +33,14 @@ final class MemoryLimit {
     check(what, bytes, used() + reservedForJobs);
   }
 
-  /** Refuses unless the job can wait now, and run once the others have ended. */
-  void checkJob(long waitingBytes, long workBytes) {
+  @Override
+  public void checkJob(long waitingBytes, long workBytes) {
     check("this job", waitingBytes);
     check("this job", waitingBytes + workBytes, used());
   }
 
-  boolean holdsJob(long waitingBytes, long workBytes) {
+  @Override
+  public boolean holdsJob(long waitingBytes, long workBytes) {
     return waitingBytes + Math.max(workBytes, reservedForJobs) <= forJobs();
   }
 

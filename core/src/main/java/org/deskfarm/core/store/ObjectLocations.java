@@ -60,6 +60,8 @@ public interface ObjectLocations {
   /** The largest memory allowance of a peer that may be given tasks, present or away. */
   long mostTaskMemory();
 
+  JobMemoryLimit jobMemoryLimit();
+
   /** What the smallest seat has left for the {@linkplain Footprint#ofWork work of jobs}. */
   long memoryForJobs();
 

@@ -89,7 +89,6 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
             () -> loop.execute(queries::retryHeld));
     memory = new MemoryLimit(catalogue, log);
     decisions = new Decisions(catalogue, members, locator, memory);
-    catalogue.memoryLimit = memory;
     catalogue.holdings.watch(replicaReports);
     tickedAt = loop.now();
   }
@@ -97,7 +96,6 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   /** Ends this spell of leading. */
   public void close() {
     catalogue.holdings.watch(null);
-    catalogue.memoryLimit = null;
     queries.close();
     replicaReports.tagger.confirmations.close();
   }
@@ -378,6 +376,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       }
     }
     return most;
+  }
+
+  @Override
+  public JobMemoryLimit jobMemoryLimit() {
+    return memory;
   }
 
   @Override

@@ -97,7 +97,7 @@ class AdmissionTest extends OnAJobLog {
   @Test
   void aPatternThatWasOvertakenByAReplacementIsDecidedAgain() {
     put(ANN, "/a/part-0", 1);
-    Submission.Builder decided = new Admission(jobs).decide(job("/a/part-*", "/b").build(), ANN, 4);
+    Submission.Builder decided = admission().decide(job("/a/part-*", "/b").build(), ANN, 4);
     remove("/a");
     put(ANN, "/a/part-0", 1);
     put(ANN, "/a/part-1", 1);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.core.store.JobMemoryLimit;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.AttemptDone;
@@ -120,8 +121,22 @@ abstract class OnAJobLog {
     jobs.apply(JobRecord.newBuilder().setJob(job).setCommit(true).build(), ANN, 1);
   }
 
+  Admission admission() {
+    return new Admission(
+        jobs,
+        new JobMemoryLimit() {
+          @Override
+          public void checkJob(long waitingBytes, long workBytes) {}
+
+          @Override
+          public boolean holdsJob(long waitingBytes, long workBytes) {
+            return true;
+          }
+        });
+  }
+
   long submit(Identity user, SubmitJob.Builder job) {
-    return apply(user, new Admission(jobs).decide(job.build(), user, 4));
+    return apply(user, admission().decide(job.build(), user, 4));
   }
 
   long apply(Identity user, Submission.Builder submission) {

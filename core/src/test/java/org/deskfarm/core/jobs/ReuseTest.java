@@ -68,6 +68,6 @@ class ReuseTest extends OnAJobLog {
   }
 
   private Submission.Builder decide() {
-    return new Admission(jobs).decide(incremental().build(), ANN, 4);
+    return admission().decide(incremental().build(), ANN, 4);
   }
 }

@@ -34,9 +34,10 @@ class DecisionsTest {
         .hasMessageContainingAll("limit of 200 MB", "PC " + seat.name, "DESKFARM_PEER_MEMORY");
 
     long job = Footprint.ofJob(office.catalogue.select(List.of("/small")).files());
-    office.catalogue.checkRoom(job, 0);
+    office.leader().jobMemoryLimit().checkJob(job, 0);
     setMemory(seat, office.catalogue.footprint() + 1);
-    assertThatThrownBy(() -> office.catalogue.checkRoom(job, 0)).hasMessageContaining("this job");
+    assertThatThrownBy(() -> office.leader().jobMemoryLimit().checkJob(job, 0))
+        .hasMessageContaining("this job");
     assertThatThrownBy(() -> office.put("/undeclared", 1)).hasMessageContaining("this put");
 
     setMemory(seat, 2_000_000_000);
