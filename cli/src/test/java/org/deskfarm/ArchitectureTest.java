@@ -1,9 +1,13 @@
 package org.deskfarm;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.nio.file.Path;
@@ -29,6 +33,20 @@ class ArchitectureTest {
           "examples",
           "lab",
           "cli");
+
+  /** Each uses only those before it. So replicated state never uses the leader's code. */
+  private static final List<String> CORE_PACKAGES =
+      List.of(
+          """
+          env transfer quorum.log
+          store.state jobs.state access.state quarantine.state
+          quorum.client quorum.raft quorum.member quorum.recovery
+          roster access.leader quarantine.leader
+          store.placement store.repair store.tags store.leader
+          jobs.cluster jobs.shuffle jobs.schedule jobs.leader
+          coordinator node
+          """
+              .split("\\s+"));
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -86,6 +104,49 @@ class ArchitectureTest {
   }
 
   @Test
+  void coresPackagesUseOnlyThoseBelowThem() {
+    assertThat(PRODUCT.that(resideInAPackage(packageOf("core"))))
+        .isNotEmpty()
+        .allSatisfy(
+            user -> {
+              assertThat(layer(user)).as("the layer of %s", user.getName()).isNotNegative();
+              assertThat(user.getDirectDependenciesFromSelf())
+                  .filteredOn(use -> layer(use.getTargetClass()) > layer(user))
+                  .isEmpty();
+            });
+  }
+
+  @Test
+  void onlyReplicatedStateSetsItsFields() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..core..state")
+        .should()
+        .setFieldWhere(targetOwner(resideInAPackage("..core..state")))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void onlyTheQuorumSeesTheRaftLibrary() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..quorum.raft")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.microraft..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void noTwoClassesShareAName() {
+    assertThat(PRODUCT)
+        .filteredOn(type -> type.isTopLevelClass() && !type.getPackageName().endsWith(".wire"))
+        .extracting(JavaClass::getSimpleName)
+        .filteredOn(name -> !name.equals("package-info"))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void coreOwnsNoThreadSocketFileClockOrDice() {
     noClasses()
         .that()
@@ -108,6 +169,10 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAPackage("org.bouncycastle..")
         .check(PRODUCT);
+  }
+
+  private static int layer(JavaClass type) {
+    return CORE_PACKAGES.indexOf(type.getPackageName().replace("org.deskfarm.core.", ""));
   }
 
   private static String packageOf(String module) {

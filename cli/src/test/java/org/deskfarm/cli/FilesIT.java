@@ -11,7 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.put.PutOptions;
-import org.deskfarm.client.put.Source;
+import org.deskfarm.client.put.PutSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -204,7 +204,7 @@ final class FilesIT {
   @Test
   void aFileThatChangesWhileItIsReadIsRefused() throws Exception {
     Path file = Samples.text(folder.resolve("growing"), "row\n");
-    Source source = Source.of(file);
+    PutSource source = PutSource.of(file);
     Files.writeString(file, "more\n", StandardOpenOption.APPEND);
 
     try (Cluster cluster = farm.connect()) {

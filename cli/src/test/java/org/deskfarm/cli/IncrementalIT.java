@@ -27,7 +27,7 @@ import org.deskfarm.api.Tuple;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.put.PutOptions;
-import org.deskfarm.client.put.Source;
+import org.deskfarm.client.put.PutSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -125,7 +125,9 @@ final class IncrementalIT {
     try (Cluster cluster = farm.connect()) {
       for (int put = 0; put < 30; put++) {
         Path file = Samples.text(folder.resolve("name"), "x%02d\n".formatted(put));
-        cluster.store().put(Source.of(file), "/names/" + put, PutOptions.DEFAULT, Progress.IGNORED);
+        cluster
+            .store()
+            .put(PutSource.of(file), "/names/" + put, PutOptions.DEFAULT, Progress.IGNORED);
         expected.add("1 y%02d".formatted(put));
         // Ten puts are recent, and the third night finds enough older ones to merge.
         if (put % 10 == 9) {

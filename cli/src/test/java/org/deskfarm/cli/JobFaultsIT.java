@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.deskfarm.client.Cluster;
-import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;

@@ -17,7 +17,7 @@ final class Calls implements AutoCloseable {
     this.disconnect = disconnect;
   }
 
-  <T> T run(Patience.Call<T> call) throws IOException, InterruptedException {
+  <T> T run(RetryPacer.Call<T> call) throws IOException, InterruptedException {
     enter();
     try {
       return call.run();

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.seats.QuorumStatus;
+import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;

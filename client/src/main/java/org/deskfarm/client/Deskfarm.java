@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.deskfarm.client.put.PutOptions;
-import org.deskfarm.client.put.Source;
+import org.deskfarm.client.put.PutSource;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.format.wire.JobStatus;
@@ -121,7 +121,7 @@ public final class Deskfarm implements AutoCloseable {
 
   private void put(Path local, String remote, PutOptions options)
       throws IOException, InterruptedException {
-    Source source = Source.of(local);
+    PutSource source = PutSource.of(local);
     String name;
     try {
       name = source.nameAt(remote, options.replace());
@@ -131,7 +131,7 @@ public final class Deskfarm implements AutoCloseable {
     ask(() -> cluster.store().put(source, name, options, Progress.IGNORED));
   }
 
-  private <T> T ask(Patience.Call<T> call) throws IOException, InterruptedException {
+  private <T> T ask(RetryPacer.Call<T> call) throws IOException, InterruptedException {
     try {
       return calls.run(call);
     } catch (Refused refused) {

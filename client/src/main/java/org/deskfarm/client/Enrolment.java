@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.security.KeyPair;
 import java.time.Duration;
 import java.util.stream.Collectors;
-import org.deskfarm.core.access.Releases;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import org.deskfarm.core.store.NamePattern;
-import org.deskfarm.core.store.Paths;
-import org.deskfarm.core.store.Selection;
+import org.deskfarm.core.store.state.NamePattern;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.Selection;
 import org.deskfarm.format.text.InputNames;
 
 /** Expands patterns over local files, by the rules that the store has for its own. */

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
-import org.deskfarm.core.jobs.JobStates;
+import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.format.wire.JobStatus;
 
 /**

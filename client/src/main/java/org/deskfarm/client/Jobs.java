@@ -11,12 +11,12 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.deskfarm.client.put.PutOptions;
-import org.deskfarm.client.put.Source;
+import org.deskfarm.client.put.PutSource;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.jobs.JobStates;
-import org.deskfarm.core.jobs.PendingOutputs;
+import org.deskfarm.core.jobs.leader.PendingOutputs;
+import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.AttemptLog;
@@ -126,7 +126,7 @@ public final class Jobs {
   private void ship(ShippedFile.Builder file) throws IOException, InterruptedException {
     Path local = Path.of(file.getPath());
     // The source notes the file's state first, so a change during the digest is caught too.
-    Source source = Source.of(local);
+    PutSource source = PutSource.of(local);
     MessageDigest digest = Digests.sha256();
     try (InputStream in = new DigestInputStream(Files.newInputStream(local), digest)) {
       in.transferTo(OutputStream.nullOutputStream());

@@ -22,12 +22,12 @@ import org.deskfarm.client.get.TableDownload;
 import org.deskfarm.client.put.Comparison;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
-import org.deskfarm.client.put.Source;
+import org.deskfarm.client.put.PutSource;
 import org.deskfarm.client.put.Upload;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
-import org.deskfarm.core.store.OpenedVersion;
-import org.deskfarm.core.store.Paths;
+import org.deskfarm.core.store.state.OpenedVersion;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.NamedFile;
@@ -50,7 +50,7 @@ public final class Store {
     this.names = new Names(requests);
   }
 
-  public PutResult put(Source source, String remote, PutOptions options, Progress progress)
+  public PutResult put(PutSource source, String remote, PutOptions options, Progress progress)
       throws IOException, InterruptedException {
     if (options.replace()) {
       Optional<PutResult> unchanged = unchanged(source, remote, options);
@@ -61,7 +61,7 @@ public final class Store {
     return Upload.run(requests, transfers, source, remote, options, progress);
   }
 
-  private Optional<PutResult> unchanged(Source source, String remote, PutOptions options)
+  private Optional<PutResult> unchanged(PutSource source, String remote, PutOptions options)
       throws IOException, InterruptedException {
     try {
       OpenedFiles stored = names.openWithText(remote);

@@ -17,7 +17,7 @@ final class CallsTest {
     var disconnects = new AtomicInteger();
     var calls = new Calls(disconnects::incrementAndGet);
     var begun = new CountDownLatch(1);
-    Patience.Call<String> endless =
+    RetryPacer.Call<String> endless =
         () -> {
           begun.countDown();
           Thread.sleep(Long.MAX_VALUE);

@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
-import org.deskfarm.core.seats.Caller;
-import org.deskfarm.core.seats.Directory;
-import org.deskfarm.core.seats.QuorumStatus;
+import org.deskfarm.core.quorum.client.Caller;
+import org.deskfarm.core.quorum.client.Directory;
+import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 

@@ -13,7 +13,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.CRC32C;
-import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

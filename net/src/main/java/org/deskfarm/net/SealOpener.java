@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.seats.SealedCopy;
+import org.deskfarm.core.quorum.log.SealedCopy;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.Sealed;

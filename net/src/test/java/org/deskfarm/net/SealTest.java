@@ -12,7 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Notary;
-import org.deskfarm.core.seats.SealedCopy;
+import org.deskfarm.core.quorum.log.SealedCopy;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyHead;

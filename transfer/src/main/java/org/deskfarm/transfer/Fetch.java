@@ -43,12 +43,12 @@ final class Fetch<T> {
   private final Holders holders;
   private final Requests requests;
 
-  private final Map<Long, List<Piece>> wanted = new LinkedHashMap<>();
+  private final Map<Long, List<ObjectSlice>> wanted = new LinkedHashMap<>();
   private final Destination<T> destination;
   private final LongConsumer progress;
   private final Semaphore streams = new Semaphore(MOST_STREAMS);
   private final Semaphore rebuilds = new Semaphore(MOST_REBUILDS);
-  private final Map<Long, Map<Piece, T>> found = new ConcurrentHashMap<>();
+  private final Map<Long, Map<ObjectSlice, T>> found = new ConcurrentHashMap<>();
 
   /** By address as well as name, so that a peer that has moved is tried again. */
   private final Set<Contact> unreachable = ConcurrentHashMap.newKeySet();
@@ -64,13 +64,13 @@ final class Fetch<T> {
   Fetch(
       Holders holders,
       Requests requests,
-      Collection<Piece> pieces,
+      Collection<ObjectSlice> pieces,
       Destination<T> destination,
       LongConsumer progress) {
     this.holders = holders;
     this.requests = requests;
 
-    for (Piece piece : pieces) {
+    for (ObjectSlice piece : pieces) {
       wanted.computeIfAbsent(piece.object(), _ -> new ArrayList<>()).add(piece);
     }
     this.destination = destination;
@@ -80,7 +80,7 @@ final class Fetch<T> {
   Fetched<T> run(Locations known) throws IOException, InterruptedException {
     Set<Long> pending = new LinkedHashSet<>(wanted.keySet());
     for (long id : pending) {
-      Map<Piece, T> local = destination.local(id, piecesOf(id));
+      Map<ObjectSlice, T> local = destination.local(id, piecesOf(id));
       if (!local.isEmpty()) {
         found.put(id, local);
       }
@@ -98,7 +98,7 @@ final class Fetch<T> {
       use(fresh, pending, Set.of());
       rebuild(fresh, pending);
     }
-    Map<Piece, T> all = new HashMap<>();
+    Map<ObjectSlice, T> all = new HashMap<>();
     found.values().forEach(all::putAll);
     return new Fetched<>(all, List.copyOf(pending));
   }
@@ -186,7 +186,7 @@ final class Fetch<T> {
 
   private void readFrom(Contact holder, List<Long> objects, boolean hasty) throws IOException {
 
-    Map<Long, List<Piece>> pieces = new LinkedHashMap<>();
+    Map<Long, List<ObjectSlice>> pieces = new LinkedHashMap<>();
     objects.forEach(id -> pieces.put(id, piecesOf(id)));
     try {
       new HolderRead<>(holders, holder, destination, progress).run(pieces, hasty, found::put);
@@ -203,7 +203,7 @@ final class Fetch<T> {
     }
   }
 
-  private List<Piece> piecesOf(long id) {
+  private List<ObjectSlice> piecesOf(long id) {
     return wanted.getOrDefault(id, List.of());
   }
 
@@ -219,7 +219,7 @@ final class Fetch<T> {
 
   private void rebuild(ObjectRef object, Recipe recipe) throws IOException, InterruptedException {
     long id = object.getId();
-    Bytes.Receiver<Map<Piece, T>> receiver =
+    Bytes.Receiver<Map<ObjectSlice, T>> receiver =
         sum ->
             destination.rebuilt(
                 object,

@@ -8,4 +8,4 @@ import java.util.Map;
  *
  * @param missing the objects that can be neither read nor rebuilt just now, in the order asked for
  */
-public record Fetched<T>(Map<Piece, T> found, List<Long> missing) {}
+public record Fetched<T>(Map<ObjectSlice, T> found, List<Long> missing) {}

@@ -24,14 +24,18 @@ record HolderRead<T>(
   private static final int MOST_PER_REQUEST = 20_000;
 
   /** {@code arrived} hears of each object that the holder has, once all its pieces are in. */
-  void run(Map<Long, List<Piece>> wanted, boolean hasty, BiConsumer<Long, Map<Piece, T>> arrived)
+  void run(
+      Map<Long, List<ObjectSlice>> wanted,
+      boolean hasty,
+      BiConsumer<Long, Map<ObjectSlice, T>> arrived)
       throws IOException {
     for (var rest = wanted.entrySet().iterator(); rest.hasNext(); ) {
       ReadObjects.Builder read = nextRequest(rest);
       try (BulkStream stream =
           holders.open(holder, TransferRequest.newBuilder().setRead(read), hasty)) {
         for (ReadObject object : read.getObjectsList()) {
-          Map<Piece, T> received = receive(requireNonNull(wanted.get(object.getObject())), stream);
+          Map<ObjectSlice, T> received =
+              receive(requireNonNull(wanted.get(object.getObject())), stream);
           if (!received.isEmpty()) {
             arrived.accept(object.getObject(), received);
           }
@@ -40,12 +44,13 @@ record HolderRead<T>(
     }
   }
 
-  private static ReadObjects.Builder nextRequest(Iterator<Map.Entry<Long, List<Piece>>> objects) {
+  private static ReadObjects.Builder nextRequest(
+      Iterator<Map.Entry<Long, List<ObjectSlice>>> objects) {
     var read = ReadObjects.newBuilder();
     for (int pieces = 0; pieces < MOST_PER_REQUEST && objects.hasNext(); ) {
-      Map.Entry<Long, List<Piece>> next = objects.next();
+      Map.Entry<Long, List<ObjectSlice>> next = objects.next();
       ReadObject.Builder object = ReadObject.newBuilder().setObject(next.getKey());
-      for (Piece piece : next.getValue()) {
+      for (ObjectSlice piece : next.getValue()) {
         object.addRanges(SectionRange.newBuilder().setFirst(piece.first()).setCount(piece.count()));
       }
       read.addObjects(object);
@@ -55,9 +60,10 @@ record HolderRead<T>(
   }
 
   /** Empty if the holder lacks the object. */
-  private Map<Piece, T> receive(List<Piece> pieces, BulkStream stream) throws IOException {
-    Map<Piece, T> received = new HashMap<>();
-    for (Piece piece : pieces) {
+  private Map<ObjectSlice, T> receive(List<ObjectSlice> pieces, BulkStream stream)
+      throws IOException {
+    Map<ObjectSlice, T> received = new HashMap<>();
+    for (ObjectSlice piece : pieces) {
       long length = Holders.receiveLength(stream);
       if (length < 0) {
         return Map.of();

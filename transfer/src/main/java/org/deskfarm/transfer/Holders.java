@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import org.deskfarm.core.roster.Timing;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectVerifier;

@@ -21,22 +21,22 @@ final class MemoryDestination implements Destination<ByteBuffer> {
   }
 
   @Override
-  public Map<Piece, ByteBuffer> local(long id, List<Piece> pieces) {
+  public Map<ObjectSlice, ByteBuffer> local(long id, List<ObjectSlice> pieces) {
     return Map.of();
   }
 
   @Override
-  public ByteBuffer receive(Piece piece, long length, Bytes bytes) throws IOException {
+  public ByteBuffer receive(ObjectSlice piece, long length, Bytes bytes) throws IOException {
     return unlessRejected(piece, collect(length, bytes));
   }
 
   @Override
-  public Map<Piece, ByteBuffer> rebuilt(ObjectRef object, List<Piece> pieces, Bytes bytes)
-      throws IOException {
+  public Map<ObjectSlice, ByteBuffer> rebuilt(
+      ObjectRef object, List<ObjectSlice> pieces, Bytes bytes) throws IOException {
     ByteBuffer whole = collect(object.getSize(), bytes);
     ObjectIndex index = ObjectIndex.read(object.getId(), ByteSource.of(whole), object.getSize());
-    Map<Piece, ByteBuffer> slices = new HashMap<>();
-    for (Piece piece : pieces) {
+    Map<ObjectSlice, ByteBuffer> slices = new HashMap<>();
+    for (ObjectSlice piece : pieces) {
       int length = (int) index.length(piece.first(), piece.count());
       ByteBuffer slice = whole.slice((int) index.position(piece.first()), length);
       slices.put(piece, unlessRejected(piece, slice));
@@ -44,7 +44,8 @@ final class MemoryDestination implements Destination<ByteBuffer> {
     return slices;
   }
 
-  private ByteBuffer unlessRejected(Piece piece, ByteBuffer bytes) throws DamagedObjectException {
+  private ByteBuffer unlessRejected(ObjectSlice piece, ByteBuffer bytes)
+      throws DamagedObjectException {
     if (rejected.contains(bytes)) {
       throw new DamagedObjectException(piece.object(), "it doesn't open with its file's key");
     }

@@ -43,9 +43,9 @@ final class Replicator {
   private final SequencedMap<Long, Map<String, Copy>> refused = new LinkedHashMap<>();
 
   private final Holders holders;
-  private final Placer placer;
+  private final PlacementClient placer;
 
-  Replicator(Holders holders, Placer placer) {
+  Replicator(Holders holders, PlacementClient placer) {
     this.holders = holders;
     this.placer = placer;
   }

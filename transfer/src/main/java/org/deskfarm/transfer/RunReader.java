@@ -24,13 +24,13 @@ public final class RunReader implements Closeable {
     Memory NONE = (_, _) -> null;
 
     /** The file to append a piece to, or null if it must go to the disk. */
-    @Nullable Path take(Piece piece, long length);
+    @Nullable Path take(ObjectSlice piece, long length);
   }
 
   private final Holders holders;
   private final ScratchDestination files;
 
-  RunReader(Holders holders, Function<Piece, Path> fileOf, Memory memory) {
+  RunReader(Holders holders, Function<ObjectSlice, Path> fileOf, Memory memory) {
     this.holders = holders;
     files = new ScratchDestination(fileOf, memory, holders.local());
   }
@@ -43,13 +43,13 @@ public final class RunReader implements Closeable {
    */
   public void read(
       Contact holder,
-      Map<Long, List<Piece>> wanted,
+      Map<Long, List<ObjectSlice>> wanted,
       LongConsumer progress,
-      BiConsumer<Long, Map<Piece, Extent>> arrived)
+      BiConsumer<Long, Map<ObjectSlice, Extent>> arrived)
       throws IOException, InterruptedException {
-    Map<Long, List<Piece>> remote = new LinkedHashMap<>();
-    for (Map.Entry<Long, List<Piece>> object : wanted.entrySet()) {
-      Map<Piece, Extent> local = files.local(object.getKey(), object.getValue());
+    Map<Long, List<ObjectSlice>> remote = new LinkedHashMap<>();
+    for (Map.Entry<Long, List<ObjectSlice>> object : wanted.entrySet()) {
+      Map<ObjectSlice, Extent> local = files.local(object.getKey(), object.getValue());
       if (!local.isEmpty()) {
         arrived.accept(object.getKey(), local);
       } else if (!holders.isSelf(holder)) {

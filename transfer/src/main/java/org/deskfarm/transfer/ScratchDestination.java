@@ -32,25 +32,25 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   /** A file that had {@code start} bytes before this fetch. */
   private record Tail(FileChannel channel, long start, AtomicLong end) {}
 
-  private final Function<Piece, Path> fileOf;
+  private final Function<ObjectSlice, Path> fileOf;
   private final RunReader.Memory memory;
   private final @Nullable LocalStore local;
   private final Map<Path, Tail> tails = new HashMap<>();
   private boolean kept;
 
-  ScratchDestination(Function<Piece, Path> fileOf, @Nullable LocalStore local) {
+  ScratchDestination(Function<ObjectSlice, Path> fileOf, @Nullable LocalStore local) {
     this(fileOf, RunReader.Memory.NONE, local);
   }
 
   ScratchDestination(
-      Function<Piece, Path> fileOf, RunReader.Memory memory, @Nullable LocalStore local) {
+      Function<ObjectSlice, Path> fileOf, RunReader.Memory memory, @Nullable LocalStore local) {
     this.memory = memory;
     this.fileOf = fileOf;
     this.local = local;
   }
 
   @Override
-  public Map<Piece, Extent> local(long id, List<Piece> pieces)
+  public Map<ObjectSlice, Extent> local(long id, List<ObjectSlice> pieces)
       throws IOException, InterruptedException {
     Path held = local == null ? null : local.find(id);
     if (local == null || held == null) {
@@ -65,7 +65,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   }
 
   @Override
-  public Extent receive(Piece piece, long length, Bytes bytes) throws IOException {
+  public Extent receive(ObjectSlice piece, long length, Bytes bytes) throws IOException {
     Path file = memory.take(piece, length);
     if (file == null) {
       requireRoom(length);
@@ -83,7 +83,7 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
   }
 
   @Override
-  public Map<Piece, Extent> rebuilt(ObjectRef object, List<Piece> pieces, Bytes bytes)
+  public Map<ObjectSlice, Extent> rebuilt(ObjectRef object, List<ObjectSlice> pieces, Bytes bytes)
       throws IOException, InterruptedException {
     requireRoom(object.getSize());
     Path whole =
@@ -137,10 +137,10 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     }
   }
 
-  private static Map<Piece, Extent> extents(long id, Path whole, List<Piece> pieces)
+  private static Map<ObjectSlice, Extent> extents(long id, Path whole, List<ObjectSlice> pieces)
       throws IOException {
     ObjectIndex index = ObjectIndex.read(id, whole);
-    Map<Piece, Extent> extents = new HashMap<>();
+    Map<ObjectSlice, Extent> extents = new HashMap<>();
     pieces.forEach(piece -> extents.put(piece, index.extent(whole, piece.first(), piece.count())));
     return extents;
   }

@@ -44,7 +44,7 @@ public final class Transfers {
   public Transfers(Holders holders, Requests requests) {
     this.holders = holders;
     this.requests = requests;
-    this.replicator = new Replicator(holders, new Placer(requests, holders.suspects()));
+    this.replicator = new Replicator(holders, new PlacementClient(requests, holders.suspects()));
   }
 
   /**
@@ -83,9 +83,9 @@ public final class Transfers {
    * @param progress hears each number of bytes that arrives, from any thread
    */
   public Fetched<Extent> fetchToFiles(
-      Collection<Piece> pieces,
+      Collection<ObjectSlice> pieces,
       Locations known,
-      Function<Piece, Path> fileOf,
+      Function<ObjectSlice, Path> fileOf,
       LongConsumer progress)
       throws IOException, InterruptedException {
     try (var files = new ScratchDestination(fileOf, holders.local())) {
@@ -97,7 +97,7 @@ public final class Transfers {
 
   /** The same into memory. Read each buffer with {@code SectionReader.ofSections}. */
   public Fetched<ByteBuffer> fetchToMemory(
-      Collection<Piece> pieces, Locations known, LongConsumer progress)
+      Collection<ObjectSlice> pieces, Locations known, LongConsumer progress)
       throws IOException, InterruptedException {
     return fetch(pieces, known, new MemoryDestination(List.of()), progress);
   }
@@ -106,7 +106,7 @@ public final class Transfers {
    * For a piece that passed its checksums and then failed its seal, which only a reader with the
    * key can tell. Null if no holder, nor parity, gives other bytes than the {@code rejected} ones.
    */
-  public @Nullable ByteBuffer fetchAnother(Piece piece, Collection<ByteBuffer> rejected)
+  public @Nullable ByteBuffer fetchAnother(ObjectSlice piece, Collection<ByteBuffer> rejected)
       throws IOException, InterruptedException {
     var memory = new MemoryDestination(rejected);
     return fetch(List.of(piece), Locations.getDefaultInstance(), memory, _ -> {})
@@ -129,7 +129,7 @@ public final class Transfers {
   /**
    * For the shuffle. {@code fileOf} gives the scratch file for a piece that {@code memory} refuses.
    */
-  public RunReader runReader(Function<Piece, Path> fileOf, RunReader.Memory memory) {
+  public RunReader runReader(Function<ObjectSlice, Path> fileOf, RunReader.Memory memory) {
     return new RunReader(holders, fileOf, memory);
   }
 
@@ -169,7 +169,10 @@ public final class Transfers {
   }
 
   private <T> Fetched<T> fetch(
-      Collection<Piece> pieces, Locations known, Destination<T> destination, LongConsumer progress)
+      Collection<ObjectSlice> pieces,
+      Locations known,
+      Destination<T> destination,
+      LongConsumer progress)
       throws IOException, InterruptedException {
     var fetch = new Fetch<>(holders, requests, pieces, destination, progress);
     return interruptibly(() -> fetch.run(known));

@@ -35,7 +35,7 @@ public final class DashboardCommand extends Subcommand implements Callable<Integ
   public Integer call() throws IOException, InterruptedException {
     require(port >= 0 && port <= 0xFFFF, "--port must be from 0 to 65535");
     try (Cluster cluster = connect(PATIENCE);
-        var server = new Server(port, new Readings(cluster, inputs))) {
+        var server = new Server(port, new DashboardData(cluster, inputs))) {
       terminal().result(server.link());
       terminal().message("Open this link on this PC, and keep it to yourself. Ctrl-C ends it.");
       Thread.currentThread().join();

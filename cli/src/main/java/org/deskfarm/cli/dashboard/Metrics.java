@@ -20,7 +20,7 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.deskfarm.cli.text.Escapes;
-import org.deskfarm.core.jobs.JobStates;
+import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -41,7 +41,8 @@ final class Metrics {
     return new Metrics(false).text();
   }
 
-  static byte[] of(ClusterStatus status, List<JobStatus> jobs, Census census) throws IOException {
+  static byte[] of(ClusterStatus status, List<JobStatus> jobs, CensusTotals census)
+      throws IOException {
     var metrics = new Metrics(true);
     metrics.addPeers(status.getPeersList());
     metrics.gauge("seats", "Seats of the coordinator.", status.getSeatsCount());
@@ -65,7 +66,7 @@ final class Metrics {
     sum("disk_free_bytes", "On present PCs.", present, floor, p -> p.getDisk().getFreeBytes());
   }
 
-  private void addStore(ClusterStatus status, Census census) {
+  private void addStore(ClusterStatus status, CensusTotals census) {
     gauge("objects", "Objects in the catalogue.", status.getObjects());
     gauge("repair_backlog", "Objects that wait for repair or parity.", status.getRepairBacklog());
     all.metricSnapshot(

@@ -19,7 +19,7 @@ public final class MetricsCommand extends Subcommand implements Callable<Integer
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Cluster cluster = connect(DashboardCommand.PATIENCE)) {
-      terminal().bytes().write(new Readings(cluster, List.of()).metrics());
+      terminal().bytes().write(new DashboardData(cluster, List.of()).metrics());
       terminal().bytes().flush();
     }
     return ExitStatus.DONE;

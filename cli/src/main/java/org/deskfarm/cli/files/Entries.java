@@ -6,7 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import org.deskfarm.cli.command.JsonOption;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.format.wire.Entry;
 
@@ -32,11 +32,11 @@ final class Entries {
     return json;
   }
 
-  static Table table(List<Entry> entries) {
+  static TextTable table(List<Entry> entries) {
     return table(entries, entry -> Units.date(entry.getCreatedMillis()));
   }
 
-  static Table trashTable(List<Entry> entries) {
+  static TextTable trashTable(List<Entry> entries) {
     return table(
         entries,
         entry ->
@@ -45,8 +45,8 @@ final class Entries {
                 : "kept until " + Units.date(entry.getExpiresMillis()));
   }
 
-  private static Table table(List<Entry> entries, Function<Entry, String> when) {
-    var table = new Table("lrlll");
+  private static TextTable table(List<Entry> entries, Function<Entry, String> when) {
+    var table = new TextTable("lrlll");
     for (Entry entry : entries) {
       String date = when.apply(entry);
       table.row(type(entry), Units.bytes(entry.getSize()), entry.getOwner(), date, entry.getPath());

@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.command.Subcommand;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.format.wire.FsckReport;
 import picocli.CommandLine.Command;
@@ -53,7 +53,7 @@ public final class FsckCommand extends Subcommand implements Callable<Integer> {
   }
 
   private static String text(FsckReport report) {
-    var table = new Table("rl");
+    var table = new TextTable("rl");
     table.row(report.getObjects(), "objects");
     table.row(report.getUnderReplicated(), "under-replicated (fewer than three copies)");
     table.row(report.getUnprotected(), "unprotected (waiting for parity)");

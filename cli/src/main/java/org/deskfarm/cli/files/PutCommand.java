@@ -12,7 +12,7 @@ import org.deskfarm.client.Cluster;
 import org.deskfarm.client.put.Links;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
-import org.deskfarm.client.put.Source;
+import org.deskfarm.client.put.PutSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,7 +78,8 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
       options = options.readAs(checked(reading::checked));
     }
     require(!local.isEmpty(), "LOCAL is empty");
-    Source source = local.equals("-") ? Source.of(System.in) : Source.of(Path.of(local), links);
+    PutSource source =
+        local.equals("-") ? PutSource.of(System.in) : PutSource.of(Path.of(local), links);
     require(!resume || source.isRepeatable(), "--resume needs a file or folder, not a stream");
     String target = target(source);
     source
@@ -103,7 +104,7 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
     return ExitStatus.DONE;
   }
 
-  private String target(Source source) throws IOException {
+  private String target(PutSource source) throws IOException {
     try {
       return source.nameAt(remote, replace);
     } catch (IllegalArgumentException e) {

@@ -38,7 +38,7 @@ final class Gateway implements AutoCloseable {
   private final Views views;
   private final Consumer<String> log;
   private final Listings listings = new Listings();
-  private final Reads reads;
+  private final ObjectReads reads;
   private final HttpServer http;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -51,7 +51,7 @@ final class Gateway implements AutoCloseable {
     this.signatures = signatures;
     this.log = log;
     views = new Views(files, PATHS_REMEMBERED);
-    reads = new Reads(files);
+    reads = new ObjectReads(files);
     // Otherwise each small answer waits 40 ms for the acknowledgement of its headers.
     System.setProperty("sun.net.httpserver.nodelay", "true");
     try {

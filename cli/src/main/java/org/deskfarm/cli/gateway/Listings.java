@@ -65,7 +65,7 @@ final class Listings {
     for (Entry file : page.files()) {
       xml.begin("Contents")
           .add("Key", shown.apply(file.getPath().substring(1)))
-          .add("LastModified", Dates.modified(file))
+          .add("LastModified", ModifiedDates.modified(file))
           .add("ETag", Files.entityTag(file))
           .add("Size", file.getSize())
           .add("StorageClass", "STANDARD")

@@ -6,7 +6,7 @@ import java.util.List;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.store.PackedManifest;
+import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Refusal.Reason;

@@ -6,7 +6,7 @@ import static org.deskfarm.cli.text.Units.duration;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -41,7 +41,7 @@ final class Explanation {
     long elapsed = job.getElapsedMillis();
     long firstMap = job.getMapsDone() > 0 ? figures.getFirstMapDoneMillis() : elapsed;
     long allMaps = figures.getMapsDoneMillis() > 0 ? figures.getMapsDoneMillis() : elapsed;
-    var table = new Table("lr");
+    var table = new TextTable("lr");
     table.row("PHASE", "TIME");
     long start = job.getWaiting() ? elapsed : figures.getAfterMillis();
     if (start > 0) {
@@ -57,7 +57,7 @@ final class Explanation {
   }
 
   private String tasks() {
-    var table = new Table("lrrrrr");
+    var table = new TextTable("lrrrrr");
     table.row("TASKS", "DONE", "FETCHING", "COMPUTING", "STORING", "LONGEST");
     addTasks(table, "maps", job.getMapsDone(), figures.getMapTimes());
     if (job.getReducers() > 0) {
@@ -66,7 +66,7 @@ final class Explanation {
     return table.toString();
   }
 
-  private static void addTasks(Table table, String name, int done, TaskTimes times) {
+  private static void addTasks(TextTable table, String name, int done, TaskTimes times) {
     table.row(
         name,
         done,

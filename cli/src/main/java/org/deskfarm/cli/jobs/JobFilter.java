@@ -8,7 +8,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.cli.text.Units;
-import org.deskfarm.core.jobs.JobStates;
+import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.format.wire.ListJobs;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;

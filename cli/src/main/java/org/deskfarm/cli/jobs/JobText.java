@@ -11,9 +11,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
-import org.deskfarm.core.jobs.JobStates;
+import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
@@ -136,13 +136,13 @@ final class JobText {
   }
 
   static String counters(Map<String, Long> counters) {
-    var table = new Table("llr");
+    var table = new TextTable("llr");
     new TreeMap<>(counters).forEach((name, value) -> table.row("counter", name, value));
     return table.toString();
   }
 
   static String details(JobStatus job) {
-    var table = new Table("ll");
+    var table = new TextTable("ll");
     table.row("job", job.getJob() + " (" + job.getName() + ")");
     table.row("state", state(job) + ", " + percent(job.getProgress()));
     table.row("user", job.getUser());
@@ -183,7 +183,7 @@ final class JobText {
   }
 
   static String list(List<JobStatus> jobs) {
-    var table = new Table("rlrlrlll");
+    var table = new TextTable("rlrlrlll");
     table.row("ID", "STATE", "DONE", "SUBMITTED", "TIME", "USER", "NAME", "OUTPUT");
     for (JobStatus job : jobs) {
       table.row(

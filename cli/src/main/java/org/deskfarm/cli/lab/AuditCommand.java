@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.lab.audit.Audit;
 import org.deskfarm.lab.local.LocalCluster;
@@ -70,8 +70,8 @@ public final class AuditCommand extends Subcommand implements Callable<Integer> 
     }
   }
 
-  private static Table summary(Audit.Verdict verdict) {
-    var table = new Table("ll");
+  private static TextTable summary(Audit.Verdict verdict) {
+    var table = new TextTable("ll");
     table.row("calls", verdict.operations() + ", of which " + verdict.unanswered() + " unanswered");
     table.row("files", verdict.puts() + " put, " + verdict.reads() + " read back");
     table.row(

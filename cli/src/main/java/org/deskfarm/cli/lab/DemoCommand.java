@@ -16,11 +16,11 @@ import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.files.TransferProgress;
 import org.deskfarm.cli.jobs.Examples;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.put.PutOptions;
-import org.deskfarm.client.put.Source;
+import org.deskfarm.client.put.PutSource;
 import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
@@ -81,7 +81,7 @@ public final class DemoCommand extends Subcommand implements Callable<Integer> {
     try (var progress = new TransferProgress(terminal(), "put")) {
       client
           .store()
-          .put(Source.of(claims), INPUT, PutOptions.forFiles(SIZE / CHUNKS, false), progress);
+          .put(PutSource.of(claims), INPUT, PutOptions.forFiles(SIZE / CHUNKS, false), progress);
     }
     terminal().message("Waiting for fsck to show them protected");
     long start = System.nanoTime();
@@ -101,9 +101,9 @@ public final class DemoCommand extends Subcommand implements Callable<Integer> {
     }
   }
 
-  private static Table summary(JobStatus job, DemoChurn churn, int lines, boolean right) {
+  private static TextTable summary(JobStatus job, DemoChurn churn, int lines, boolean right) {
     JobFigures figures = job.getFigures();
-    var table = new Table("ll");
+    var table = new TextTable("ll");
     table.row("cluster", PEERS + " peer processes, on " + count(CORES, "core"));
     table.row(
         "input",

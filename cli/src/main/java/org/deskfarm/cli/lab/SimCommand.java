@@ -15,8 +15,8 @@ import org.deskfarm.cli.text.Units;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.night.Night;
 import org.deskfarm.lab.night.Nights;
-import org.deskfarm.lab.office.Forecast;
 import org.deskfarm.lab.office.Hardware;
+import org.deskfarm.lab.office.OfficeForecast;
 import org.deskfarm.lab.office.OfficeModel;
 import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
@@ -170,7 +170,7 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
       return ExitStatus.DONE;
     }
     var night = new AtomicInteger();
-    Forecast forecast =
+    OfficeForecast forecast =
         OfficeModel.run(
             scenario, day -> terminal().message(SimReport.line(night.incrementAndGet(), day)));
     format.print(terminal(), () -> SimReport.json(forecast), () -> SimReport.text(forecast));

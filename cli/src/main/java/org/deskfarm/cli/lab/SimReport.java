@@ -3,13 +3,13 @@ package org.deskfarm.cli.lab;
 import com.google.gson.JsonObject;
 import java.util.List;
 import java.util.Locale;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.lab.night.NightReport;
 import org.deskfarm.lab.night.Nights;
-import org.deskfarm.lab.office.Forecast;
-import org.deskfarm.lab.office.Forecast.Day;
+import org.deskfarm.lab.office.OfficeForecast;
+import org.deskfarm.lab.office.OfficeForecast.Day;
 
 /** What {@code deskfarm sim} prints. */
 final class SimReport {
@@ -28,7 +28,7 @@ final class SimReport {
         Units.bytes(day.backgroundBytes()));
   }
 
-  static JsonObject json(Forecast forecast) {
+  static JsonObject json(OfficeForecast forecast) {
     var json = new JsonObject();
     List<Day> days = forecast.days();
     json.addProperty("nights", days.size());
@@ -81,8 +81,8 @@ final class SimReport {
     return json;
   }
 
-  static Table text(Nights.Result result) {
-    Table table = text(result.days());
+  static TextTable text(Nights.Result result) {
+    TextTable table = text(result.days());
     NightReport night = result.worst();
     NightReport.Leader leader = night.leader();
     table.row("The slowest night's job", Units.duration(night.job().getElapsedMillis()));
@@ -104,9 +104,9 @@ final class SimReport {
     return table;
   }
 
-  static Table text(Forecast forecast) {
+  static TextTable text(OfficeForecast forecast) {
     List<Day> days = forecast.days();
-    var table = new Table("lr");
+    var table = new TextTable("lr");
     table.row("Nights committed by 07:00", forecast.nightsOnTime() + " of " + days.size());
     table.row("Job time, median", hours(forecast.jobHours(50)));
     table.row("Job time, p95", hours(forecast.jobHours(95)));

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.deskfarm.cli.command.JsonOption;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Refused;
@@ -106,8 +106,8 @@ public final class AdminCommand extends AccessCommand {
     return json;
   }
 
-  private static Table table(List<RecordedChange> changes) {
-    var table = new Table("llll");
+  private static TextTable table(List<RecordedChange> changes) {
+    var table = new TextTable("llll");
     table.row("TIME", "WHO", "RESULT", "WHAT");
     for (RecordedChange change : changes) {
       String result = change.getRefused() ? "refused" : "done";

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.command.Subcommand;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -87,8 +87,8 @@ public final class DiskFreeCommand extends Subcommand implements Callable<Intege
     return json;
   }
 
-  private static Table table(List<Room> floors, Room total) {
-    var table = new Table("lrrrr");
+  private static TextTable table(List<Room> floors, Room total) {
+    var table = new TextTable("lrrrr");
     table.row("FLOOR", "PRESENT", "AWAY", "USED", "FREE");
     for (Room room : Stream.concat(floors.stream(), Stream.of(total)).toList()) {
       table.row(

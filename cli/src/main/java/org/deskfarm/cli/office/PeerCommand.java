@@ -10,7 +10,7 @@ import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Access;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Enrolment;
-import org.deskfarm.core.access.PrincipalRegistry;
+import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Policy;

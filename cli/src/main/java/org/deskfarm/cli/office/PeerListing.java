@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.deskfarm.cli.command.JsonOption;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -81,10 +81,10 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
         });
   }
 
-  Table table() {
+  TextTable table() {
     Function<Instant, String> date = time -> Units.date(time.toEpochMilli());
     var names = fields(unreported(Holder.getDefaultInstance()), date).keySet();
-    var table = new Table("l".repeat(names.size()));
+    var table = new TextTable("l".repeat(names.size()));
     table.row(names.stream().map(name -> name.toUpperCase(Locale.ROOT)).toArray());
     rows.forEach(row -> table.row(fields(row, date).values().toArray()));
     return table;

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.JsonOption;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.policy.OfficePolicy.PolicyKey;
@@ -110,8 +110,8 @@ final class PolicyCommand extends AccessCommand implements Callable<Integer> {
     return json;
   }
 
-  private static Table text(OfficePolicy policy) {
-    var table = new Table("ll");
+  private static TextTable text(OfficePolicy policy) {
+    var table = new TextTable("ll");
     for (PolicyKey key : PolicyKey.values()) {
       table.row(key, policy.value(key).isEmpty() ? "not set" : policy.value(key));
     }

@@ -5,7 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.salvage.Salvager.Findings;
-import org.deskfarm.core.store.RecoveredFolders;
+import org.deskfarm.core.store.state.RecoveredFolders;
 
 /** What {@code admin recover} says of the files that the catalogue had lost. */
 final class SalvageReport {

@@ -10,8 +10,8 @@ import java.util.List;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.seats.Survey;
-import org.deskfarm.core.seats.Survey.Source;
+import org.deskfarm.core.quorum.recovery.Survey;
+import org.deskfarm.core.quorum.recovery.Survey.Source;
 import org.deskfarm.format.wire.Contact;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,7 @@ import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.seats.QuorumStatus;
+import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.wire.ClusterStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

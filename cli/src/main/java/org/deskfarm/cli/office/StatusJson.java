@@ -3,7 +3,7 @@ package org.deskfarm.cli.office;
 import com.google.gson.JsonObject;
 import java.time.Instant;
 import org.deskfarm.cli.command.JsonOption;
-import org.deskfarm.core.seats.QuorumStatus;
+import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.CommittedOutput;

@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
-import org.deskfarm.core.seats.QuorumStatus;
+import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.policy.OfficePolicy.PolicyKey;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -28,7 +28,7 @@ final class StatusText {
   private StatusText() {}
 
   static String of(ClusterStatus status, boolean everyPeer) {
-    var table = new Table("ll");
+    var table = new TextTable("ll");
     table.row(
         "peers",
         count(status, Presence.PRESENT)
@@ -101,7 +101,7 @@ final class StatusText {
     if (roll.seats().isEmpty()) {
       return "no quorum: no peer that the profile names has answered";
     }
-    var table = new Table("ll");
+    var table = new TextTable("ll");
     table.row("leader", "none");
     table.row("seats", names(roll.seats()));
     table.row("missing seats", names(roll.missing()));
@@ -132,8 +132,8 @@ final class StatusText {
     return status.getQuarantinedList().stream().anyMatch(held -> held.getPeer().equals(name(peer)));
   }
 
-  private static Table peers(ClusterStatus status) {
-    var table = new Table("lllrrrr");
+  private static TextTable peers(ClusterStatus status) {
+    var table = new TextTable("lllrrrr");
     table.row("PEER", "STATE", "FLOOR", "SLOTS", "ATTEMPTS", "USED", "FREE");
     for (PeerStatus peer : status.getPeersList()) {
       table.row(

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.jobs.Priority;
-import org.deskfarm.cli.text.Table;
+import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
@@ -107,8 +107,8 @@ public final class UserCommand extends AccessCommand {
     return json;
   }
 
-  private static Table table(List<Holder> holders) {
-    var table = new Table("lll");
+  private static TextTable table(List<Holder> holders) {
+    var table = new TextTable("lll");
     table.row("NAME", "ROLE", "LIMIT");
     for (Holder holder : holders) {
       String limit =

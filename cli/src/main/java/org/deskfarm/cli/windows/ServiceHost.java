@@ -23,7 +23,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.deskfarm.engine.process.Platform;
-import org.deskfarm.peer.Main;
+import org.deskfarm.peer.PeerMain;
 
 /** What Windows starts as the service. It runs {@code peer run}, and keeps that one's log. */
 @SuppressWarnings("restricted")
@@ -76,7 +76,7 @@ public final class ServiceHost {
     report(RUNNING, 0);
     try {
       int status = runPeer();
-      if (stop.isDone() || status == Main.REVOKED) {
+      if (stop.isDone() || status == PeerMain.REVOKED) {
         report(STOPPED, stop.isDone() ? 0 : status);
         return;
       }

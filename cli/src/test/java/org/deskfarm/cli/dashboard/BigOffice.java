@@ -46,8 +46,9 @@ final class BigOffice implements Server.Source {
           .setProgress(0.6)
           .setStall(Stall.newBuilder().setChunks(2).addFiles(MARKUP).addAbsentPeers(MARKUP))
           .build();
-  private final Census census =
-      new Census(Census.zeros(), Census.zeros(), Map.of("pc-7", 1L), Map.of(MARKUP, 2L));
+  private final CensusTotals census =
+      new CensusTotals(
+          CensusTotals.zeros(), CensusTotals.zeros(), Map.of("pc-7", 1L), Map.of(MARKUP, 2L));
   private final ClusterStatus.Builder status =
       ClusterStatus.newBuilder().setLeader(MARKUP).addSeats(MARKUP).setRunningJobs(1);
   private final List<Span> spans = new ArrayList<>();
@@ -120,7 +121,7 @@ final class BigOffice implements Server.Source {
 
   @Override
   public JsonElement timeline(long id) {
-    return JsonOption.array(newLeader ? List.of() : spans, Readings::describe);
+    return JsonOption.array(newLeader ? List.of() : spans, DashboardData::describe);
   }
 
   @Override

@@ -26,13 +26,13 @@ class DatesTest {
   @Test
   void twoContentsOfOneMomentHaveDifferentExactTimes() {
     Entry.Builder file = file(10_500, 0).toBuilder();
-    assertThat(Dates.exactTime(file.setStart(1).build()))
+    assertThat(ModifiedDates.exactTime(file.setStart(1).build()))
         .matches("10\\.\\d{9}")
-        .isNotEqualTo(Dates.exactTime(file.setStart(2).build()));
+        .isNotEqualTo(ModifiedDates.exactTime(file.setStart(2).build()));
   }
 
   private static boolean unchanged(Entry file, long copySeconds) {
-    return Dates.unchangedSince(file, Instant.ofEpochSecond(copySeconds));
+    return ModifiedDates.unchangedSince(file, Instant.ofEpochSecond(copySeconds));
   }
 
   private static Entry file(long named, long predecessor) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import java.util.TreeMap;
-import org.deskfarm.core.seats.Survey;
-import org.deskfarm.core.seats.Survey.Source;
+import org.deskfarm.core.quorum.recovery.Survey;
+import org.deskfarm.core.quorum.recovery.Survey.Source;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.Holdings;

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Progress;
-import org.deskfarm.core.store.Paths;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.transfer.Transfers;
@@ -79,13 +79,13 @@ public final class Download {
   public void toStream(List<NamedFile> files, OutputStream stream)
       throws IOException, InterruptedException {
     try (var writer = new OrderedWriter(stream, BUDGET / 2)) {
-      for (Batch batch : Batch.of(files)) {
+      for (ChunkBatch batch : ChunkBatch.of(files)) {
         writer.add(
             batch.storedBytes(),
             () -> {
               SealedChunks chunks = batch.fetch(transfers);
               return out -> {
-                for (Batch.Part part : batch.parts()) {
+                for (ChunkBatch.Part part : batch.parts()) {
                   chunks.unseal(part, out);
                 }
               };
@@ -101,12 +101,12 @@ public final class Download {
     var done = new AtomicLong();
     try (var syncs = new Crew(Crew.MOST_TASKS);
         var crew = new Crew(BUDGET)) {
-      for (Batch batch : Batch.of(files)) {
+      for (ChunkBatch batch : ChunkBatch.of(files)) {
         crew.start(
             batch.storedBytes(),
             () -> {
               SealedChunks chunks = batch.fetch(transfers);
-              for (Batch.Part part : batch.parts()) {
+              for (ChunkBatch.Part part : batch.parts()) {
                 write(chunks, part, targets.get(part.number()), syncs);
                 progress.update(done.addAndGet(part.chunk().getLength()), total);
               }
@@ -118,7 +118,7 @@ public final class Download {
   }
 
   /** Leaves the file to {@code syncs}, so that the disk works while the network does. */
-  private static void write(SealedChunks chunks, Batch.Part part, Target target, Crew syncs)
+  private static void write(SealedChunks chunks, ChunkBatch.Part part, Target target, Crew syncs)
       throws IOException, InterruptedException {
     FileChannel file = FileChannel.open(target.path(), WRITE);
     try {

@@ -43,7 +43,7 @@ public final class RangeReader implements AutoCloseable {
           THREADS, Thread.ofPlatform().name("read-", 0).daemon().factory());
   private final AtomicInteger readers = new AtomicInteger();
 
-  private final Loans loans = new Loans(BUDGET, Duration.ofMillis(500));
+  private final ChunkLoans loans = new ChunkLoans(BUDGET, Duration.ofMillis(500));
 
   // Guarded by this. A chunk names its object, whose id is never used again.
   private final LinkedHashMap<Chunk, Future<byte[]>> cache = new LinkedHashMap<>(16, 0.75f, true);
@@ -71,7 +71,7 @@ public final class RangeReader implements AutoCloseable {
   /** Writes the bytes from {@code from} up to {@code to}, each only after it has been checked. */
   public void read(NamedFile file, long from, long to, Target target)
       throws IOException, InterruptedException {
-    Batch.requireTiled(file);
+    ChunkBatch.requireTiled(file);
     List<Chunk> chunks = file.getManifest().getChunksList();
     OutputStream out = from < to ? null : target.open();
     readers.incrementAndGet();
@@ -81,7 +81,7 @@ public final class RangeReader implements AutoCloseable {
         int index = indexOf(chunks, at);
         Chunk chunk = chunks.get(index);
         long end = Math.min(to, chunk.getOffset() + chunk.getLength());
-        try (Loans.Loan loan = loans.take(chunk.getLength())) {
+        try (ChunkLoans.Loan loan = loans.take(chunk.getLength())) {
           loan.fill(await(chunk, start(file, index, to)));
           out = out == null ? target.open() : out;
           while (at < end) {
@@ -162,7 +162,7 @@ public final class RangeReader implements AutoCloseable {
 
   private static byte[] decode(NamedFile file, Chunk chunk, Transfers transfers)
       throws IOException, InterruptedException {
-    Batch batch = Batch.of(file, chunk);
+    ChunkBatch batch = ChunkBatch.of(file, chunk);
     var filled = new Filled(chunk.getLength());
     batch.fetch(transfers).unseal(batch.parts().getFirst(), filled);
     return filled.bytes();

@@ -16,18 +16,18 @@ import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.scan.LineDigest;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.wire.Chunk;
-import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.ObjectSlice;
 import org.jspecify.annotations.Nullable;
 
 /** A batch's chunks as they were fetched: still compressed and encrypted. */
 final class SealedChunks {
   /** Where else a chunk can be had. */
   interface OtherCopies {
-    @Nullable ByteBuffer fetch(Batch.Part part, List<ByteBuffer> rejected)
+    @Nullable ByteBuffer fetch(ChunkBatch.Part part, List<ByteBuffer> rejected)
         throws IOException, InterruptedException;
   }
 
-  private final Map<Piece, ByteBuffer> bodies;
+  private final Map<ObjectSlice, ByteBuffer> bodies;
   private final OtherCopies others;
   private byte[] frame = new byte[0];
 
@@ -36,7 +36,7 @@ final class SealedChunks {
 
   private int decodedLength;
 
-  SealedChunks(Map<Piece, ByteBuffer> bodies, OtherCopies others) {
+  SealedChunks(Map<ObjectSlice, ByteBuffer> bodies, OtherCopies others) {
     this.bodies = new HashMap<>(bodies);
     this.others = others;
   }
@@ -44,7 +44,7 @@ final class SealedChunks {
   /**
    * Writes the file's own bytes, a frame at a time, and fails if they aren't those that were put.
    */
-  void unseal(Batch.Part part, OutputStream out) throws IOException, InterruptedException {
+  void unseal(ChunkBatch.Part part, OutputStream out) throws IOException, InterruptedException {
     // This stream takes its checksum after each write, so it vouches for what was written.
     Chunk chunk = part.chunk();
     var checked =
@@ -60,7 +60,8 @@ final class SealedChunks {
   }
 
   /** After a frame that fails its seal, it goes on from the same byte of another copy. */
-  private void decode(Batch.Part part, OutputStream out) throws IOException, InterruptedException {
+  private void decode(ChunkBatch.Part part, OutputStream out)
+      throws IOException, InterruptedException {
     int start = part.chunk().getBodyStart();
     long end = (long) start + part.chunk().getLength();
     if (part.id() == decodedObject && end <= decodedLength) {

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.client.Progress;
-import org.deskfarm.core.store.Paths;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.output.CsvExport;

@@ -33,7 +33,7 @@ public final class Comparison {
 
   /** The result of a put that need store nothing, as all is there already, three times over. */
   public static Optional<PutResult> unchanged(
-      Source source, OpenedFiles stored, PutOptions options, Transfers transfers)
+      PutSource source, OpenedFiles stored, PutOptions options, Transfers transfers)
       throws IOException, InterruptedException {
     Function<String, String> relative =
         path -> path.substring(Math.min(path.length(), stored.getBase().length() + 1));
@@ -71,7 +71,7 @@ public final class Comparison {
         .mapToLong(chunk -> chunk.getObject().getId());
   }
 
-  private static boolean bytesMatch(Source source, List<NamedFile> stored, Transfers transfers)
+  private static boolean bytesMatch(PutSource source, List<NamedFile> stored, Transfers transfers)
       throws InterruptedException {
     try (var local = new Expected(source.files)) {
       new Download(transfers).toStream(stored, local);

@@ -14,7 +14,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import org.deskfarm.client.Patience;
+import org.deskfarm.client.RetryPacer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
@@ -155,7 +155,7 @@ final class Lease {
     }
     CommitPut commit = parts.getLast();
     // If a disk was lost during the put, repair may soon make up for it.
-    Patience.whileUnavailable(() -> ask(StoreRequest.newBuilder().setCommitPut(commit)));
+    RetryPacer.whileUnavailable(() -> ask(StoreRequest.newBuilder().setCommitPut(commit)));
   }
 
   /** Frees what was sent. If the coordinator can't be told, the lease will expire instead. */

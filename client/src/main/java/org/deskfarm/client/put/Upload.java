@@ -16,8 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.deskfarm.client.Crew;
-import org.deskfarm.client.Patience;
 import org.deskfarm.client.Progress;
+import org.deskfarm.client.RetryPacer;
 import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
@@ -51,7 +51,7 @@ public final class Upload {
   private static final int POOLED_BYTES = 1 << 20;
 
   private final Transfers transfers;
-  private final Source source;
+  private final PutSource source;
   private final PutOptions options;
   private final Progress progress;
   private final Lease lease;
@@ -64,7 +64,7 @@ public final class Upload {
   private final Queue<ObjectBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
 
   private Upload(
-      Transfers transfers, Source source, PutOptions options, Progress progress, Lease lease) {
+      Transfers transfers, PutSource source, PutOptions options, Progress progress, Lease lease) {
     this.transfers = transfers;
     this.source = source;
     this.options = options;
@@ -81,7 +81,7 @@ public final class Upload {
   public static PutResult run(
       Requests requests,
       Transfers transfers,
-      Source source,
+      PutSource source,
       String path,
       PutOptions options,
       Progress progress)
@@ -98,7 +98,7 @@ public final class Upload {
             .setReplace(options.replace())
             .build();
     Requests heeding = requests.needing(OptionsInForce.levelNeeded(options.reading()));
-    Lease lease = Patience.whileUnavailable(() -> new Lease(heeding, begin));
+    Lease lease = RetryPacer.whileUnavailable(() -> new Lease(heeding, begin));
     // The catalogue also counts the copies of absent holders, whose disks may be gone.
     lease.keepOnly(transfers.checkCopies(lease.arrivedObjects()).soundOn(COPIES));
     try {
@@ -278,7 +278,7 @@ public final class Upload {
       throws IOException, InterruptedException {
     Purpose purpose = options.code() ? Purpose.CODE : Purpose.FILE;
     StoredObject stored =
-        Patience.whileUnavailable(() -> transfers.store(object, buffer.bytes(), purpose));
+        RetryPacer.whileUnavailable(() -> transfers.store(object, buffer.bytes(), purpose));
     List<PutChunk> arrived = new ArrayList<>();
     long length = 0;
     for (PutChunk chunk : chunks) {

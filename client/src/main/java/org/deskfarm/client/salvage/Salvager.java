@@ -17,9 +17,9 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.core.store.RecoveredFolders;
-import org.deskfarm.core.store.Salvages;
-import org.deskfarm.core.store.TaggedTree;
+import org.deskfarm.core.store.state.RecoveredFolders;
+import org.deskfarm.core.store.state.Salvages;
+import org.deskfarm.core.store.state.TaggedTree;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.Entry;
@@ -90,7 +90,7 @@ public final class Salvager {
   private final Opener opener;
   private final Map<Long, List<Copy>> holders = new HashMap<>();
   private final List<String> searched = new ArrayList<>();
-  private final Jigsaw jigsaw = new Jigsaw();
+  private final FileReassembler jigsaw = new FileReassembler();
   private final SortedSet<String> doubts = new TreeSet<>();
   private final SortedSet<String> unreadable = new TreeSet<>();
 
@@ -122,7 +122,7 @@ public final class Salvager {
         (toldAll ? searched : absent).add(peer.getInfo().getContact().getName());
       }
     }
-    Jigsaw.Solution solution = jigsaw.solve(holders::containsKey, awaited());
+    FileReassembler.Solution solution = jigsaw.solve(holders::containsKey, awaited());
     commits = solution.commits();
     tree = solution.tree();
     return new Findings(

@@ -96,7 +96,7 @@ class ChecksTest {
 
   private String get(List<ByteBuffer> copies) throws IOException, InterruptedException {
     var file = NamedFile.newBuilder().setPath("/f").setManifest(manifest).build();
-    Batch.Part part = Batch.of(List.of(file)).getFirst().parts().getFirst();
+    ChunkBatch.Part part = ChunkBatch.of(List.of(file)).getFirst().parts().getFirst();
     var out = new ByteArrayOutputStream();
     new SealedChunks(
             Map.of(part.piece(), copies.getFirst()),

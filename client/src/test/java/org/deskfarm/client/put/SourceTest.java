@@ -27,7 +27,7 @@ final class SourceTest {
     Files.writeString(folder.resolve("z"), "12");
     Files.createSymbolicLink(folder.resolve("a/link"), folder.resolve("z"));
 
-    Source source = Source.of(folder, Links.FOLLOW);
+    PutSource source = PutSource.of(folder, Links.FOLLOW);
 
     assertThat(source.files).extracting(SourceFile::name).containsExactly("a/link", "z");
     assertThat(source.emptyFolders).containsExactly("a/b/hollow");
@@ -42,18 +42,19 @@ final class SourceTest {
     Files.writeString(outside.resolve("a"), "2");
     Files.writeString(outside.resolve("b"), "3");
     Files.createSymbolicLink(put.resolve("first"), outside.resolve("a"));
-    assertThat(Source.of(put).files)
+    assertThat(PutSource.of(put).files)
         .extracting(SourceFile::name)
         .containsExactly("first", "may/claims");
 
     Files.createSymbolicLink(put.resolve("second"), outside);
-    assertThatThrownBy(() -> Source.of(put)).hasMessageContainingAll("second", "first", "--links");
+    assertThatThrownBy(() -> PutSource.of(put))
+        .hasMessageContainingAll("second", "first", "--links");
     Files.createSymbolicLink(put.resolve("latest"), Path.of("may"));
-    assertThatThrownBy(() -> Source.of(put)).hasMessageContaining("latest");
-    assertThat(Source.of(put, Links.FOLLOW).files).hasSize(5);
+    assertThatThrownBy(() -> PutSource.of(put)).hasMessageContaining("latest");
+    assertThat(PutSource.of(put, Links.FOLLOW).files).hasSize(5);
 
     Files.createSymbolicLink(put.resolve("may/up"), Path.of(".."));
-    Source skipping = Source.of(put, Links.SKIP);
+    PutSource skipping = PutSource.of(put, Links.SKIP);
     assertThat(skipping.files)
         .extracting(SourceFile::name)
         .containsExactly("first", "may/claims", "second/b");
@@ -65,14 +66,14 @@ final class SourceTest {
   void refusesABrokenLinkRatherThanLeaveItOut() throws IOException {
     Files.createSymbolicLink(folder.resolve("link"), folder.resolve("gone"));
 
-    assertThatThrownBy(() -> Source.of(folder)).hasMessageContaining("broken link");
+    assertThatThrownBy(() -> PutSource.of(folder)).hasMessageContaining("broken link");
   }
 
   @Test
   void refusesANameThatTheStoreWouldBeforeAnythingIsSent() throws IOException {
     Files.createFile(folder.resolve("two\nlines"));
 
-    assertThatThrownBy(() -> Source.of(folder).requireStorableAt("/in"))
+    assertThatThrownBy(() -> PutSource.of(folder).requireStorableAt("/in"))
         .hasMessageContaining("line break");
   }
 
@@ -80,15 +81,15 @@ final class SourceTest {
   void noticesAnEditThatKeptTheSizeAndTheTime() throws Exception {
     Path file = Files.writeString(folder.resolve("file"), "old");
     FileTime time = Files.getLastModifiedTime(file);
-    Source before = Source.of(file);
-    assertThat(Source.of(file).fingerprint(10)).isEqualTo(before.fingerprint(10));
+    PutSource before = PutSource.of(file);
+    assertThat(PutSource.of(file).fingerprint(10)).isEqualTo(before.fingerprint(10));
     assertThat(before.fingerprint(11)).isNotEqualTo(before.fingerprint(10));
 
     // File systems keep time in ticks of a few milliseconds.
     Thread.sleep(50);
     Files.setLastModifiedTime(Files.writeString(file, "new"), time);
 
-    assertThat(Source.of(file).fingerprint(10)).isNotEqualTo(before.fingerprint(10));
+    assertThat(PutSource.of(file).fingerprint(10)).isNotEqualTo(before.fingerprint(10));
     assertThatThrownBy(() -> before.files.getFirst().requireUnchanged(3))
         .hasMessageContaining("changed");
   }
@@ -103,7 +104,8 @@ final class SourceTest {
       Files.setLastModifiedTime(may, FileTime.fromMillis(0));
       Files.setLastModifiedTime(june, FileTime.fromMillis(0));
 
-      assertThat(Source.of(june).fingerprint(100)).isNotEqualTo(Source.of(may).fingerprint(100));
+      assertThat(PutSource.of(june).fingerprint(100))
+          .isNotEqualTo(PutSource.of(may).fingerprint(100));
     }
   }
 
@@ -127,7 +129,7 @@ final class SourceTest {
           }
         }
       }
-      Source source = Source.of(put, Links.SKIP);
+      PutSource source = PutSource.of(put, Links.SKIP);
       List<Path> stored = new ArrayList<>();
       for (SourceFile file : source.files) {
         Path path = put.resolve(file.name());
@@ -142,11 +144,11 @@ final class SourceTest {
 
   @Test
   void aSlashMeansAFolder() throws IOException {
-    Source file = Source.of(Files.createFile(folder.resolve("may")));
+    PutSource file = PutSource.of(Files.createFile(folder.resolve("may")));
     assertThat(file.nameAt("/claims/", true)).isEqualTo("/claims/may");
     assertThat(file.nameAt("/claims", true)).isEqualTo("/claims");
-    assertThat(Source.of(folder).nameAt("/claims/", false)).isEqualTo("/claims/");
-    assertThatThrownBy(() -> Source.of(folder).nameAt("/claims/", true))
+    assertThat(PutSource.of(folder).nameAt("/claims/", false)).isEqualTo("/claims/");
+    assertThatThrownBy(() -> PutSource.of(folder).nameAt("/claims/", true))
         .hasMessageContaining("all of");
     assertThatThrownBy(() -> file.requireStorableAt("/half\uD83D")).hasMessageContaining("Unicode");
   }

@@ -20,10 +20,10 @@ class SharedReadingTest {
             .addFiles(file("b").setSameReading(true))
             .addFiles(file("c").setSameReading(true))
             .addFiles(file("d"));
-    var jigsaw = new Jigsaw();
+    var jigsaw = new FileReassembler();
     jigsaw.add(Position.getDefaultInstance(), tag.build());
 
-    Jigsaw.Solution solution = jigsaw.solve(_ -> true, Set.of());
+    FileReassembler.Solution solution = jigsaw.solve(_ -> true, Set.of());
     Commit commit = solution.commits().getFirst();
     assertThat(commit.files())
         .extracting(file -> file.getManifest().getReading().getDelimiter())

@@ -2,7 +2,7 @@ package org.deskfarm.core.coordinator;
 
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.quorum.log.Replica;
 
 /** The loop as the leader's code sees it: its wall clock is the one that the seats agree on. */
 record AgreedTimeLoop(Loop loop, Replica.Log log) implements Loop {

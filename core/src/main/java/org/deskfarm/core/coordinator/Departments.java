@@ -1,12 +1,12 @@
 package org.deskfarm.core.coordinator;
 
-import org.deskfarm.core.access.Authorizer;
+import org.deskfarm.core.access.leader.Authorizer;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.jobs.JobLeader;
-import org.deskfarm.core.quarantine.QuarantineLeader;
-import org.deskfarm.core.seats.Replica;
-import org.deskfarm.core.store.Rules;
-import org.deskfarm.core.store.StoreLeader;
+import org.deskfarm.core.jobs.leader.JobLeader;
+import org.deskfarm.core.quarantine.leader.QuarantineLeader;
+import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.quorum.log.Rules;
+import org.deskfarm.core.store.leader.StoreLeader;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Reply;

@@ -4,16 +4,16 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.deskfarm.core.access.FeatureLevel;
+import org.deskfarm.core.access.state.FeatureLevel;
 import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.quorum.log.DurabilityLevel;
+import org.deskfarm.core.quorum.log.Instalments;
 import org.deskfarm.core.roster.Call;
-import org.deskfarm.core.seats.Instalments;
-import org.deskfarm.core.seats.Stake;
-import org.deskfarm.core.store.Waiter;
+import org.deskfarm.core.store.tags.PendingReply;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.LogRecord;
@@ -178,9 +178,9 @@ final class PendingRequest implements Call {
           }
         };
     Consumer<Reply.Builder> instead =
-        other -> leader.log().whenKept(Stake.CATALOGUE, () -> answer(other));
-    leader.store().whenTagged(request, reply, new Waiter(over, this::encourage, instead));
-    leader.log().whenKept(Stake.of(request, reply), over);
+        other -> leader.log().whenKept(DurabilityLevel.CATALOGUE, () -> answer(other));
+    leader.store().whenTagged(request, reply, new PendingReply(over, this::encourage, instead));
+    leader.log().whenKept(DurabilityLevel.of(request, reply), over);
   }
 
   private void encourage() {

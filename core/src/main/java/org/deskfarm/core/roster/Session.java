@@ -3,6 +3,7 @@ package org.deskfarm.core.roster;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.JobOrder;

@@ -5,7 +5,7 @@ import static org.deskfarm.core.coordinator.LoneSeat.ADMIN;
 import static org.deskfarm.core.coordinator.LoneSeat.ANN;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import org.deskfarm.core.store.Rules;
+import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.LogRecord;

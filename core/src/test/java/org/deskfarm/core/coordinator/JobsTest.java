@@ -13,7 +13,7 @@ import static org.deskfarm.core.coordinator.Asks.won;
 import static org.deskfarm.core.coordinator.LoneSeat.ADMIN;
 import static org.deskfarm.core.coordinator.LoneSeat.ANN;
 
-import org.deskfarm.core.store.OpenedVersion;
+import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;

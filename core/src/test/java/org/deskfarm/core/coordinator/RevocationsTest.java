@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Notary;
-import org.deskfarm.core.seats.Replica.Objection;
+import org.deskfarm.core.quorum.log.Replica.Objection;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddUser;
 import org.deskfarm.format.wire.Contact;

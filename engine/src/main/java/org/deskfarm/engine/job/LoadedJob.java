@@ -19,7 +19,7 @@ import org.deskfarm.api.PureMap;
 import org.deskfarm.api.Schema;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.shuffle.Layout;
+import org.deskfarm.engine.shuffle.RecordLayout;
 import org.deskfarm.format.wire.RecordKind;
 import org.jspecify.annotations.Nullable;
 
@@ -121,13 +121,14 @@ final class LoadedJob extends Environment {
     }
   }
 
-  Layout layout() {
-    List<Layout.Type> types = new ArrayList<>();
+  RecordLayout layout() {
+    List<RecordLayout.Type> types = new ArrayList<>();
     for (int index = 0; index < schema.size(); index++) {
-      types.add(schema.isBytes(index) ? Layout.Type.TEXT : Layout.Type.NUMBER);
+      types.add(schema.isBytes(index) ? RecordLayout.Type.TEXT : RecordLayout.Type.NUMBER);
     }
-    types.addAll(Collections.nCopies(combinerFields, Layout.Type.NUMBER));
-    return new Layout(types, schema.partitionFields(), schema.groupFields(), schema.sortFields());
+    types.addAll(Collections.nCopies(combinerFields, RecordLayout.Type.NUMBER));
+    return new RecordLayout(
+        types, schema.partitionFields(), schema.groupFields(), schema.sortFields());
   }
 
   void reportCounters() {

@@ -31,7 +31,7 @@ final class LinuxPlatform implements Platform {
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
 
   private final OtherPlatform portable = new OtherPlatform();
-  private final Undertaker undertaker = new Undertaker();
+  private final OrphanReaper undertaker = new OrphanReaper();
 
   @Override
   public Optional<Launcher> confining(Enclosure enclosure) {

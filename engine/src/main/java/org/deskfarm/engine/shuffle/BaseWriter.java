@@ -14,13 +14,13 @@ public final class BaseWriter {
     void fold(Rows total, RecordCursor next);
   }
 
-  private final Layout layout;
+  private final RecordLayout layout;
   private final RecordSink sink;
   private final int partition;
   private final Rows total;
   private final boolean[] isText;
 
-  private BaseWriter(Layout layout, RecordSink sink, int partition) {
+  private BaseWriter(RecordLayout layout, RecordSink sink, int partition) {
     this.layout = layout;
     this.sink = sink;
     this.partition = partition;
@@ -30,7 +30,7 @@ public final class BaseWriter {
 
   /** Returns the runs, and what was read to make them. With no fold, every record is kept. */
   public static TaskOutput.Builder write(
-      Layout layout, Workload workload, TaskContext context, @Nullable Fold fold) {
+      RecordLayout layout, Workload workload, TaskContext context, @Nullable Fold fold) {
     int partition = workload.getTask().getReduce().getPartition();
     // To the writer this is a map that keeps one partition.
     Workload.Builder map = workload.toBuilder();
@@ -50,7 +50,7 @@ public final class BaseWriter {
       TaskOutput.Builder written = writer.finish(0);
       if (written.getRunsList().stream().mapToLong(MapOutput::getRecords).sum()
           != written.getOutputRecords()) {
-        throw Faults.corruption("Keys changed while their records were folded");
+        throw ShuffleFaults.corruption("Keys changed while their records were folded");
       }
       return reader.report(TaskOutput.newBuilder().addAllRuns(written.getRunsList()));
     }

@@ -72,7 +72,7 @@ final class Buckets {
   private long bytes;
 
   /** There are few enough buckets that a batch of this many rows gives each a fair segment. */
-  Buckets(Layout layout, int sections, MapMemory memory) {
+  Buckets(RecordLayout layout, int sections, MapMemory memory) {
     long batchRows = memory.batchBytes() / Long.BYTES / layout.fields();
     this.sections = sections;
     int wanted = Math.clamp(batchRows / 64, 1, MOST_BUCKETS);

@@ -17,7 +17,7 @@ final class GroupKey {
   private final int groupFields;
   private final ByteBuffer key = ByteBuffer.allocate(MAX_BYTES + Long.BYTES);
 
-  GroupKey(Layout layout) {
+  GroupKey(RecordLayout layout) {
     groupFields = layout.groupFields();
   }
 

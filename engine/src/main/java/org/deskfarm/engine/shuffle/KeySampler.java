@@ -24,7 +24,7 @@ final class KeySampler implements MapResult {
   /** The records with the lowest priorities are the sample. */
   private record Drawn(double priority, Boundary key) {}
 
-  private final Layout layout;
+  private final RecordLayout layout;
   private final int wanted;
   private final Router router;
   private final GroupKey key;
@@ -34,7 +34,7 @@ final class KeySampler implements MapResult {
       new PriorityQueue<>(Comparator.comparingDouble(Drawn::priority).reversed());
   private long packedBytes;
 
-  KeySampler(Layout layout, Task task) {
+  KeySampler(RecordLayout layout, Task task) {
     this.layout = layout;
     wanted = task.getMap().getSampleKeys();
     Band all = Band.newBuilder().setRanges(task.getReducers()).build();

@@ -45,7 +45,7 @@ final class Merger {
   private boolean started;
   private long merged;
 
-  Merger(Layout layout, List<PieceReader> pieces) throws IOException {
+  Merger(RecordLayout layout, List<PieceReader> pieces) throws IOException {
     this.pieces = pieces.toArray(PieceReader[]::new);
     rows = new Rows(layout);
     sorter = new RowSorter(rows);

@@ -19,10 +19,11 @@ final class Partitioner {
 
   private final long lowBits;
 
-  Partitioner(Layout layout, int partitions) {
+  Partitioner(RecordLayout layout, int partitions) {
     this.partitions = partitions;
     partitionFields = layout.partitionFields();
-    boolean leadingNumber = partitionFields > 0 && layout.types().getFirst() == Layout.Type.NUMBER;
+    boolean leadingNumber =
+        partitionFields > 0 && layout.types().getFirst() == RecordLayout.Type.NUMBER;
     impliedBits = leadingNumber ? Bits.length(partitions) - 1 : 0;
     lowBits = (1L << impliedBits) - 1;
   }

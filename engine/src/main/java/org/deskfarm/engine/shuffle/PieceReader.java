@@ -53,7 +53,7 @@ final class PieceReader {
   private int rowsLeftInBlock;
   private long sealedHash;
 
-  PieceReader(Layout layout, Frames frames) throws IOException {
+  PieceReader(RecordLayout layout, Frames frames) throws IOException {
     this.frames = frames;
     columns = new long[layout.fields() * StripCodec.STATE_WORDS];
     fill();

@@ -30,7 +30,7 @@ final class PieceWriter {
 
   private static final int[] IN_PLACE = IntStream.range(0, PieceHeader.BLOCK_ROWS).toArray();
 
-  private final Layout layout;
+  private final RecordLayout layout;
   private final Frames frames;
   private final int frameBytes;
   private final Rows gathered;
@@ -45,7 +45,7 @@ final class PieceWriter {
   private long rowsLeft;
   private long hash;
 
-  PieceWriter(Layout layout, Frames frames) {
+  PieceWriter(RecordLayout layout, Frames frames) {
     this.layout = layout;
     this.frames = frames;
     partitioner = new Partitioner(layout, 1);
@@ -90,7 +90,8 @@ final class PieceWriter {
 
   void end(long expectedHash) throws IOException {
     if (rowsLeft != 0 || hash != expectedHash) {
-      throw Faults.corruption("Records changed between being read or emitted and being written");
+      throw ShuffleFaults.corruption(
+          "Records changed between being read or emitted and being written");
     }
     reserve(Long.BYTES);
     Words.put(frame, size, hash);

@@ -18,7 +18,7 @@ record Prediction(int field, int source, long slope) {
   static final int SMALLEST_SAMPLE = 64;
 
   /** Those that save at least a bit a record, in the order of their fields. */
-  static List<Prediction> find(Layout layout, Rows block) {
+  static List<Prediction> find(RecordLayout layout, Rows block) {
     int count = Math.min(block.size, SAMPLE);
     List<Prediction> found = new ArrayList<>();
     for (int field = layout.partitionFields(); field < block.width; field++) {

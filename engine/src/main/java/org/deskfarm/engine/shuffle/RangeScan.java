@@ -15,7 +15,7 @@ final class RangeScan {
   private final byte[] from;
   private final byte[] to;
 
-  RangeScan(Layout layout, ReduceTask range, Merger merger) {
+  RangeScan(RecordLayout layout, ReduceTask range, Merger merger) {
     this.merger = merger;
     key = new GroupKey(layout);
     from = range.getFrom().toByteArray();

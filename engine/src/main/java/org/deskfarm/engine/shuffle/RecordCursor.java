@@ -40,7 +40,7 @@ public final class RecordCursor {
   private long hash;
   private boolean inOrder = true;
 
-  RecordCursor(Layout layout, Rows source, Batches batches) {
+  RecordCursor(RecordLayout layout, Rows source, Batches batches) {
     this.source = source;
     this.batches = batches;
     groupFields = layout.groupFields();

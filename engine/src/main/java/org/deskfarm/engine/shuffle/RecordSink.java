@@ -76,7 +76,7 @@ public final class RecordSink {
   private long splitHash;
 
   RecordSink(
-      Layout layout,
+      RecordLayout layout,
       Router router,
       Limits limits,
       @Nullable Function<Rows, Fold> foldOver,

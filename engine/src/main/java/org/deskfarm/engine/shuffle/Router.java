@@ -28,12 +28,12 @@ final class Router {
   private final int[] sectionOfRange;
   private final int[] partitionOfSection;
 
-  Router(Layout layout, int partitions, List<Boundary> cuts, List<Band> bands) {
+  Router(RecordLayout layout, int partitions, List<Boundary> cuts, List<Band> bands) {
     if (!KeyRanges.valid(partitions, cuts)) {
       throw new IllegalArgumentException("the boundaries are not in order inside the partitions");
     }
     this.partitions = partitions;
-    startsWithText = layout.types().getFirst() == Layout.Type.TEXT;
+    startsWithText = layout.types().getFirst() == RecordLayout.Type.TEXT;
     key = new GroupKey(layout);
     boundariesBefore = new int[partitions + 1];
     // With no group fields every key is empty, and so below every boundary.
@@ -54,7 +54,7 @@ final class Router {
   }
 
   /** One section that takes every record. */
-  static Router undivided(Layout layout) {
+  static Router undivided(RecordLayout layout) {
     return new Router(layout, 1, List.of(), List.of(Band.newBuilder().setRanges(1).build()));
   }
 

@@ -26,14 +26,14 @@ public final class Rows {
   private long[] spare = {};
 
   /** Empty, with room for one row. */
-  public Rows(Layout layout) {
+  public Rows(RecordLayout layout) {
     width = layout.fields();
     keyFields = layout.keyFields();
     isText = new boolean[width];
     int[] found = new int[width];
     int count = 0;
     for (int field = 0; field < width; field++) {
-      isText[field] = layout.types().get(field) == Layout.Type.TEXT;
+      isText[field] = layout.types().get(field) == RecordLayout.Type.TEXT;
       if (isText[field]) {
         found[count++] = field;
       }

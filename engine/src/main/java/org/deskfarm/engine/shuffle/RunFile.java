@@ -17,7 +17,7 @@ final class RunFile implements AutoCloseable {
   private final ObjectWriter object;
   private final MapOutput.Builder run = MapOutput.newBuilder();
 
-  RunFile(Layout layout, long id, byte[] key, Path path) throws IOException {
+  RunFile(RecordLayout layout, long id, byte[] key, Path path) throws IOException {
     file = FileChannel.open(path, CREATE_NEW, WRITE);
     // Packed numbers leave a compressor next to nothing to find.
     object = new ObjectWriter(id, key, file).compress(layout.hasText());

@@ -22,7 +22,7 @@ final class Runs implements MapResult {
   /** For a map that kept nothing, and so has nothing to measure. */
   private static final int GUESSED_FIELD_BYTES = 4;
 
-  private final Layout layout;
+  private final RecordLayout layout;
   private final Task task;
   private final Path scratch;
   private final MapMemory memory;
@@ -35,7 +35,7 @@ final class Runs implements MapResult {
   /** For each band, the sum of the constants that were added to its runs' digests. */
   private long salts;
 
-  Runs(Layout layout, Workload workload, MapMemory memory, TaskContext context) {
+  Runs(RecordLayout layout, Workload workload, MapMemory memory, TaskContext context) {
     this.layout = layout;
     this.memory = memory;
     this.context = context;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * once is sorted in parts, which are packed in memory and merged.
  */
 final class SectionSorter {
-  private final Layout layout;
+  private final RecordLayout layout;
   private final Router router;
   private final Buckets buckets;
   private final TaskContext context;
@@ -39,14 +39,15 @@ final class SectionSorter {
   private final List<List<PieceReader>> parts = new ArrayList<>();
 
   SectionSorter(
-      Layout layout, Router router, Buckets buckets, long memoryBytes, TaskContext context) {
+      RecordLayout layout, Router router, Buckets buckets, long memoryBytes, TaskContext context) {
     this.layout = layout;
     this.router = router;
     this.buckets = buckets;
     this.context = context;
     packing = buckets.packing();
     int wordCount = packing == null ? 1 : packing.words();
-    var packed = new Layout(Collections.nCopies(wordCount, Layout.Type.NUMBER), 0, wordCount);
+    var packed =
+        new RecordLayout(Collections.nCopies(wordCount, RecordLayout.Type.NUMBER), 0, wordCount);
     int columns = wordCount + (layout.hasText() ? layout.fields() : 0);
     long rowBytes = (columns + 2L) * Long.BYTES + Integer.BYTES + RowSorter.BYTES_PER_ROW;
     // Text grows by doubling.
@@ -72,7 +73,7 @@ final class SectionSorter {
       var merger = new Merger(layout, parts.set(index, List.of()));
       merger.writeTo(run.pieces, context::alive);
       if (merger.sealedHash() != hash) {
-        throw Faults.corruption("Records changed between being emitted and being sorted");
+        throw ShuffleFaults.corruption("Records changed between being emitted and being sorted");
       }
       records = merger.header().rows();
     }
@@ -102,7 +103,7 @@ final class SectionSorter {
       unpack();
       bySection.sort(rowSections, words.size, 0, sections);
     } catch (IndexOutOfBoundsException e) {
-      throw Faults.corruption("Records that were held in memory can't be unpacked");
+      throw ShuffleFaults.corruption("Records that were held in memory can't be unpacked");
     }
     for (int index = 0; index < sections; index++) {
       sorter.sort(bySection.order, bySection.start(index), bySection.end(index));

@@ -24,18 +24,18 @@ import org.jspecify.annotations.Nullable;
  * memory, and checked. It reports progress as it goes. Its failures are {@link TaskException}s.
  */
 public final class ShuffleReader implements AutoCloseable {
-  private final Layout layout;
+  private final RecordLayout layout;
   private final ReduceTask range;
   private final TaskContext context;
   private final List<Piece> pieces = new ArrayList<>();
   private final Spills spills;
-  private final Faults faults = new Faults();
+  private final ShuffleFaults faults = new ShuffleFaults();
   private long records;
 
   /** Known once the cursor has run out. */
   private @Nullable TaskOutput read;
 
-  public ShuffleReader(Layout layout, Workload workload, TaskContext context) {
+  public ShuffleReader(RecordLayout layout, Workload workload, TaskContext context) {
     this.layout = layout;
     this.context = context;
     range = workload.getTask().getReduce();
@@ -83,7 +83,7 @@ public final class ShuffleReader implements AutoCloseable {
     try {
       spills.close();
     } catch (IOException e) {
-      throw Faults.of(e);
+      throw ShuffleFaults.of(e);
     }
   }
 
@@ -103,7 +103,7 @@ public final class ShuffleReader implements AutoCloseable {
    * Records are hashed once, after the merge. Only if they fail is each piece read again by itself,
    * to tell one that was written wrong from a fault of this PC's.
    */
-  private void checked(Faults.Step step) {
+  private void checked(ShuffleFaults.Step step) {
     faults.guard(
         () -> {
           try {
@@ -116,7 +116,8 @@ public final class ShuffleReader implements AutoCloseable {
             for (Piece piece : pieces) {
               checkAlone(piece);
             }
-            throw Faults.corruption("Sound pieces of map output changed while they were merged");
+            throw ShuffleFaults.corruption(
+                "Sound pieces of map output changed while they were merged");
           }
         });
   }

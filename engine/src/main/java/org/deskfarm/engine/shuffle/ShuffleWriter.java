@@ -28,9 +28,9 @@ public final class ShuffleWriter {
 
   private static final long GENERATED_SAMPLE_BYTES = 1 << 20;
 
-  private final Layout layout;
+  private final RecordLayout layout;
   private final MapTask task;
-  private final Faults faults = new Faults();
+  private final ShuffleFaults faults = new ShuffleFaults();
   private final MapResult result;
 
   /** Takes what the map emits, and is {@link #back} unless a sorted combiner lies between. */
@@ -40,7 +40,7 @@ public final class ShuffleWriter {
   private boolean finishing;
 
   private ShuffleWriter(
-      Layout layout,
+      RecordLayout layout,
       Workload workload,
       TaskContext context,
       @Nullable Function<Rows, RecordSink.Fold> fold,
@@ -77,17 +77,20 @@ public final class ShuffleWriter {
                 (rows, _) -> faults.guard(() -> combine(rows, combiner)));
   }
 
-  public static ShuffleWriter plain(Layout layout, Workload workload, TaskContext context) {
+  public static ShuffleWriter plain(RecordLayout layout, Workload workload, TaskContext context) {
     return new ShuffleWriter(layout, workload, context, null, null);
   }
 
   public static ShuffleWriter folding(
-      Layout layout, Workload workload, TaskContext context, Function<Rows, RecordSink.Fold> fold) {
+      RecordLayout layout,
+      Workload workload,
+      TaskContext context,
+      Function<Rows, RecordSink.Fold> fold) {
     return new ShuffleWriter(layout, workload, context, fold, null);
   }
 
   public static ShuffleWriter combining(
-      Layout layout, Workload workload, TaskContext context, SortedCombiner combiner) {
+      RecordLayout layout, Workload workload, TaskContext context, SortedCombiner combiner) {
     return new ShuffleWriter(layout, workload, context, null, combiner);
   }
 
@@ -148,7 +151,7 @@ public final class ShuffleWriter {
     // A script may be allowed to stop reading early, but its feed still goes to the end.
     if (!sorted.inOrder()
         || (sorted.count() == rows.size && sorted.hash() != front.sums.asEmitted(0))) {
-      throw Faults.corruption("Records changed between being emitted and being combined");
+      throw ShuffleFaults.corruption("Records changed between being emitted and being combined");
     }
     front.sums.clear();
   }

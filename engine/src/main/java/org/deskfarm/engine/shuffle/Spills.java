@@ -28,13 +28,13 @@ final class Spills implements AutoCloseable {
   /** Keeps a merge's rows within the limits of an array. */
   private static final long MAX_MERGE_BYTES = 1 << 30;
 
-  private final Layout layout;
+  private final RecordLayout layout;
   private final Path scratch;
   private final TaskContext context;
   private final ExtentFiles files = new ExtentFiles();
   private final List<Path> written = new ArrayList<>();
 
-  Spills(Layout layout, Path scratch, TaskContext context) {
+  Spills(RecordLayout layout, Path scratch, TaskContext context) {
     this.layout = layout;
     this.scratch = scratch;
     this.context = context;

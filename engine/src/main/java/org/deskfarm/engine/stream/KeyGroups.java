@@ -10,11 +10,11 @@ import java.util.List;
  */
 final class KeyGroups {
   private final List<KeyPart> partitionBy;
-  private final Fields fields;
+  private final LineFields fields;
   private final int mostFields;
 
   /** No key has more than {@code mostFields} fields. */
-  KeyGroups(List<KeyPart> partitionBy, Fields fields, int mostFields) {
+  KeyGroups(List<KeyPart> partitionBy, LineFields fields, int mostFields) {
     this.partitionBy = partitionBy;
     this.fields = fields;
     this.mostFields = mostFields;

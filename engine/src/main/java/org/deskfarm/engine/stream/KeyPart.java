@@ -80,18 +80,18 @@ record KeyPart(
   }
 
   /** Where this part of a key starts; the key's end if it has no such part. */
-  int start(Fields fields, byte[] key, int keyStart, int keyEnd) {
+  int start(LineFields fields, byte[] key, int keyStart, int keyEnd) {
     return Math.min(
         fieldStart(firstField, fields, key, keyStart, keyEnd) + firstCharacter - 1, keyEnd);
   }
 
   /** Where it ends, which may be before it starts. */
-  int end(Fields fields, byte[] key, int keyStart, int keyEnd) {
+  int end(LineFields fields, byte[] key, int keyStart, int keyEnd) {
     int end = ownEnd(fields, key, keyStart, keyEnd);
     return limit == null ? end : Math.min(end, limit.end(fields, key, keyStart, keyEnd));
   }
 
-  private int ownEnd(Fields fields, byte[] key, int keyStart, int keyEnd) {
+  private int ownEnd(LineFields fields, byte[] key, int keyStart, int keyEnd) {
     if (lastField == 0) {
       return keyEnd;
     }
@@ -100,7 +100,8 @@ record KeyPart(
         : Math.min(fieldStart(lastField, fields, key, keyStart, keyEnd) + lastCharacter, keyEnd);
   }
 
-  private static int fieldStart(int field, Fields fields, byte[] key, int keyStart, int keyEnd) {
+  private static int fieldStart(
+      int field, LineFields fields, byte[] key, int keyStart, int keyEnd) {
     return field == 1
         ? keyStart
         : fields.after(fields.endOf(field - 1, key, keyStart, keyEnd), keyEnd);

@@ -30,7 +30,7 @@ final class Leftovers {
   private static final Set<String> ANSWERING =
       Set.of("grep", "egrep", "fgrep", "zgrep", "rg", "diff", "cmp");
 
-  private record Ending(String program, ExitStatus status) {
+  private record Ending(String program, ScriptExit status) {
     boolean isAnswer() {
       return status.value() == 1 && ANSWERING.contains(program);
     }
@@ -92,7 +92,7 @@ final class Leftovers {
         continue;
       }
       Ending ending = await(each, deadline);
-      ExitStatus status = ending.status();
+      ScriptExit status = ending.status();
       if (ProcessTree.wasTerminated(status.value())) {
         // So a script stops a server that it started. But so, too, a PC leaves.
         ProcessTree.allowForDeparture(status.value());
@@ -114,7 +114,7 @@ final class Leftovers {
       String program = Platform.CURRENT.programName(process);
       OptionalInt ended = Platform.CURRENT.exitStatus(process);
       if (ended.isPresent() || !process.isAlive() || System.nanoTime() - deadline >= 0) {
-        return new Ending(program, new ExitStatus(ended.orElse(0)));
+        return new Ending(program, new ScriptExit(ended.orElse(0)));
       }
       LockSupport.parkNanos(PAUSE_NANOS);
     }

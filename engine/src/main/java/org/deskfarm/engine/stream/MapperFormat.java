@@ -14,14 +14,14 @@ final class MapperFormat {
   private final boolean keyIsFirstField;
   private final boolean showsKey;
   private final boolean showsValue;
-  private final Fields fields;
+  private final LineFields fields;
   private final byte[] separator;
 
   MapperFormat(HadoopSettings settings) {
     keyIsFirstField = settings.is(HadoopNames.INPUT_FORMAT, "KeyValueTextInputFormat");
     showsValue = !settings.is("stream.map.input", "keyonlytext");
     showsKey = !settings.flag(HadoopNames.IGNORE_KEY, !keyIsFirstField) || !showsValue;
-    fields = new Fields(settings.separator(HadoopNames.INPUT_KEY_SEPARATOR));
+    fields = new LineFields(settings.separator(HadoopNames.INPUT_KEY_SEPARATOR));
     separator = settings.separator("stream.map.input.field.separator").getBytes(UTF_8);
     if (!keyIsFirstField && settings.has(HadoopNames.INPUT_KEY_SEPARATOR)) {
       throw new IllegalArgumentException(

@@ -88,7 +88,7 @@ final class ScriptRun {
           context.alive();
         }
       }
-      var status = new ExitStatus(process.exitValue());
+      var status = new ScriptExit(process.exitValue());
       boolean failed = status.isFailure(settings);
       if (!failed) {
         awaitEndOfOutput(reader).judge(subject, LAST_WORDS, this::watch);

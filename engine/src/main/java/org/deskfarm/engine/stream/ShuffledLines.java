@@ -1,7 +1,7 @@
 package org.deskfarm.engine.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.TEXT;
 
 import java.io.IOException;
 import java.util.Arrays;
@@ -9,8 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.deskfarm.engine.shuffle.Layout;
 import org.deskfarm.engine.shuffle.RecordCursor;
+import org.deskfarm.engine.shuffle.RecordLayout;
 import org.deskfarm.engine.shuffle.RecordSink;
 import org.deskfarm.engine.stream.StreamingSettings.KeyValueSplit;
 
@@ -47,10 +47,10 @@ final class ShuffledLines {
             && !settings.combinerAsFed.fields().isLike(settings.combinerAsReducer.fields());
   }
 
-  Layout layout() {
+  RecordLayout layout() {
     int groupFields = settings.groupBy.isEmpty() ? valueField : 1;
     int fields = valueField + (settings.plainOutput ? 2 : 1);
-    return new Layout(Collections.nCopies(fields, TEXT), 0, groupFields, valueField);
+    return new RecordLayout(Collections.nCopies(fields, TEXT), 0, groupFields, valueField);
   }
 
   /** Takes a mapper's lines. */

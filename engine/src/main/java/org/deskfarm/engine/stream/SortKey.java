@@ -10,11 +10,11 @@ final class SortKey {
   private static final int POSITIVE = 2;
 
   private final List<KeyPart> parts;
-  private final Fields fields;
+  private final LineFields fields;
   private byte[] bytes = new byte[64];
   private int length;
 
-  SortKey(List<KeyPart> parts, Fields fields) {
+  SortKey(List<KeyPart> parts, LineFields fields) {
     this.parts = parts;
     this.fields = fields;
   }

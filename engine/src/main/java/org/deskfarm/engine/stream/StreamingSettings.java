@@ -46,7 +46,7 @@ public final class StreamingSettings {
   final boolean reducerReadsValues;
   final byte[] reduceInputSeparator;
   final byte[] outputSeparator;
-  final Fields keyFields;
+  final LineFields keyFields;
 
   /** Empty for the whole key. */
   final List<KeyPart> partitionBy;
@@ -79,7 +79,7 @@ public final class StreamingSettings {
   final boolean unreadInputFails;
 
   /** A line's key is its first {@code keyFields} fields, or all of it if it has no more. */
-  record KeyValueSplit(Fields fields, int keyFields, boolean hasValue) {
+  record KeyValueSplit(LineFields fields, int keyFields, boolean hasValue) {
     int keyEnd(byte[] line, int start, int end) {
       return hasValue ? fields.endOf(keyFields, line, start, end) : end;
     }
@@ -113,13 +113,13 @@ public final class StreamingSettings {
     reduceOutput = split("reduce");
     reducerReadsValues = !given.is("stream.reduce.input", "keyonlytext");
     reduceInputSeparator = given.separator("stream.reduce.input.field.separator").getBytes(UTF_8);
-    var fed = new Fields(given.separator("stream.reduce.input.field.separator"));
+    var fed = new LineFields(given.separator("stream.reduce.input.field.separator"));
     combinerAsFed = combinerForm(fed, reducerReadsValues, 1);
     combinerAsReducer =
         combinerForm(reduceOutput.fields(), reduceOutput.hasValue(), reduceOutput.keyFields());
     plainOutput = given.flag(PLAIN_OUTPUT, false);
     outputSeparator = given.separator(HadoopNames.OUTPUT_SEPARATOR).getBytes(UTF_8);
-    keyFields = new Fields(given.separator(HadoopNames.KEY_FIELD_SEPARATOR));
+    keyFields = new LineFields(given.separator(HadoopNames.KEY_FIELD_SEPARATOR));
     int leadingFields = given.number("num.key.fields.for.partition", 0, 0);
     partitionBy =
         leadingFields > 0
@@ -186,7 +186,7 @@ public final class StreamingSettings {
 
   private KeyValueSplit split(String stage) {
     return new KeyValueSplit(
-        new Fields(given.separator("stream." + stage + ".output.field.separator")),
+        new LineFields(given.separator("stream." + stage + ".output.field.separator")),
         given.number("stream.num." + stage + ".output.key.fields", 1, 1),
         !given.is("stream." + stage + ".output", "keyonlytext"));
   }
@@ -197,7 +197,7 @@ public final class StreamingSettings {
    *
    * @param otherwise the key's fields if the separator is not the mapper's
    */
-  private KeyValueSplit combinerForm(Fields fields, boolean hasValue, int otherwise) {
+  private KeyValueSplit combinerForm(LineFields fields, boolean hasValue, int otherwise) {
     int mapped = mapOutput.hasValue() ? mapOutput.keyFields() : 1;
     int count = fields.isLike(mapOutput.fields()) ? mapped : Math.min(mapped, otherwise);
     if (given.has("stream.num.reduce.output.key.fields") && fields.isLike(reduceOutput.fields())) {

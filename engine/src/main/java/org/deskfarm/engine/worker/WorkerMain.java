@@ -18,8 +18,8 @@ import org.deskfarm.format.wire.WorkerReport;
 import org.deskfarm.format.wire.Workload;
 
 /**
- * A worker process: takes orders and sends reports over its {@link Link}. When that closes the peer
- * is gone, however it went, and the worker ends with all that it started.
+ * A worker process: takes orders and sends reports over its {@link WorkerChannel}. When that closes
+ * the peer is gone, however it went, and the worker ends with all that it started.
  */
 public final class WorkerMain {
   /** The exit status that has a worker's tasks run again in one that provides shared memory. */
@@ -27,7 +27,7 @@ public final class WorkerMain {
 
   private static final long REPORT_MILLIS = 200;
 
-  private final Link link;
+  private final WorkerChannel link;
   private final SelfCheck selfCheck;
   private final Path folder = Objects.requireNonNull(Path.of("").toAbsolutePath().getParent());
   private final Map<Long, RunningTask> running = new ConcurrentHashMap<>();
@@ -41,7 +41,7 @@ public final class WorkerMain {
   private volatile boolean ending;
   private boolean sharedMemoryProvided;
 
-  private WorkerMain(Link link, long nurseryBytes) {
+  private WorkerMain(WorkerChannel link, long nurseryBytes) {
     this.link = link;
     selfCheck =
         new SelfCheck(
@@ -51,7 +51,8 @@ public final class WorkerMain {
 
   /** The one argument is the size of the nursery, in bytes. */
   public static void main(String[] arguments) throws IOException {
-    WorkerMain worker = new WorkerMain(Link.connect(System.in), Long.parseLong(arguments[0]));
+    WorkerMain worker =
+        new WorkerMain(WorkerChannel.connect(System.in), Long.parseLong(arguments[0]));
     System.setIn(InputStream.nullInputStream());
     RunningTask.captureStandardStreams();
     Runtime.getRuntime().addShutdownHook(new Thread(worker::beforeExit));

@@ -42,7 +42,7 @@ final class WorkerProcess {
 
   private final Process process;
   private final Path folder;
-  private final Link.Invitation invitation;
+  private final WorkerChannel.Invitation invitation;
   private final Map<Long, BlockingQueue<News>> listeners = new ConcurrentHashMap<>();
   private final BlockingQueue<WorkerOrder> orders = new LinkedBlockingQueue<>();
   private final Thread reader = THREADS.newThread(this::readReports);
@@ -52,7 +52,7 @@ final class WorkerProcess {
   private volatile boolean greeted;
   private volatile @Nullable Death death;
 
-  private WorkerProcess(Process process, Path folder, Link.Invitation invitation) {
+  private WorkerProcess(Process process, Path folder, WorkerChannel.Invitation invitation) {
     this.process = process;
     this.folder = folder;
     this.invitation = invitation;
@@ -61,10 +61,10 @@ final class WorkerProcess {
   static WorkerProcess start(Launcher launcher, Path parentFolder, int tasks, long taskBytes)
       throws IOException {
     Path folder = ShortNames.newFolder(Files.createDirectories(parentFolder), "worker-");
-    Link.Invitation invitation = null;
+    WorkerChannel.Invitation invitation = null;
     try {
       Files.createDirectory(TaskJvm.workingFolder(folder));
-      invitation = new Link.Invitation();
+      invitation = new WorkerChannel.Invitation();
       Process process = launcher.start(WorkerCommand.of(folder, tasks, taskBytes));
       WorkerProcess worker = new WorkerProcess(process, folder, invitation);
       worker.reader.start();
@@ -125,7 +125,7 @@ final class WorkerProcess {
 
   private void readReports() {
     Thread writer = null;
-    try (Link link = connect()) {
+    try (WorkerChannel link = connect()) {
       greeted = true;
       writer = THREADS.newThread(() -> writeOrders(link));
       writer.start();
@@ -152,13 +152,13 @@ final class WorkerProcess {
     }
   }
 
-  private Link connect() throws IOException {
+  private WorkerChannel connect() throws IOException {
     try (invitation) {
       return invitation.accept(process.getOutputStream());
     }
   }
 
-  private void writeOrders(Link link) {
+  private void writeOrders(WorkerChannel link) {
     try {
       while (true) {
         link.send(orders.take().toByteArray());

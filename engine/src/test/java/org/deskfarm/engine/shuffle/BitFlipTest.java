@@ -2,8 +2,8 @@ package org.deskfarm.engine.shuffle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.deskfarm.engine.shuffle.Layout.Type.NUMBER;
-import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.NUMBER;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.TEXT;
 
 import java.io.IOException;
 import java.lang.reflect.Array;
@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flips a bit in any array that a map or a reduce holds. The job fails, or else it is right. */
 class BitFlipTest {
-  private static final Layout LAYOUT = new Layout(List.of(NUMBER, TEXT, NUMBER), 1, 2);
+  private static final RecordLayout LAYOUT = new RecordLayout(List.of(NUMBER, TEXT, NUMBER), 1, 2);
   private static final Program PROGRAM = Program.getDefaultInstance();
   private static final int PARTITIONS = 2;
   private static final int MAPS = 2;

@@ -3,8 +3,8 @@ package org.deskfarm.engine.shuffle;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.deskfarm.engine.shuffle.Layout.Type.NUMBER;
-import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.NUMBER;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.TEXT;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** Pieces that no sound writer made: records, or a clear error. */
 class MalformedPieceTest {
-  private static final Layout LAYOUT = new Layout(List.of(NUMBER, TEXT, NUMBER, TEXT), 1, 2);
+  private static final RecordLayout LAYOUT =
+      new RecordLayout(List.of(NUMBER, TEXT, NUMBER, TEXT), 1, 2);
   private static final int ROWS = 100;
   private static final long MOST_ALLOCATED = 2 << 20;
 

@@ -16,7 +16,7 @@ class PackedRowsTest {
   @Test
   void rowsWhoseRangesKeepGrowingComeBackAndSortAsTheirWordsDo() {
     for (int trial = 0; trial < 300; trial++) {
-      Layout layout = numbers(random.nextInt(1, 6));
+      RecordLayout layout = numbers(random.nextInt(1, 6));
       var buckets = new Buckets(layout, 1, new MapMemory(trial % 5 == 0 ? 50_000 : 1 << 20, false));
       List<long[]> added = new ArrayList<>();
       long centre = new long[] {0, Long.MAX_VALUE, Long.MIN_VALUE, random.nextLong()}[trial % 4];
@@ -39,7 +39,7 @@ class PackedRowsTest {
     }
   }
 
-  private Rows batch(Layout layout, long centre, int shift, boolean oneSided) {
+  private Rows batch(RecordLayout layout, long centre, int shift, boolean oneSided) {
     var rows = new Rows(layout);
     int count = random.nextInt(1, 40);
     rows.reserveRows(count);
@@ -52,8 +52,9 @@ class PackedRowsTest {
     return rows;
   }
 
-  private static Layout numbers(int fields) {
-    return new Layout(Collections.nCopies(fields, Layout.Type.NUMBER), 1, (fields + 1) / 2);
+  private static RecordLayout numbers(int fields) {
+    return new RecordLayout(
+        Collections.nCopies(fields, RecordLayout.Type.NUMBER), 1, (fields + 1) / 2);
   }
 
   private static List<long[]> listed(long[][] columns, int fields, int count) {

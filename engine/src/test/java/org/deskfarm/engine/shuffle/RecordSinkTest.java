@@ -1,8 +1,8 @@
 package org.deskfarm.engine.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.deskfarm.engine.shuffle.Layout.Type.NUMBER;
-import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.NUMBER;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.TEXT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +14,7 @@ class RecordSinkTest {
 
   @Test
   void aFoldThatJoinsTextsIsHandedOnBeforeItOutgrowsTheMemory() {
-    var layout = new Layout(List.of(NUMBER, TEXT), 1, 1);
+    var layout = new RecordLayout(List.of(NUMBER, TEXT), 1, 1);
     var limits = new RecordSink.Limits(MEMORY_BYTES / 16, MEMORY_BYTES / 4);
     var sink =
         new RecordSink(

@@ -1,8 +1,8 @@
 package org.deskfarm.engine.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.deskfarm.engine.shuffle.Layout.Type.NUMBER;
-import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.NUMBER;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.TEXT;
 
 import java.util.List;
 import java.util.Random;
@@ -33,11 +33,11 @@ class RowSorterTest {
   }
 
   private static Rows tiedRows(Random random) {
-    List<Layout.Type> types =
+    List<RecordLayout.Type> types =
         IntStream.range(0, 2 + random.nextInt(4))
             .mapToObj(_ -> random.nextInt(6) == 0 ? TEXT : NUMBER)
             .toList();
-    var rows = new Rows(new Layout(types, 1, 1 + random.nextInt(2)));
+    var rows = new Rows(new RecordLayout(types, 1, 1 + random.nextInt(2)));
     int count = 30 + random.nextInt(3000);
     long[] keys = random.longs(Math.ceilDiv(count, 1 + random.nextInt(30))).toArray();
     rows.reserveRows(count);

@@ -3,8 +3,8 @@ package org.deskfarm.engine.shuffle;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.deskfarm.engine.shuffle.Layout.Type.NUMBER;
-import static org.deskfarm.engine.shuffle.Layout.Type.TEXT;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.NUMBER;
+import static org.deskfarm.engine.shuffle.RecordLayout.Type.TEXT;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -53,7 +53,7 @@ class ShuffleTest {
   private static final long AMPLE = 64 << 20;
 
   private LocalWorkloads workloads;
-  private Layout layout = new Layout(List.of(TEXT, NUMBER), 1, 1);
+  private RecordLayout layout = new RecordLayout(List.of(TEXT, NUMBER), 1, 1);
   private int partitions = 1;
   private long memory = AMPLE;
   private List<Boundary> boundaries = List.of();
@@ -74,7 +74,7 @@ class ShuffleTest {
   @MethodSource("seeds")
   void anyRecordsComeBackOnceEachAndInOrder(int seed) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
-    List<Layout.Type> types = new ArrayList<>();
+    List<RecordLayout.Type> types = new ArrayList<>();
     List<Supplier<Object>> columns = new ArrayList<>();
     for (int field = random.nextInt(1, 6); field > 0; field--) {
       types.add(random.nextInt(3) == 0 ? TEXT : NUMBER);
@@ -82,7 +82,7 @@ class ShuffleTest {
     }
     int keyFields = random.nextInt(types.size() + 1);
     int groupFields = random.nextInt(keyFields + 1);
-    layout = new Layout(types, random.nextInt(groupFields + 1), groupFields, keyFields);
+    layout = new RecordLayout(types, random.nextInt(groupFields + 1), groupFields, keyFields);
     partitions = random.nextInt(1, 10);
     memory = random.nextBoolean() ? AMPLE : 200_000;
     List<List<List<Object>>> maps = new ArrayList<>();
@@ -217,7 +217,7 @@ class ShuffleTest {
   /** Maps of one job may run on different builds, so these can never change. */
   @Test
   void partitionsAreTheSameEverywhere() {
-    var textFirst = new Layout(List.of(TEXT, NUMBER), 2, 2);
+    var textFirst = new RecordLayout(List.of(TEXT, NUMBER), 2, 2);
     Rows rows = new Rows(textFirst);
     List<Integer> found = new ArrayList<>();
     for (String key : List.of("", "a", "café", "a key of more than eight bytes")) {
@@ -232,7 +232,7 @@ class ShuffleTest {
 
   @Test
   void neitherThePartitionsBitsNorWhatAnotherFieldPredictsAreStored() throws IOException {
-    layout = new Layout(List.of(NUMBER, NUMBER, NUMBER), 1, 1);
+    layout = new RecordLayout(List.of(NUMBER, NUMBER, NUMBER), 1, 1);
     partitions = 16;
     var random = new SplittableRandom(1);
     List<List<Object>> records = new ArrayList<>();
@@ -249,7 +249,7 @@ class ShuffleTest {
 
   @Test
   void regularKeysSpreadEvenly() throws IOException {
-    layout = new Layout(List.of(NUMBER), 1, 1);
+    layout = new RecordLayout(List.of(NUMBER), 1, 1);
     partitions = 16;
     TaskOutput output =
         map(IntStream.range(0, 32_000).mapToObj(i -> List.<Object>of((long) i << 32)).toList());

@@ -200,16 +200,16 @@ public final class Audit {
     return new Verdict(
         history.operations.size(),
         history.operations.stream().filter(each -> each.answer().equals(Answer.UNKNOWN)).count(),
-        succeeded(call -> call instanceof Call.Put),
-        succeeded(call -> call instanceof Call.Get),
-        succeeded(call -> call instanceof Call.Finish finish && finish.committed()),
+        succeeded(call -> call instanceof ShelfCall.Put),
+        succeeded(call -> call instanceof ShelfCall.Get),
+        succeeded(call -> call instanceof ShelfCall.Finish finish && finish.committed()),
         history.reruns.stream().mapToLong(History.Rerun::maps).sum(),
         history.outages.stream()
             .collect(groupingBy(History.Outage::fault, TreeMap::new, counting())),
         violations);
   }
 
-  private long succeeded(Predicate<Call> kind) {
+  private long succeeded(Predicate<ShelfCall> kind) {
     return history.operations.stream()
         .filter(each -> kind.test(each.call()) && each.answer().kind() == Answer.Kind.DONE)
         .count();

@@ -11,7 +11,7 @@ import org.deskfarm.client.JavaJob;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.put.PutOptions;
-import org.deskfarm.client.put.Source;
+import org.deskfarm.client.put.PutSource;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.engine.process.Folders;
@@ -49,14 +49,16 @@ final class Clerk implements AutoCloseable {
     local = setting.scratch.resolve("client-" + number);
   }
 
-  void put(int shelf, Call.Put put, int chunks) throws IOException, InterruptedException {
+  void put(int shelf, ShelfCall.Put put, int chunks) throws IOException, InterruptedException {
     Folders.delete(local);
-    var options = PutOptions.forFiles(1 + Content.write(put.put(), local) / chunks, false);
+    var options = PutOptions.forFiles(1 + NumberedRecords.write(put.put(), local) / chunks, false);
     record(
         shelf,
         put,
         () -> {
-          cluster.store().put(Source.of(local), path(shelf, put.name()), options, Progress.IGNORED);
+          cluster
+              .store()
+              .put(PutSource.of(local), path(shelf, put.name()), options, Progress.IGNORED);
           return Answer.DONE;
         });
   }
@@ -65,10 +67,10 @@ final class Clerk implements AutoCloseable {
     Folders.delete(local);
     return record(
         shelf,
-        new Call.Get(name),
+        new ShelfCall.Get(name),
         () -> {
           cluster.store().get(path(shelf, name), local, Progress.IGNORED);
-          return Content.identify(local);
+          return NumberedRecords.identify(local);
         });
   }
 
@@ -76,7 +78,7 @@ final class Clerk implements AutoCloseable {
     String folder = path(shelf, "");
     record(
         shelf,
-        new Call.ListNames(),
+        new ShelfCall.ListNames(),
         () -> {
           var names = new TreeSet<String>();
           try {
@@ -94,7 +96,7 @@ final class Clerk implements AutoCloseable {
         });
   }
 
-  void move(int shelf, Call.Move move) throws InterruptedException {
+  void move(int shelf, ShelfCall.Move move) throws InterruptedException {
     record(
         shelf,
         move,
@@ -113,7 +115,7 @@ final class Clerk implements AutoCloseable {
     Answer answer =
         record(
             shelf,
-            new Call.Remove(name),
+            new ShelfCall.Remove(name),
             () -> {
               cluster.names().remove(path(shelf, name), true, purge);
               return Answer.DONE;
@@ -155,7 +157,7 @@ final class Clerk implements AutoCloseable {
   }
 
   /** Submits a job, and waits for its end however long that takes. */
-  void runJob(int shelf, Call.Submit submit, boolean cancel)
+  void runJob(int shelf, ShelfCall.Submit submit, boolean cancel)
       throws IOException, InterruptedException {
     SubmitJob job =
         setting
@@ -167,8 +169,8 @@ final class Clerk implements AutoCloseable {
             .setReplace(submit.replace())
             .setCurrentInput(true)
             .setMaps(1 + submit.job() % 11)
-            .setReducers(Content.reducers(submit.job()))
-            .setPartSuffix(Content.suffix(submit.job()))
+            .setReducers(NumberedRecords.reducers(submit.job()))
+            .setPartSuffix(NumberedRecords.suffix(submit.job()))
             .build();
     var submitted = JobStatus.newBuilder();
     long start = history.now();
@@ -181,11 +183,15 @@ final class Clerk implements AutoCloseable {
               return Answer.DONE;
             });
     if (answer.equals(Answer.UNKNOWN)) {
-      note(shelf, start, new Call.Finish(submit.job(), submit.output(), true), Answer.UNKNOWN);
+      note(shelf, start, new ShelfCall.Finish(submit.job(), submit.output(), true), Answer.UNKNOWN);
     } else if (answer.equals(Answer.DONE)) {
       JobStatus ended = await(submitted.build(), cancel);
       boolean committed = ended.getState() == JobState.COMMITTED;
-      note(shelf, start, new Call.Finish(submit.job(), submit.output(), committed), Answer.DONE);
+      note(
+          shelf,
+          start,
+          new ShelfCall.Finish(submit.job(), submit.output(), committed),
+          Answer.DONE);
       if (!committed && !(cancel && ended.getState() == JobState.CANCELLED)) {
         history.complaints.add(
             "promise 5: job %d did not wait, but ended as %s: %s"
@@ -238,7 +244,7 @@ final class Clerk implements AutoCloseable {
     Folders.delete(local);
   }
 
-  private Answer record(int shelf, Call call, Action action) throws InterruptedException {
+  private Answer record(int shelf, ShelfCall call, Action action) throws InterruptedException {
     long start = history.now();
     Answer answer;
     try {
@@ -261,7 +267,7 @@ final class Clerk implements AutoCloseable {
     return answer;
   }
 
-  private void note(int shelf, long start, Call call, Answer answer) {
+  private void note(int shelf, long start, ShelfCall call, Answer answer) {
     history.operations.add(new Operation(number, shelf, start, history.now(), call, answer));
   }
 

@@ -3,7 +3,7 @@ package org.deskfarm.lab.audit;
 import java.util.Locale;
 
 /** One call and its answer. Times are nanoseconds into the run, on the clients' one clock. */
-record Operation(int client, int shelf, long start, long end, Call call, Answer answer) {
+record Operation(int client, int shelf, long start, long end, ShelfCall call, Answer answer) {
   @Override
   public String toString() {
     return String.format(

@@ -12,33 +12,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reserved what each running job will publish, by the name of its output
  */
-record Shelf(Map<String, Content> files, Map<String, Content> reserved) {
+record Shelf(Map<String, NumberedRecords> files, Map<String, NumberedRecords> reserved) {
   static final List<String> NAMES = List.of("a", "b", "c");
   static final Shelf EMPTY = new Shelf(Map.of(), Map.of());
 
   record Step(Answer answer, Shelf next) {}
 
-  Step apply(Call call) {
+  Step apply(ShelfCall call) {
     return switch (call) {
-      case Call.Get(String name) ->
+      case ShelfCall.Get(String name) ->
           unchanged(files.containsKey(name) ? Answer.found(files.get(name)) : Answer.NOT_FOUND);
-      case Call.ListNames() -> unchanged(Answer.found(new TreeSet<>(files.keySet())));
-      case Call.Put(String name, int put) ->
+      case ShelfCall.ListNames() -> unchanged(Answer.found(new TreeSet<>(files.keySet())));
+      case ShelfCall.Put(String name, int put) ->
           isTaken(name)
               ? unchanged(Answer.EXISTS)
-              : done(with(files, name, Content.ofPut(put)), reserved);
-      case Call.Remove(String name) ->
+              : done(with(files, name, NumberedRecords.ofPut(put)), reserved);
+      case ShelfCall.Remove(String name) ->
           files.containsKey(name)
               ? done(with(files, name, null), reserved)
               : unchanged(Answer.NOT_FOUND);
-      case Call.Move move -> move(move);
-      case Call.Submit submit -> submit(submit);
-      case Call.Finish finish -> finish(finish);
+      case ShelfCall.Move move -> move(move);
+      case ShelfCall.Submit submit -> submit(submit);
+      case ShelfCall.Finish finish -> finish(finish);
     };
   }
 
-  private Step move(Call.Move move) {
-    Content content = files.get(move.from());
+  private Step move(ShelfCall.Move move) {
+    NumberedRecords content = files.get(move.from());
     if (content == null) {
       return unchanged(Answer.NOT_FOUND);
     }
@@ -47,8 +47,8 @@ record Shelf(Map<String, Content> files, Map<String, Content> reserved) {
         : done(with(with(files, move.from(), null), move.to(), content), reserved);
   }
 
-  private Step submit(Call.Submit submit) {
-    Content input = files.get(submit.input());
+  private Step submit(ShelfCall.Submit submit) {
+    NumberedRecords input = files.get(submit.input());
     if (input == null) {
       return unchanged(Answer.NOT_FOUND);
     }
@@ -56,15 +56,15 @@ record Shelf(Map<String, Content> files, Map<String, Content> reserved) {
     if (output.equals(submit.input())) {
       return unchanged(Answer.OVERLAP);
     }
-    Content old = files.get(output);
+    NumberedRecords old = files.get(output);
     boolean replaceable = submit.replace() && old != null && old.job() != 0;
     return (replaceable ? reserved.containsKey(output) : isTaken(output))
         ? unchanged(Answer.EXISTS)
         : done(files, with(reserved, output, input.after(submit.job())));
   }
 
-  private Step finish(Call.Finish finish) {
-    Content result = reserved.get(finish.output());
+  private Step finish(ShelfCall.Finish finish) {
+    NumberedRecords result = reserved.get(finish.output());
     if (result == null || result.job() != finish.job()) {
       return unchanged(Answer.NOT_FOUND);
     }
@@ -81,12 +81,13 @@ record Shelf(Map<String, Content> files, Map<String, Content> reserved) {
     return new Step(answer, this);
   }
 
-  private static Step done(Map<String, Content> files, Map<String, Content> reserved) {
+  private static Step done(
+      Map<String, NumberedRecords> files, Map<String, NumberedRecords> reserved) {
     return new Step(Answer.DONE, new Shelf(files, reserved));
   }
 
-  private static Map<String, Content> with(
-      Map<String, Content> names, String name, @Nullable Content content) {
+  private static Map<String, NumberedRecords> with(
+      Map<String, NumberedRecords> names, String name, @Nullable NumberedRecords content) {
     var changed = new HashMap<>(names);
     changed.compute(name, (_, _) -> content);
     return changed;

@@ -60,7 +60,8 @@ final class Workload {
     String name = Shelf.NAMES.get(random.nextInt(Shelf.NAMES.size()));
     String other = Shelf.NAMES.get(random.nextInt(Shelf.NAMES.size()));
     if (runsJobs) {
-      var submit = new Call.Submit(numbers.incrementAndGet(), name, other, random.nextBoolean());
+      var submit =
+          new ShelfCall.Submit(numbers.incrementAndGet(), name, other, random.nextBoolean());
       clerk.runJob(shelf, submit, random.nextInt(5) == 0);
       clerk.get(shelf, other);
       return;
@@ -69,9 +70,9 @@ final class Workload {
       case 0, 1, 2 ->
           clerk.put(
               shelf,
-              new Call.Put(name, numbers.incrementAndGet()),
+              new ShelfCall.Put(name, numbers.incrementAndGet()),
               1 + random.nextInt(MOST_CHUNKS));
-      case 3, 4 -> clerk.move(shelf, new Call.Move(name, other));
+      case 3, 4 -> clerk.move(shelf, new ShelfCall.Move(name, other));
       case 5 -> clerk.remove(shelf, name);
       case 6 -> clerk.list(shelf);
       default -> clerk.get(shelf, name);

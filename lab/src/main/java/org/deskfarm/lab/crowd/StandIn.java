@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.core.node.Storage;
-import org.deskfarm.core.seats.Caller;
-import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.quorum.client.Caller;
+import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
@@ -32,7 +32,7 @@ final class StandIn implements Directory.Memory {
   static final String PREFIX = "pc";
 
   final PeerInfo info;
-  final Shelf shelf = new Shelf();
+  final StandInDisk shelf = new StandInDisk();
   private final Credentials credentials;
   private final Loop sharedLoop;
   private volatile Seating remembered = Seating.getDefaultInstance();

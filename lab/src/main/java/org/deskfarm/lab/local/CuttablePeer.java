@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.net.IoThreads;
-import org.deskfarm.peer.Main;
+import org.deskfarm.peer.PeerMain;
 
 /**
  * The ordinary peer, with a network cable that can be pulled without root's rights: it is out while
@@ -20,7 +20,7 @@ public final class CuttablePeer {
 
   public static void main(String[] arguments) throws InterruptedException {
     Thread.ofPlatform().name("cable").daemon().start(CuttablePeer::watch);
-    Main.main(arguments);
+    PeerMain.main(arguments);
   }
 
   private static void watch() {

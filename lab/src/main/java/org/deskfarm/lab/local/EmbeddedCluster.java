@@ -10,12 +10,12 @@ import org.deskfarm.peer.Peer;
 
 /** A new cluster whose peers all run inside this process, on real disks and sockets. */
 public final class EmbeddedCluster implements Closeable {
-  private final Layout layout;
+  private final ClusterFolders layout;
   private final Queue<Peer> peers = new ConcurrentLinkedQueue<>();
 
   /** Returns when every peer is present and the seats are filled. */
   public EmbeddedCluster(Path emptyFolder, int size) throws IOException, InterruptedException {
-    layout = new Layout(emptyFolder);
+    layout = new ClusterFolders(emptyFolder);
     var provisioner = new Provisioner(layout);
     Plan plan = provisioner.establish(new LocalCluster.Shape(size, 2, 1));
     Tuning tuning = Tuning.read(layout.tuning());

@@ -37,13 +37,13 @@ public final class LocalCluster {
   /** Another program may take a port between our check and the peer's start. */
   private static final int LAUNCH_TRIES = 3;
 
-  private final Layout layout;
+  private final ClusterFolders layout;
   private final Provisioner provisioner;
   private final Consumer<String> progress;
 
   public LocalCluster(Path folder, Consumer<String> progress) throws IOException {
     // Links are resolved, because processes are recognised by their real working folder.
-    this.layout = new Layout(folder.toFile().getCanonicalFile().toPath());
+    this.layout = new ClusterFolders(folder.toFile().getCanonicalFile().toPath());
     this.provisioner = new Provisioner(layout);
     this.progress = progress;
   }
@@ -117,7 +117,7 @@ public final class LocalCluster {
         stopped,
         number -> {
           provisioner.equip(number, plan, tuning);
-          peer(number).start(PeerCommand.of(layout, tuning, number, plan.slots()));
+          peer(number).start(PeerCommandLine.of(layout, tuning, number, plan.slots()));
         });
   }
 

@@ -19,11 +19,11 @@ public final class LocalPeer {
   private static final int LOG_TAIL_BYTES = 32_000;
   private static final int LOG_TAIL_LINES = 6;
 
-  private final Layout layout;
+  private final ClusterFolders layout;
   private final int number;
   private final ProcessGroup processes;
 
-  LocalPeer(Layout layout, int number) {
+  LocalPeer(ClusterFolders layout, int number) {
     this.layout = layout;
     this.number = number;
     this.processes = new ProcessGroup(layout, number);

@@ -33,10 +33,10 @@ final class ProcessGroup {
 
   private static final Duration DYING_TIME = Duration.ofSeconds(30);
 
-  private final Layout layout;
+  private final ClusterFolders layout;
   private final int peer;
 
-  ProcessGroup(Layout layout, int peer) {
+  ProcessGroup(ClusterFolders layout, int peer) {
     this.layout = layout;
     this.peer = peer;
   }

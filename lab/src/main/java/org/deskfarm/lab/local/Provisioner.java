@@ -25,9 +25,9 @@ final class Provisioner {
 
   private static final Identity OWNER = new Identity(Identity.Role.ADMIN, "admin");
 
-  private final Layout layout;
+  private final ClusterFolders layout;
 
-  Provisioner(Layout layout) {
+  Provisioner(ClusterFolders layout) {
     this.layout = layout;
   }
 

@@ -20,13 +20,13 @@ final class Readiness {
   /** A peer that runs but finds no leader in this time is waiting for a quorum. */
   private static final Duration LEADER_TIME = Duration.ofSeconds(5);
 
-  private final Layout layout;
+  private final ClusterFolders layout;
   private final Check check;
   private final Provisioner provisioner;
   private final Plan plan;
   private final long start = System.nanoTime();
 
-  Readiness(Layout layout, Check check) throws IOException {
+  Readiness(ClusterFolders layout, Check check) throws IOException {
     this.layout = layout;
     this.check = check;
     this.provisioner = new Provisioner(layout);
@@ -37,7 +37,7 @@ final class Readiness {
     List<Integer> everyone = IntStream.range(0, plan.peers()).boxed().toList();
     int seats = plan.peers() < 3 ? 1 : plan.peers() < 5 ? 3 : plan.peers() < 9 ? 5 : 7;
     boolean founded = plan.founded();
-    try (Probe probe = newProbe()) {
+    try (StartupProbe probe = newProbe()) {
       while (!plan.addresses().stream().allMatch(probe::isPresent) || probe.seats() < seats) {
         if (isLate()) {
           throw new Unreachable(whatIsMissing(probe, seats));
@@ -54,7 +54,7 @@ final class Readiness {
   /** Waits for one peer to answer, and returns whether it also became present. */
   boolean await(int number) throws IOException, InterruptedException {
     Contact peer = plan.addresses().get(number);
-    try (Probe probe = newProbe()) {
+    try (StartupProbe probe = newProbe()) {
       while (!probe.hasAnswered(peer)) {
         if (isLate()) {
           throw new Unreachable("peer " + number + " does not answer");
@@ -69,11 +69,11 @@ final class Readiness {
     }
   }
 
-  private Probe newProbe() throws IOException {
-    return new Probe(Profile.read(layout.profile()).credentials());
+  private StartupProbe newProbe() throws IOException {
+    return new StartupProbe(Profile.read(layout.profile()).credentials());
   }
 
-  private void nextRound(Probe probe, List<Integer> awaited)
+  private void nextRound(StartupProbe probe, List<Integer> awaited)
       throws IOException, InterruptedException {
     for (int number : awaited) {
       check.verify(number);
@@ -91,7 +91,7 @@ final class Readiness {
     return Duration.ofNanos(System.nanoTime() - start);
   }
 
-  private String whatIsMissing(Probe probe, int seats) {
+  private String whatIsMissing(StartupProbe probe, int seats) {
     if (!probe.hasLeader()) {
       return "the peers found no leader; were most of the seats' disks deleted?";
     }

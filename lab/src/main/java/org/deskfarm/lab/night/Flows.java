@@ -29,7 +29,7 @@ final class Flows {
     private double rate;
     private boolean over;
 
-    private Flow(Demand demand, Runnable finished, Runnable failed) {
+    private Flow(ResourceDemand demand, Runnable finished, Runnable failed) {
       resources = demand.amounts.keySet().toArray(Resource[]::new);
       amounts = demand.amounts.values().toDoubleArray();
       fastest = 1 / demand.leastSeconds;
@@ -57,7 +57,7 @@ final class Flows {
   }
 
   /** It has {@code failed} if one of its resources goes down first. */
-  Flow start(Demand demand, Runnable finished, Runnable failed) {
+  Flow start(ResourceDemand demand, Runnable finished, Runnable failed) {
     var flow = new Flow(demand, finished, failed);
     flows.add(flow);
     return flow;

@@ -22,7 +22,7 @@ final class Gauges {
   }
 
   String describe(JobStatus job) {
-    List<Pc> present = site.pcs.stream().filter(Pc::present).toList();
+    List<NightPc> present = site.pcs.stream().filter(NightPc::present).toList();
     double seconds = (job.getElapsedMillis() - readAt) / 1_000.0;
     readAt = job.getElapsedMillis();
     return String.format(

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.ListMapOutputs;
@@ -46,7 +46,7 @@ final class Home {
   private final PeerProcess process;
   private final Site site;
   private final RunStream stream;
-  private final Keys.Shares shares;
+  private final ClaimKeys.Shares shares;
   private final ListMapOutputs.Builder question;
   private final NavigableMap<Integer, Range> ranges = new TreeMap<>();
   private final Map<Long, Reduce> waiting = new LinkedHashMap<>();
@@ -142,7 +142,7 @@ final class Home {
       return;
     }
     double bytes = Math.min(lacking, LARGEST_BATCH_BYTES);
-    var demand = new Demand().add(process.pc.disk, bytes);
+    var demand = new ResourceDemand().add(process.pc.disk, bytes);
     site.receive(demand, process.pc, bytes, site.switched());
     process.run(
         demand,

@@ -105,8 +105,8 @@ public final class Night {
   }
 
   private NightReport play(int otherJobs) {
-    var history = new History(site, evening, startMillis);
-    var seat = new Seat(site.timeline, site.pcs.size());
+    var history = new StoredHistory(site, evening, startMillis);
+    var seat = new NightSeat(site.timeline, site.pcs.size());
     history.load(seat);
     if (state != null) {
       history.loadNextDay(seat, state);
@@ -158,7 +158,7 @@ public final class Night {
   }
 
   /** Starts the PCs that are there at the job's start, and plans who comes and goes after it. */
-  private void open(Seat seat) {
+  private void open(NightSeat seat) {
     Timeline timeline = site.timeline;
     evening.presentAt(startMillis).stream()
         .forEach(
@@ -168,7 +168,7 @@ public final class Night {
                     () -> site.pcs.get(number).arrive(seat)));
     timeline.runFor(LEAD_IN_MILLIS);
     for (Evening.Change change : evening.changes()) {
-      Pc pc = site.pcs.get(change.pc());
+      NightPc pc = site.pcs.get(change.pc());
       if (change.millis() > startMillis) {
         timeline.after(
             change.millis() - startMillis, change.present() ? () -> pc.arrive(seat) : pc::leave);
@@ -176,13 +176,13 @@ public final class Night {
     }
   }
 
-  private JobStatus submit(Seat seat, String output, int priority) {
+  private JobStatus submit(NightSeat seat, String output, int priority) {
     Scenario.Job options = site.scenario.job();
     var job =
         SubmitJob.newBuilder()
-            .addInputs(History.FOLDER)
+            .addInputs(StoredHistory.FOLDER)
             .setOutput(output)
-            .setKey(History.KEY)
+            .setKey(StoredHistory.KEY)
             .setPriority(priority)
             .setMaps(options.maps())
             .setIndependentKeys(true)
@@ -192,10 +192,10 @@ public final class Night {
         .setRecords(RecordKind.CSV_ROWS)
         .setMemoryBytes(RiskCosts.TASK_MEMORY_BYTES);
     if (options.incremental() && priority == 0) {
-      job.getIncrementalBuilder().setState(StateFile.PATH).setKey(History.KEY).setFolds(true);
+      job.getIncrementalBuilder().setState(StateFile.PATH).setKey(StoredHistory.KEY).setFolds(true);
     }
     if (state != null) {
-      job.addInputs(History.TODAY);
+      job.addInputs(StoredHistory.TODAY);
     }
     if (options.reducers() > 0) {
       job.setReducers(options.reducers());

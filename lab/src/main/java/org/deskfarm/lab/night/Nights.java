@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.deskfarm.format.wire.JobState;
-import org.deskfarm.lab.office.Forecast;
+import org.deskfarm.lab.office.OfficeForecast;
 import org.deskfarm.lab.office.OfficeModel;
 import org.deskfarm.lab.office.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ public final class Nights {
    * @param days the office's days, with the job's times as they were at full size
    * @param worst the slowest night
    */
-  public record Result(Forecast days, NightReport worst) {}
+  public record Result(OfficeForecast days, NightReport worst) {}
 
   private Nights() {}
 
@@ -35,9 +35,9 @@ public final class Nights {
         scenario.routine() != Scenario.Routine.CALM && scenario.trace().steps().isEmpty();
     int first = learns ? LEARNING_DAYS : 0;
     List<NightReport> nights = new ArrayList<>();
-    List<Forecast.Day> days = new ArrayList<>();
+    List<OfficeForecast.Day> days = new ArrayList<>();
     var passed = new AtomicInteger();
-    Forecast coarse =
+    OfficeForecast coarse =
         OfficeModel.run(
             scenario.withNights(first + scenario.nights()),
             (day, evening) -> {
@@ -52,12 +52,12 @@ public final class Nights {
     long failed =
         nights.stream().filter(night -> night.job().getState() == JobState.FAILED).count();
     return new Result(
-        new Forecast(days, coarse.violations() + failed),
+        new OfficeForecast(days, coarse.violations() + failed),
         Collections.max(nights, Comparator.comparingDouble(NightReport::seconds)));
   }
 
-  private static Forecast.Day withJob(Forecast.Day day, NightReport night) {
-    return new Forecast.Day(
+  private static OfficeForecast.Day withJob(OfficeForecast.Day day, NightReport night) {
+    return new OfficeForecast.Day(
         night.committed(),
         night.seconds() / Duration.ofHours(1).toSeconds(),
         night.committed() ? night.bottleneck() : day.bottleneck(),

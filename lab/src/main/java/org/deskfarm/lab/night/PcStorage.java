@@ -14,7 +14,7 @@ import org.deskfarm.format.wire.TrunkUse;
 final class PcStorage implements Storage {
   private final PeerProcess process;
   private final Site site;
-  private final Pc pc;
+  private final NightPc pc;
 
   // As of the last report.
   private long reportedAt;
@@ -52,7 +52,7 @@ final class PcStorage implements Storage {
 
   @Override
   public void limitTrunk(long bytesPerSecond) {
-    pc.allowance.capacity = bytesPerSecond == 0 ? Pc.UNLIMITED : (double) bytesPerSecond;
+    pc.allowance.capacity = bytesPerSecond == 0 ? NightPc.UNLIMITED : (double) bytesPerSecond;
   }
 
   @Override
@@ -85,9 +85,9 @@ final class PcStorage implements Storage {
       process.later(failed);
       return;
     }
-    Demand demand = reading.demand.add(pc.disk, (double) object.getSize());
+    ResourceDemand demand = reading.demand.add(pc.disk, (double) object.getSize());
     for (Delivery delivery : order.getDeliveriesList()) {
-      Pc target = site.pc(delivery.getTarget());
+      NightPc target = site.pc(delivery.getTarget());
       site.carry(demand, pc, target, (double) object.getSize());
       demand.add(target.disk, (double) object.getSize());
     }

@@ -37,8 +37,8 @@ final class PcWork implements Work {
   public void start(StartAttempt order, TaskSlots.Ticket ticket) {
     TaskRun attempt =
         order.getTask().hasMap()
-            ? new MapRun(this, order, ticket)
-            : new ReduceRun(this, order, ticket);
+            ? new ModelledMap(this, order, ticket)
+            : new ModelledReduce(this, order, ticket);
     attempts.put(order.getTask().getAttempt(), attempt);
     process.loop.execute(attempt::start);
   }

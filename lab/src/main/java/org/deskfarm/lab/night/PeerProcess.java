@@ -6,8 +6,8 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.node.Node;
-import org.deskfarm.core.seats.Caller;
-import org.deskfarm.core.seats.Directory;
+import org.deskfarm.core.quorum.client.Caller;
+import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Reply;
@@ -23,16 +23,16 @@ final class PeerProcess implements Network, Directory.Memory {
   private static final long RETRY_MILLIS = 300;
 
   final Site site;
-  final Pc pc;
+  final NightPc pc;
   final VirtualLoop loop;
 
-  private final Seat seat;
+  private final NightSeat seat;
   private final Caller caller;
   private final Node node;
   private final Wire toSeat;
   private final Wire fromSeat;
 
-  PeerProcess(Site site, Pc pc, Seat seat) {
+  PeerProcess(Site site, NightPc pc, NightSeat seat) {
     this.site = site;
     this.pc = pc;
     this.seat = seat;
@@ -79,7 +79,7 @@ final class PeerProcess implements Network, Directory.Memory {
   }
 
   /** Neither outcome is heard of if this process has ended. */
-  Flows.Flow run(Demand demand, Runnable finished, Runnable failed) {
+  Flows.Flow run(ResourceDemand demand, Runnable finished, Runnable failed) {
     return site.flows.start(demand, () -> loop.execute(finished), () -> loop.execute(failed));
   }
 
@@ -109,7 +109,7 @@ final class PeerProcess implements Network, Directory.Memory {
 
     Wire(boolean inward) {
       this.inward = inward;
-      remote = new Identity(Identity.Role.PEER, inward ? Seat.NAME : pc.name());
+      remote = new Identity(Identity.Role.PEER, inward ? NightSeat.NAME : pc.name());
     }
 
     @Override
@@ -131,8 +131,8 @@ final class PeerProcess implements Network, Directory.Memory {
     void afterTransit(Runnable arrival) {
       long delay =
           inward
-              ? site.delayMillis(pc.portOut, pc.floor, Seat.FLOOR)
-              : seat.busyMillis() + site.delayMillis(pc.portIn, Seat.FLOOR, pc.floor);
+              ? site.delayMillis(pc.portOut, pc.floor, NightSeat.FLOOR)
+              : seat.busyMillis() + site.delayMillis(pc.portIn, NightSeat.FLOOR, pc.floor);
       lastArrival = Math.max(lastArrival, site.timeline.micros() + 1_000 * delay);
       site.timeline.atMicros(lastArrival, arrival);
     }

@@ -9,19 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds up what it takes to bring some stored objects into one PC's memory. */
 final class Reading {
-  final Demand demand = new Demand();
+  final ResourceDemand demand = new ResourceDemand();
 
   private final Site site;
-  private final Pc reader;
+  private final NightPc reader;
 
-  Reading(Site site, Pc reader) {
+  Reading(Site site, NightPc reader) {
     this.site = site;
     this.reader = reader;
   }
 
   /** From the first of these that has it. False if none has. */
   boolean copy(ObjectRef object, List<Contact> holders) {
-    Pc holder = holder(object, holders);
+    NightPc holder = holder(object, holders);
     if (holder != null) {
       read(object, holder, reader);
     }
@@ -30,9 +30,9 @@ final class Reading {
 
   /** The other floor adds up its terms first. False if a term can't be had. */
   boolean rebuild(Recipe recipe) {
-    Pc adder = null;
+    NightPc adder = null;
     for (Term term : recipe.getTermsList()) {
-      Pc holder = holder(term.getObject(), term.getHoldersList());
+      NightPc holder = holder(term.getObject(), term.getHoldersList());
       if (holder == null) {
         return false;
       } else if (holder.floor == reader.floor) {
@@ -48,12 +48,12 @@ final class Reading {
     return recipe.getTermsCount() > 0;
   }
 
-  private void read(ObjectRef object, Pc holder, Pc to) {
+  private void read(ObjectRef object, NightPc holder, NightPc to) {
     demand.add(holder.disk, (double) object.getSize());
     site.carry(demand, holder, to, (double) object.getSize());
   }
 
-  private @Nullable Pc holder(ObjectRef object, List<Contact> holders) {
+  private @Nullable NightPc holder(ObjectRef object, List<Contact> holders) {
     return holders.stream()
         .map(site::pc)
         .filter(pc -> pc.serves(object.getId()))

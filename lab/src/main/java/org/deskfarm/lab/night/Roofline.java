@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.deskfarm.core.store.StateRuns;
+import org.deskfarm.core.store.state.StateRuns;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.KeptState;
@@ -19,7 +19,7 @@ import org.deskfarm.lab.office.Hardware;
 record Roofline(double seconds, Bottleneck bottleneck) {
   private static final int STEPS = 20;
 
-  static Roofline of(Site site, History history) {
+  static Roofline of(Site site, StoredHistory history) {
     List<Roofline> plans = new ArrayList<>();
     for (int share = 0; share <= STEPS; share++) {
       for (int twice = 0; twice <= STEPS; twice++) {
@@ -33,13 +33,13 @@ record Roofline(double seconds, Bottleneck bottleneck) {
    * @param lowerShare the part of the keys that the lower floor reduces
    * @param twice of the chunks that both floors hold, the part that both map
    */
-  private static Roofline of(Site site, History history, double lowerShare, double twice) {
+  private static Roofline of(Site site, StoredHistory history, double lowerShare, double twice) {
     Hardware hardware = site.scenario.hardware();
     RiskCosts costs = site.costs;
     double input = (double) history.chunks * ChunkCutter.DEFAULT_CHUNK_SIZE;
     double shuffle = input * RiskCosts.SHUFFLED;
     double both = 1 - (double) (history.heldOnlyOn[0] + history.heldOnlyOn[1]) / history.chunks;
-    double busiest = Keys.BUSIEST_SHARE * shuffle;
+    double busiest = ClaimKeys.BUSIEST_SHARE * shuffle;
     double reducing = Math.max(costs.reducing(busiest), uncached(busiest) / disk(hardware, 1));
     List<Roofline> limits = new ArrayList<>();
     for (int floor = 0; floor < 2; floor++) {
@@ -83,14 +83,14 @@ record Roofline(double seconds, Bottleneck bottleneck) {
   static Roofline ofNextNight(Site site, KeptState state) {
     Hardware hardware = site.scenario.hardware();
     double pcs =
-        Math.max(Double.MIN_NORMAL, (double) site.pcs.stream().filter(Pc::present).count());
+        Math.max(Double.MIN_NORMAL, (double) site.pcs.stream().filter(NightPc::present).count());
     double input = (double) site.scenario.job().readBytes();
     double base = (double) StateRuns.objects(state.getBase()).mapToLong(ObjectRef::getSize).sum();
     double recent = Math.max(0, input * RiskCosts.SHUFFLED - base / RiskCosts.FOLDED);
     double unfolded = site.costs.reducing(recent);
     double cores =
         Math.max(
-            (site.costs.reducingBase(base, 1) + unfolded) * Keys.BUSIEST_SHARE,
+            (site.costs.reducingBase(base, 1) + unfolded) * ClaimKeys.BUSIEST_SHARE,
             (site.costs.reducingBase(base, 0) + unfolded) / pcs / hardware.processor().cores());
     double disks =
         (base + recent + Replication.COPIES * input * RiskCosts.OUTPUT) / disk(hardware, pcs);

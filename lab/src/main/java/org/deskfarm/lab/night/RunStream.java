@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.Edition;
 import org.deskfarm.format.wire.ListedRun;
 import org.deskfarm.format.wire.MapOutputs;
@@ -34,7 +34,7 @@ final class RunStream {
     private final long offset;
     private long object;
     private long size;
-    private List<Pc> holders = List.of();
+    private List<NightPc> holders = List.of();
     private boolean revoked = true;
 
     private Run(long digest, long offset) {
@@ -49,7 +49,7 @@ final class RunStream {
   }
 
   private final Site site;
-  private final Map<Integer, Pc> peers = new HashMap<>();
+  private final Map<Integer, NightPc> peers = new HashMap<>();
   private final Map<Long, Run> runs = new LinkedHashMap<>();
   private final NavigableMap<Long, Run> outOfReach = new TreeMap<>();
   private final List<Mark> marks = new ArrayList<>(List.of(new Mark(0, 0, 0)));
@@ -126,8 +126,8 @@ final class RunStream {
             .stream().mapToLong(holder -> holder.size(run.object)).reduce(1, Math::max);
     bytes += size;
     run.size = size;
-    var demand = new Demand();
-    for (Pc holder : run.holders) {
+    var demand = new ResourceDemand();
+    for (NightPc holder : run.holders) {
       site.send(demand, holder, (double) size / run.holders.size(), site.switched());
     }
     Runnable sent = () -> sentBytes += size;

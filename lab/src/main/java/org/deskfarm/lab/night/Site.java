@@ -29,8 +29,8 @@ final class Site {
   final Timeline timeline;
   final Flows flows;
   final RiskCosts costs;
-  final Keys keys;
-  final List<Pc> pcs = new ArrayList<>();
+  final ClaimKeys keys;
+  final List<NightPc> pcs = new ArrayList<>();
 
   /** By the floor that they lead to. */
   final List<Resource> trunk;
@@ -38,7 +38,7 @@ final class Site {
   final List<Resource> uplinks;
   private final List<Resource> downlinks;
   private final Map<FeedName, RunStream> streams = new HashMap<>();
-  private final Map<Long, Keys.Shares> shares = new HashMap<>();
+  private final Map<Long, ClaimKeys.Shares> shares = new HashMap<>();
 
   /** Of the first job's finished maps: the input that had a holder present, and was read there. */
   long heldInputBytes;
@@ -53,15 +53,15 @@ final class Site {
     timeline = new Timeline(seed);
     flows = new Flows(timeline);
     costs = new RiskCosts(scenario);
-    keys = new Keys(timeline.random().split());
+    keys = new ClaimKeys(timeline.random().split());
     Hardware hardware = scenario.hardware();
     trunk = links(2, hardware.trunkBytesPerSecond());
     uplinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
     downlinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
-    IntStream.range(0, hardware.peers()).forEach(number -> pcs.add(new Pc(this, number)));
+    IntStream.range(0, hardware.peers()).forEach(number -> pcs.add(new NightPc(this, number)));
   }
 
-  Pc pc(Contact contact) {
+  NightPc pc(Contact contact) {
     return pcs.get(Integer.parseInt(contact.getName()));
   }
 
@@ -70,7 +70,7 @@ final class Site {
   }
 
   /** The job's first map shows its ranges. */
-  Keys.Shares shares(Task map) {
+  ClaimKeys.Shares shares(Task map) {
     return shares.computeIfAbsent(
         map.getJob(), _ -> keys.shares(map.getReducers(), map.getMap().getBoundariesList()));
   }
@@ -80,12 +80,12 @@ final class Site {
     shares.put(job, keys.shares(state.getReducers(), state.getLayout().getBoundariesList()));
   }
 
-  Keys.Shares shares(long job) {
+  ClaimKeys.Shares shares(long job) {
     return requireNonNull(shares.get(job));
   }
 
   /** Adds what it takes to send bytes from one PC's memory to another's. */
-  void carry(Demand demand, Pc from, Pc to, double bytes) {
+  void carry(ResourceDemand demand, NightPc from, NightPc to, double bytes) {
     if (from.equals(to)) {
       return;
     }
@@ -97,12 +97,12 @@ final class Site {
     }
   }
 
-  void send(Demand demand, Pc from, double bytes, boolean switched) {
+  void send(ResourceDemand demand, NightPc from, double bytes, boolean switched) {
     demand.add(from.portOut, bytes).add(from.cores, costs.moving(bytes));
     demand.add(uplinks.get(from.switchNumber), switched ? bytes : 0);
   }
 
-  void receive(Demand demand, Pc to, double bytes, boolean switched) {
+  void receive(ResourceDemand demand, NightPc to, double bytes, boolean switched) {
     demand.add(to.portIn, bytes).add(to.cores, costs.moving(bytes));
     demand.add(downlinks.get(to.switchNumber), switched ? bytes : 0);
   }

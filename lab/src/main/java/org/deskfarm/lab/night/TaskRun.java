@@ -32,7 +32,7 @@ abstract class TaskRun {
   final PcWork work;
   final PeerProcess process;
   final Site site;
-  final Pc pc;
+  final NightPc pc;
 
   /** Without its splits and boundaries, which would be most of the simulator's memory. */
   final StartAttempt order;
@@ -65,7 +65,7 @@ abstract class TaskRun {
   abstract void fetch();
 
   /** Adds what computing reads from disk, and returns the CPU seconds that it takes. */
-  abstract double cost(Demand demand);
+  abstract double cost(ResourceDemand demand);
 
   abstract TaskOutput output();
 
@@ -91,7 +91,7 @@ abstract class TaskRun {
   }
 
   final void transfer(
-      Demand demand, double bytes, boolean crosses, Runnable finished, Runnable failed) {
+      ResourceDemand demand, double bytes, boolean crosses, Runnable finished, Runnable failed) {
     Flows.Flow flow = process.run(demand, whileRunning(finished), whileRunning(failed));
     transfers.add(new Transfer(flow, bytes, crosses));
   }
@@ -113,7 +113,7 @@ abstract class TaskRun {
 
   private void compute() {
     lap();
-    var demand = new Demand();
+    var demand = new ResourceDemand();
     double seconds = cost(demand);
     computing =
         process.run(
@@ -159,8 +159,8 @@ abstract class TaskRun {
   private void store(OutputPlace output, List<Contact> targets) {
     ObjectRef object = output.object();
     double bytes = (double) object.getSize();
-    List<Pc> holders = new ArrayList<>(output.crosses() ? List.of() : List.of(pc));
-    var demand = new Demand();
+    List<NightPc> holders = new ArrayList<>(output.crosses() ? List.of() : List.of(pc));
+    var demand = new ResourceDemand();
     for (Contact target : targets) {
       site.carry(demand, holders.isEmpty() ? pc : holders.getLast(), site.pc(target), bytes);
       holders.add(site.pc(target));
@@ -172,7 +172,7 @@ abstract class TaskRun {
         output.crosses(),
         () -> {
           holders.forEach(holder -> holder.write(object.getId(), object.getSize()));
-          var copies = holders.stream().map(Pc::copy).toList();
+          var copies = holders.stream().map(NightPc::copy).toList();
           stored.put(
               object.getId(),
               StoredObject.newBuilder().setObject(object).addAllCopies(copies).build());

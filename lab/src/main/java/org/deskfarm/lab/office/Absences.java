@@ -31,11 +31,11 @@ final class Absences {
   private final Timeline timeline;
   private final RandomGenerator random;
   private final Routine routine;
-  private final List<Desk> desks;
-  private final Set<Desk> usualLeavers;
-  private final Set<Desk> inUseByDay;
+  private final List<StoragePc> desks;
+  private final Set<StoragePc> usualLeavers;
+  private final Set<StoragePc> inUseByDay;
 
-  Absences(Timeline timeline, Routine routine, List<Desk> desks) {
+  Absences(Timeline timeline, Routine routine, List<StoragePc> desks) {
     this.timeline = timeline;
     this.routine = routine;
     this.desks = desks;
@@ -57,10 +57,11 @@ final class Absences {
 
   /** A trace numbers one floor's PCs first. Whatever takes a PC away, it goes at once. */
   private void play(Trace trace) {
-    List<Desk> byFloor = desks.stream().sorted(Comparator.comparingInt(pc -> pc.floor)).toList();
-    Set<Desk> away = new HashSet<>();
+    List<StoragePc> byFloor =
+        desks.stream().sorted(Comparator.comparingInt(pc -> pc.floor)).toList();
+    Set<StoragePc> away = new HashSet<>();
     for (Trace.Step step : trace.steps()) {
-      Desk desk = byFloor.get(step.peer());
+      StoragePc desk = byFloor.get(step.peer());
       boolean returns = RETURNS.contains(step.event());
       timeline.after(
           Clock.JOB_START + step.at().toMillis(),
@@ -76,7 +77,7 @@ final class Absences {
 
   private void planDay() {
     boolean reboots = timeline.millis() / DAY % DAYS_BETWEEN_REBOOTS == DAYS_BETWEEN_REBOOTS - 1;
-    for (Desk desk : desks) {
+    for (StoragePc desk : desks) {
       if (inUseByDay.contains(desk)) {
         plan(desk, 8 * HOUR + random.nextLong(HOUR), 17 * HOUR + random.nextLong(10 * MINUTE));
       }
@@ -91,7 +92,7 @@ final class Absences {
     timeline.after(DAY, this::planDay);
   }
 
-  private double chanceOfLeavingAtFive(Desk desk) {
+  private double chanceOfLeavingAtFive(StoragePc desk) {
     if (routine == Routine.ANY) {
       return LEAVING_AT_FIVE;
     }
@@ -100,7 +101,7 @@ final class Absences {
         : LEAVING_AT_FIVE * (1 - TRUE_TO_HABIT) / (1 - LEAVING_AT_FIVE);
   }
 
-  private void leaveCasually(Desk desk) {
+  private void leaveCasually(StoragePc desk) {
     double kind = random.nextDouble();
     long millis;
     if (kind < 0.4) {
@@ -121,12 +122,12 @@ final class Absences {
     return 7 * HOUR + random.nextLong(2 * HOUR);
   }
 
-  private void plan(Desk desk, long from, long until) {
+  private void plan(StoragePc desk, long from, long until) {
     timeline.after(from, () -> desk.leaveFor(until - from));
   }
 
   /** Something that befalls each PC once in this many milliseconds, on average. */
-  private void atRandom(double meanMillis, Consumer<Desk> event) {
+  private void atRandom(double meanMillis, Consumer<StoragePc> event) {
     timeline.after(
         Math.round(random.nextExponential() * meanMillis / desks.size()),
         () -> {
@@ -135,7 +136,7 @@ final class Absences {
         });
   }
 
-  private Set<Desk> draw(double share) {
+  private Set<StoragePc> draw(double share) {
     var shuffled = new ArrayList<>(desks);
     Collections.shuffle(shuffled, random);
     return Set.copyOf(shuffled.subList(0, (int) Math.round(share * desks.size())));

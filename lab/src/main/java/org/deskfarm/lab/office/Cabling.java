@@ -42,9 +42,9 @@ final class Cabling {
    * Returns the milliseconds until this many bytes from each source have arrived. If they are
    * {@code summed}, the other floor adds up its terms first, and the trunk carries them once.
    */
-  long carry(List<Desk> sources, Desk target, long bytes, boolean summed) {
+  long carry(List<StoragePc> sources, StoragePc target, long bytes, boolean summed) {
     double done = (double) timeline.millis();
-    for (Desk source : sources) {
+    for (StoragePc source : sources) {
       if (source.switchNumber != target.switchNumber) {
         done = Math.max(done, up[source.switchNumber].carry(bytes));
         done = Math.max(done, down[target.switchNumber].carry(bytes));

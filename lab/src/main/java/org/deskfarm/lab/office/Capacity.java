@@ -9,13 +9,13 @@ final class Capacity {
   double uplinks;
   double trunk;
 
-  private final Office office;
+  private final StorageOffice office;
   private final Hardware hardware;
   private final JobPlan plan;
   private long uplinkBytesSeen;
   private long trunkBytesSeen;
 
-  Capacity(Office office, Hardware hardware, JobPlan plan) {
+  Capacity(StorageOffice office, Hardware hardware, JobPlan plan) {
     this.office = office;
     this.hardware = hardware;
     this.plan = plan;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * product's code, nor theirs. It is treated kindly: it copies the rarest chunks first, within a
  * floor, with half of the network.
  */
-final class CopyingStore implements Store {
+final class CopyingStore implements ModelledStore {
   private static final int COPIES = 3;
   private static final long HDFS_PATIENCE_MILLIS = 630_000;
   private static final long ROUND_MILLIS = 30_000;
@@ -32,8 +32,8 @@ final class CopyingStore implements Store {
       this.size = size;
     }
 
-    List<Desk> present() {
-      return holders.stream().map(disk -> disk.desk).filter(Desk::present).toList();
+    List<StoragePc> present() {
+      return holders.stream().map(disk -> disk.desk).filter(StoragePc::present).toList();
     }
 
     long counted() {
@@ -42,14 +42,14 @@ final class CopyingStore implements Store {
   }
 
   private static final class Disk {
-    final Desk desk;
+    final StoragePc desk;
     final Set<Chunk> chunks = new LinkedHashSet<>();
     long id;
     long usedBytes;
     long seenAt;
     boolean counts = true;
 
-    Disk(Desk desk) {
+    Disk(StoragePc desk) {
       this.desk = desk;
     }
 
@@ -67,7 +67,7 @@ final class CopyingStore implements Store {
     }
   }
 
-  private final Office office;
+  private final StorageOffice office;
   private final Scenario scenario;
   private final boolean likeHdfs;
   private final List<Disk> disks;
@@ -76,7 +76,7 @@ final class CopyingStore implements Store {
   private final Set<Chunk> suspects = new LinkedHashSet<>();
   private List<Chunk> output = List.of();
 
-  CopyingStore(Office office, Scenario scenario) {
+  CopyingStore(StorageOffice office, Scenario scenario) {
     this.office = office;
     this.scenario = scenario;
     likeHdfs = scenario.policy() == Scenario.Policy.HDFS;
@@ -122,7 +122,7 @@ final class CopyingStore implements Store {
   public void reading(List<ObjectRef> chunks, boolean begun) {}
 
   @Override
-  public List<Desk> presentHolders(ObjectRef chunk) {
+  public List<StoragePc> presentHolders(ObjectRef chunk) {
     return claimChunks.get((int) chunk.getId()).present();
   }
 
@@ -132,12 +132,12 @@ final class CopyingStore implements Store {
   }
 
   @Override
-  public List<Desk> rebuild(ObjectRef chunk, Desk reader) {
+  public List<StoragePc> rebuild(ObjectRef chunk, StoragePc reader) {
     return List.of();
   }
 
   @Override
-  public long usedBytes(Desk desk) {
+  public long usedBytes(StoragePc desk) {
     return disks.get(desk.number).usedBytes;
   }
 
@@ -215,11 +215,11 @@ final class CopyingStore implements Store {
 
   /** Returns the bytes that it has begun to move. */
   private long copy(Chunk chunk) {
-    List<Desk> sources = chunk.present();
+    List<StoragePc> sources = chunk.present();
     if (sources.isEmpty()) {
       return 0;
     }
-    Desk source = sources.get(office.timeline.random().nextInt(sources.size()));
+    StoragePc source = sources.get(office.timeline.random().nextInt(sources.size()));
     Disk target = target(chunk, source.floor);
     if (target == null) {
       return 0;

@@ -1,6 +1,6 @@
 package org.deskfarm.lab.office;
 
-import org.deskfarm.core.jobs.Sizing;
+import org.deskfarm.core.jobs.schedule.Sizing;
 import org.deskfarm.lab.office.Scenario.Start;
 
 /** One night's job on the PCs that are present as it starts: its shape, its floors and its CPU. */

@@ -30,9 +30,9 @@ final class NightlyJob {
   private static final long LONGEST_STEP_MILLIS = 10_000;
   private static final long COMMIT_RETRY_MILLIS = 10 * Clock.MINUTE;
 
-  private final Office office;
+  private final StorageOffice office;
   private final Hardware hardware;
-  private final Store store;
+  private final ModelledStore store;
   private final JobPlan plan;
   private final Reduces reduces;
   private final Capacity capacity;
@@ -46,7 +46,7 @@ final class NightlyJob {
   /** For each PC, the second of the job until which its disk is busy with reading input. */
   private final double[] readingUntil;
 
-  private List<Desk> workers;
+  private List<StoragePc> workers;
   private boolean hasRoom;
   private boolean reducing;
   private double mappedBytes;
@@ -55,7 +55,11 @@ final class NightlyJob {
 
   /** {@code input} has the kept runs too, which are read and not mapped. */
   NightlyJob(
-      Office office, Scenario scenario, Store store, List<ObjectRef> input, KeptRuns.Reuse reuse) {
+      StorageOffice office,
+      Scenario scenario,
+      ModelledStore store,
+      List<ObjectRef> input,
+      KeptFiles.Reuse reuse) {
     kept = Set.copyOf(reuse.runs());
     reduceCost = reuse.reduceCost();
     this.office = office;
@@ -118,7 +122,7 @@ final class NightlyJob {
 
   /** A PC that leaves takes half-done maps and gathered ranges with it. One that comes is cold. */
   private void followChurn() {
-    List<Desk> before = workers;
+    List<StoragePc> before = workers;
     workers = presentWorkers();
     long left = before.stream().filter(pc -> !pc.present()).count();
     double lostInput = left * hardware.processor().slots() * plan.mapBytes / 2;
@@ -169,7 +173,7 @@ final class NightlyJob {
   }
 
   private boolean map(ObjectRef chunk) {
-    List<Desk> holders = store.presentHolders(chunk);
+    List<StoragePc> holders = store.presentHolders(chunk);
     if (holders.isEmpty() ? !rebuild(chunk, anyWorker()) : !read(chunk, holders)) {
       return false;
     }
@@ -189,7 +193,7 @@ final class NightlyJob {
 
   /** Charges for the second floor's reading, or for its rebuilding if it would rather do that. */
   private boolean bothFloorsHave(ObjectRef chunk) {
-    List<Desk> holders = store.presentHolders(chunk);
+    List<StoragePc> holders = store.presentHolders(chunk);
     if (holders.stream().map(holder -> holder.floor).distinct().count() > 1) {
       capacity.disks -= chunk.getSize();
       return true;
@@ -198,13 +202,13 @@ final class NightlyJob {
     if (!store.rebuildsOn(lacking, chunk)) {
       return false;
     }
-    List<Desk> there = workers.stream().filter(pc -> pc.floor == lacking).toList();
+    List<StoragePc> there = workers.stream().filter(pc -> pc.floor == lacking).toList();
     return !there.isEmpty()
         && rebuild(chunk, there.get(office.timeline.random().nextInt(there.size())));
   }
 
   /** From the least busy holder, so that crowded disks cost time. */
-  private boolean read(ObjectRef chunk, List<Desk> holders) {
+  private boolean read(ObjectRef chunk, List<StoragePc> holders) {
     int holder =
         Collections.min(holders, Comparator.comparingDouble(desk -> readingUntil[desk.number]))
             .number;
@@ -218,8 +222,8 @@ final class NightlyJob {
   }
 
   /** The other floor sums its own sources first, so one chunk's worth crosses. */
-  private boolean rebuild(ObjectRef chunk, Desk reader) {
-    List<Desk> sources = store.rebuild(chunk, reader);
+  private boolean rebuild(ObjectRef chunk, StoragePc reader) {
+    List<StoragePc> sources = store.rebuild(chunk, reader);
     office.rebuildBytes += sources.size() * chunk.getSize();
     capacity.send((double) sources.size() * chunk.getSize());
     if (sources.stream().anyMatch(source -> source.floor != reader.floor)) {
@@ -234,13 +238,13 @@ final class NightlyJob {
         .sum();
   }
 
-  private List<Desk> presentWorkers() {
-    return office.desks.stream().filter(Desk::present).toList();
+  private List<StoragePc> presentWorkers() {
+    return office.desks.stream().filter(StoragePc::present).toList();
   }
 
   /** If none is present, one that is away. */
-  private Desk anyWorker() {
-    List<Desk> choice = workers.isEmpty() ? office.desks : workers;
+  private StoragePc anyWorker() {
+    List<StoragePc> choice = workers.isEmpty() ? office.desks : workers;
     return choice.get(office.timeline.random().nextInt(choice.size()));
   }
 }

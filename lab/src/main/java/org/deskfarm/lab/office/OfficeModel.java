@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
 /** Plays an office's days and nights against the product's store. A seed replays exactly. */
 public final class OfficeModel {
   private final Scenario scenario;
-  private final Office office;
+  private final StorageOffice office;
   private final Timeline timeline;
-  private final Store store;
-  private final @Nullable KeptRuns kept;
+  private final ModelledStore store;
+  private final @Nullable KeptFiles kept;
   private double mostCopies;
   private List<IntList> holders = List.of();
 
   private OfficeModel(Scenario scenario) {
     this.scenario = scenario;
-    office = new Office(scenario);
+    office = new StorageOffice(scenario);
     timeline = office.timeline;
     store =
         switch (scenario.policy()) {
@@ -36,7 +36,7 @@ public final class OfficeModel {
         };
     kept =
         scenario.job().incremental() && store instanceof ProductStore product
-            ? new KeptRuns(product)
+            ? new KeptFiles(product)
             : null;
   }
 
@@ -45,23 +45,23 @@ public final class OfficeModel {
    *
    * @throws Refused if the PCs that are present at the first noon have no room for the history
    */
-  public static Forecast run(Scenario scenario, Consumer<Forecast.Day> progress) {
+  public static OfficeForecast run(Scenario scenario, Consumer<OfficeForecast.Day> progress) {
     return new OfficeModel(scenario).run((day, _) -> progress.accept(day));
   }
 
   /** The same, and tells of each day's evening too. */
-  public static Forecast run(
-      Scenario scenario, BiConsumer<Forecast.Day, Supplier<Evening>> progress) {
+  public static OfficeForecast run(
+      Scenario scenario, BiConsumer<OfficeForecast.Day, Supplier<Evening>> progress) {
     return new OfficeModel(scenario).run(progress);
   }
 
-  private Forecast run(BiConsumer<Forecast.Day, Supplier<Evening>> progress) {
-    office.desks.forEach(Desk::arrive);
+  private OfficeForecast run(BiConsumer<OfficeForecast.Day, Supplier<Evening>> progress) {
+    office.desks.forEach(StoragePc::arrive);
     new Absences(timeline, scenario.routine(), office.desks).start(scenario.trace());
     runUntil(Clock.NOON);
     store.put("/claims/history", scenario.storedHistoryBytes());
     measureHourly();
-    var days = new ArrayList<Forecast.Day>();
+    var days = new ArrayList<OfficeForecast.Day>();
     long lost = 0;
     for (int day = 0; day < scenario.nights(); day++) {
       days.add(live(day));
@@ -69,10 +69,10 @@ public final class OfficeModel {
       progress.accept(days.getLast(), () -> evening(today));
       lost = Math.max(lost, store.lost());
     }
-    return new Forecast(days, lost + office.violations);
+    return new OfficeForecast(days, lost + office.violations);
   }
 
-  private Forecast.Day live(int day) {
+  private OfficeForecast.Day live(int day) {
     office.copyBytes = 0;
     office.parityBytes = 0;
     office.rebuildBytes = 0;
@@ -84,7 +84,7 @@ public final class OfficeModel {
     runUntil(start);
     List<ObjectRef> input = input();
     holders = office.holders(input);
-    KeptRuns.Reuse reuse = kept == null ? KeptRuns.Reuse.NONE : kept.tonight();
+    KeptFiles.Reuse reuse = kept == null ? KeptFiles.Reuse.NONE : kept.tonight();
     List<ObjectRef> read =
         Stream.concat(input.stream().skip(reuse.claims()), reuse.runs().stream()).toList();
     // A job pins all its input, whether or not it maps it.
@@ -101,7 +101,7 @@ public final class OfficeModel {
     long beforeMorning = office.backgroundBytes();
     runUntil((day + 1) * DAY + Clock.NOON);
     long fullest = office.desks.stream().mapToLong(store::usedBytes).max().orElseThrow();
-    return new Forecast.Day(
+    return new OfficeForecast.Day(
         onTime,
         (double) jobMillis / HOUR,
         job.bottleneck(),

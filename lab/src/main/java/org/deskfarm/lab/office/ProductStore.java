@@ -3,8 +3,8 @@ package org.deskfarm.lab.office;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.deskfarm.core.store.Catalogue;
-import org.deskfarm.core.store.StoreLeader;
+import org.deskfarm.core.store.leader.StoreLeader;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
@@ -24,12 +24,12 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 
 /** Writes the history, each day's claims and each night's output, where the store places them. */
-final class ProductStore implements Store {
+final class ProductStore implements ModelledStore {
   private static final int NARROW_GROUP = 12;
 
   private static final String OUTPUT = "/risk";
 
-  private final Office office;
+  private final StorageOffice office;
   private final Catalogue catalogue;
   private final Scenario scenario;
 
@@ -40,7 +40,7 @@ final class ProductStore implements Store {
 
   private List<ObjectRef> output = List.of();
 
-  ProductStore(Office office, Scenario scenario) {
+  ProductStore(StorageOffice office, Scenario scenario) {
     this.office = office;
     this.scenario = scenario;
     catalogue = office.coordinator.catalogue;
@@ -124,7 +124,7 @@ final class ProductStore implements Store {
   }
 
   @Override
-  public List<Desk> presentHolders(ObjectRef chunk) {
+  public List<StoragePc> presentHolders(ObjectRef chunk) {
     return office.coordinator.store.presentHolders(chunk.getId()).stream()
         .map(holder -> office.holder(holder.name(), chunk.getId()))
         .toList();
@@ -134,19 +134,19 @@ final class ProductStore implements Store {
   public boolean rebuildsOn(int floor, ObjectRef chunk) {
     // The scheduler reads a wide group only with slots that would idle, which is not modelled.
     Locations found =
-        office.coordinator.store.recipesOn(List.of(chunk.getId()), Desk.floorName(floor));
+        office.coordinator.store.recipesOn(List.of(chunk.getId()), StoragePc.floorName(floor));
     return found.getLocationsCount() > 0
         && found.getLocations(0).getRecipe().getTermsCount() <= NARROW_GROUP;
   }
 
   @Override
-  public List<Desk> rebuild(ObjectRef chunk, Desk reader) {
+  public List<StoragePc> rebuild(ObjectRef chunk, StoragePc reader) {
     StoreLeader leader = office.coordinator.store;
     if (!leader.readable(chunk.getId())) {
       return List.of();
     }
     List<Long> wanted = List.of(chunk.getId());
-    String floor = Desk.floorName(reader.floor);
+    String floor = StoragePc.floorName(reader.floor);
     Locations found =
         rebuildsOn(reader.floor, chunk)
             ? leader.recipesOn(wanted, floor)
@@ -156,7 +156,7 @@ final class ProductStore implements Store {
   }
 
   @Override
-  public long usedBytes(Desk desk) {
+  public long usedBytes(StoragePc desk) {
     return desk.usedBytes();
   }
 
@@ -191,7 +191,7 @@ final class ProductStore implements Store {
     for (int i = 0; i < scenario.chunksIn(storedBytes); i++) {
       var place = Place.newBuilder();
       if (byBand) {
-        place.setFloor(Desk.floorName(i % 2));
+        place.setFloor(StoragePc.floorName(i % 2));
       }
       var object = ObjectRef.newBuilder().setId(ObjectIds.first(lease) + i);
       written.add(write(object.setSize(scenario.chunkBytesIn(storedBytes)).build(), place));
@@ -204,7 +204,7 @@ final class ProductStore implements Store {
     var placements = ask(StoreRequest.newBuilder().setPlace(place)).getPlacements();
     var stored = StoredObject.newBuilder().setObject(object);
     for (Contact target : placements.getPlacements(0).getTargetsList()) {
-      Desk desk = office.desk(target.getName());
+      StoragePc desk = office.desk(target.getName());
       if (desk.present() && desk.write(object)) {
         desk.beat();
         stored.addCopies(desk.copy());

@@ -17,12 +17,12 @@ final class Reduces {
 
   private static final class Range {
     final double inputBytes;
-    Desk home;
+    StoragePc home;
     long session;
     double fetchingSeconds;
     double bytesLeft;
 
-    Range(double inputBytes, Desk home) {
+    Range(double inputBytes, StoragePc home) {
       this.inputBytes = inputBytes;
       this.home = home;
       session = home.session();
@@ -32,10 +32,10 @@ final class Reduces {
 
   private final JobPlan plan;
   private final Hardware hardware;
-  private final Supplier<Desk> anyWorker;
+  private final Supplier<StoragePc> anyWorker;
   private final List<Range> ranges = new ArrayList<>();
 
-  Reduces(JobPlan plan, Hardware hardware, Supplier<Desk> anyWorker) {
+  Reduces(JobPlan plan, Hardware hardware, Supplier<StoragePc> anyWorker) {
     this.plan = plan;
     this.hardware = hardware;
     this.anyWorker = anyWorker;
@@ -61,7 +61,7 @@ final class Reduces {
     for (Range range : ranges) {
       range.fetchingSeconds -= seconds;
       if (range.home.session() != range.session || !range.home.present()) {
-        Desk next = anyWorker.get();
+        StoragePc next = anyWorker.get();
         double gathered = next.present() ? range.inputBytes * SHUFFLE * mapped : 0;
         lost += gathered;
         range.home = next;

@@ -15,10 +15,10 @@ final class ContentTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void aPutIsKnownByItsBytesAndAnyChangeIsCaught(int put, @TempDir Path folder) throws IOException {
-    Content.write(put, folder.resolve("put"));
-    assertThat(Content.identify(folder.resolve("put")).detail()).isEqualTo("put " + put);
+    NumberedRecords.write(put, folder.resolve("put"));
+    assertThat(NumberedRecords.identify(folder.resolve("put")).detail()).isEqualTo("put " + put);
 
-    Map<String, String> files = Content.files(put);
+    Map<String, String> files = NumberedRecords.files(put);
     for (String name : files.keySet()) {
       assertWrong(files, name, text -> text.substring(0, text.length() - 1), "promise 1");
       assertWrong(files, name, text -> text.replaceFirst("record", "recorD"), "promise 1");
@@ -29,11 +29,11 @@ final class ContentTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void anOutputNeedsEveryPartAndEachRecordOnce(int put) {
-    String records = String.join("", Content.files(put).values());
+    String records = String.join("", NumberedRecords.files(put).values());
     String first = records.substring(0, records.indexOf('\n') + 1);
     String rest = records.substring(first.length());
     var output = Map.of("_SUCCESS", "", "part-00000.7", rest, "part-00001.7", first);
-    assertThat(Content.identify(output).detail()).isEqualTo("job 7 of put " + put);
+    assertThat(NumberedRecords.identify(output).detail()).isEqualTo("job 7 of put " + put);
 
     assertWrong(output, "part-00000.7", text -> text + first, "each record once");
     assertWrong(output, "part-00001.7", _ -> "", "promise");
@@ -46,7 +46,7 @@ final class ContentTest {
       Map<String, String> files, String name, UnaryOperator<String> change, String said) {
     var doctored = new TreeMap<>(files);
     doctored.compute(name, (_, text) -> change.apply(text));
-    Answer answer = Content.identify(doctored);
+    Answer answer = NumberedRecords.identify(doctored);
     assertThat(answer.kind()).isEqualTo(Answer.Kind.WRONG);
     assertThat(answer.detail()).contains(said);
   }

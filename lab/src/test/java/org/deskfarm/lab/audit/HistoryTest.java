@@ -21,118 +21,118 @@ final class HistoryTest {
 
   @Test
   void overlappingCallsMayTakeEffectInEitherOrder() {
-    add(0, 10, new Call.Put("a", 1), EXISTS);
-    add(1, 9, new Call.Put("a", 2), DONE);
-    add(2, 8, new Call.Get("a"), NOT_FOUND);
-    add(11, 12, new Call.Get("a"), read(2, 0));
+    add(0, 10, new ShelfCall.Put("a", 1), EXISTS);
+    add(1, 9, new ShelfCall.Put("a", 2), DONE);
+    add(2, 8, new ShelfCall.Get("a"), NOT_FOUND);
+    add(11, 12, new ShelfCall.Get("a"), read(2, 0));
     assertSound();
   }
 
   @Test
   void aLostPutIsCaught() {
-    add(0, 1, new Call.Put("a", 1), DONE);
-    assertCaughtBy(2, 3, new Call.Get("a"), NOT_FOUND);
+    add(0, 1, new ShelfCall.Put("a", 1), DONE);
+    assertCaughtBy(2, 3, new ShelfCall.Get("a"), NOT_FOUND);
   }
 
   @Test
   void aLossIsCaughtThoughTheFileIsThenRemoved() {
-    add(0, 1, new Call.Put("a", 1), DONE);
-    add(2, 3, new Call.Get("a"), Answer.failed(new IOException("its holders are absent")));
-    add(6, 7, new Call.Remove("a"), DONE);
+    add(0, 1, new ShelfCall.Put("a", 1), DONE);
+    add(2, 3, new ShelfCall.Get("a"), Answer.failed(new IOException("its holders are absent")));
+    add(6, 7, new ShelfCall.Remove("a"), DONE);
     assertSound();
-    add(4, 5, new Call.Get("a"), Answer.failed(new ChunkLost("no sound copy")));
+    add(4, 5, new ShelfCall.Get("a"), Answer.failed(new ChunkLost("no sound copy")));
     assertThat(history.violations(true)).singleElement().asString().contains("no sound copy");
   }
 
   @Test
   void twoWinnersOfOneNameAreCaught() {
-    add(0, 5, new Call.Put("a", 1), DONE);
-    assertCaughtBy(0, 5, new Call.Put("a", 2), DONE);
+    add(0, 5, new ShelfCall.Put("a", 1), DONE);
+    assertCaughtBy(0, 5, new ShelfCall.Put("a", 2), DONE);
   }
 
   @Test
   void aStaleReadIsCaught() {
-    add(0, 1, new Call.Put("a", 1), DONE);
-    add(2, 3, new Call.Remove("a"), DONE);
-    add(4, 5, new Call.Put("a", 2), DONE);
-    assertCaughtBy(6, 7, new Call.Get("a"), read(1, 0));
+    add(0, 1, new ShelfCall.Put("a", 1), DONE);
+    add(2, 3, new ShelfCall.Remove("a"), DONE);
+    add(4, 5, new ShelfCall.Put("a", 2), DONE);
+    assertCaughtBy(6, 7, new ShelfCall.Get("a"), read(1, 0));
   }
 
   @Test
   void aMoveInTwoStepsIsCaught() {
-    add(0, 1, new Call.Put("a", 1), DONE);
-    add(2, 9, new Call.Move("a", "b"), DONE);
-    assertCaughtBy(3, 4, new Call.ListNames(), Answer.found(List.of("a", "b")));
+    add(0, 1, new ShelfCall.Put("a", 1), DONE);
+    add(2, 9, new ShelfCall.Move("a", "b"), DONE);
+    assertCaughtBy(3, 4, new ShelfCall.ListNames(), Answer.found(List.of("a", "b")));
   }
 
   @Test
   void aRepeatedRequestThatIsAppliedTwiceIsCaught() {
-    add(0, 1, new Call.Put("a", 1), DONE);
-    add(2, 3, new Call.Remove("a"), UNKNOWN);
-    add(4, 5, new Call.Put("a", 2), DONE);
-    assertCaughtBy(6, 7, new Call.Get("a"), NOT_FOUND);
+    add(0, 1, new ShelfCall.Put("a", 1), DONE);
+    add(2, 3, new ShelfCall.Remove("a"), UNKNOWN);
+    add(4, 5, new ShelfCall.Put("a", 2), DONE);
+    assertCaughtBy(6, 7, new ShelfCall.Get("a"), NOT_FOUND);
   }
 
   @Test
   void aRefusedPutThatLeftANameIsCaught() {
-    add(0, 1, new Call.Put("a", 1), FAILED);
-    assertCaughtBy(2, 3, new Call.Get("a"), read(1, 0));
+    add(0, 1, new ShelfCall.Put("a", 1), FAILED);
+    assertCaughtBy(2, 3, new ShelfCall.Get("a"), read(1, 0));
   }
 
   @Test
   void anUnansweredPutMayLandLateOrNeverButCannotBeUndone() {
-    add(0, 1, new Call.Put("a", 1), UNKNOWN);
-    add(2, 3, new Call.Get("a"), NOT_FOUND);
+    add(0, 1, new ShelfCall.Put("a", 1), UNKNOWN);
+    add(2, 3, new ShelfCall.Get("a"), NOT_FOUND);
     assertSound();
-    add(4, 5, new Call.Get("a"), read(1, 0));
-    assertCaughtBy(6, 7, new Call.Get("a"), NOT_FOUND);
+    add(4, 5, new ShelfCall.Get("a"), read(1, 0));
+    assertCaughtBy(6, 7, new ShelfCall.Get("a"), NOT_FOUND);
   }
 
   @Test
   void anUnansweredPutCannotLandBeforeItWasSent() {
-    add(2, 3, new Call.Put("a", 1), UNKNOWN);
-    assertCaughtBy(0, 1, new Call.Get("a"), read(1, 0));
+    add(2, 3, new ShelfCall.Put("a", 1), UNKNOWN);
+    assertCaughtBy(0, 1, new ShelfCall.Get("a"), read(1, 0));
   }
 
   @Test
   void aJobReadsItsInputAsItWasAtSubmit() {
-    add(0, 1, new Call.Put("a", 1), DONE);
-    add(2, 3, new Call.Submit(9, "a", "b", false), DONE);
-    add(4, 5, new Call.Remove("a"), DONE);
-    add(6, 7, new Call.Put("a", 2), DONE);
-    add(2, 8, new Call.Finish(9, "b", true), DONE);
-    assertCaughtBy(9, 10, new Call.Get("b"), read(2, 9));
+    add(0, 1, new ShelfCall.Put("a", 1), DONE);
+    add(2, 3, new ShelfCall.Submit(9, "a", "b", false), DONE);
+    add(4, 5, new ShelfCall.Remove("a"), DONE);
+    add(6, 7, new ShelfCall.Put("a", 2), DONE);
+    add(2, 8, new ShelfCall.Finish(9, "b", true), DONE);
+    assertCaughtBy(9, 10, new ShelfCall.Get("b"), read(2, 9));
   }
 
   @Test
   void aPutOntoAReservedOutputIsCaught() {
-    add(0, 1, new Call.Put("a", 1), DONE);
-    add(2, 3, new Call.Submit(9, "a", "b", false), DONE);
-    add(2, 8, new Call.Finish(9, "b", true), DONE);
-    assertCaughtBy(4, 5, new Call.Put("b", 2), DONE);
+    add(0, 1, new ShelfCall.Put("a", 1), DONE);
+    add(2, 3, new ShelfCall.Submit(9, "a", "b", false), DONE);
+    add(2, 8, new ShelfCall.Finish(9, "b", true), DONE);
+    assertCaughtBy(4, 5, new ShelfCall.Put("b", 2), DONE);
   }
 
   @Test
   void aReplacementThatLeavesAGapIsCaught() {
-    add(0, 1, new Call.Put("a", 1), DONE);
-    add(2, 3, new Call.Submit(8, "a", "b", false), DONE);
-    add(2, 4, new Call.Finish(8, "b", true), DONE);
-    add(5, 6, new Call.Submit(9, "a", "b", true), DONE);
-    add(5, 11, new Call.Finish(9, "b", true), DONE);
-    assertCaughtBy(7, 8, new Call.Get("b"), NOT_FOUND);
+    add(0, 1, new ShelfCall.Put("a", 1), DONE);
+    add(2, 3, new ShelfCall.Submit(8, "a", "b", false), DONE);
+    add(2, 4, new ShelfCall.Finish(8, "b", true), DONE);
+    add(5, 6, new ShelfCall.Submit(9, "a", "b", true), DONE);
+    add(5, 11, new ShelfCall.Finish(9, "b", true), DONE);
+    assertCaughtBy(7, 8, new ShelfCall.Get("b"), NOT_FOUND);
   }
 
   @Test
   void theOutputOfACancelledJobIsCaught() {
-    add(0, 1, new Call.Put("a", 1), DONE);
-    add(2, 3, new Call.Submit(9, "a", "b", false), DONE);
-    add(2, 8, new Call.Finish(9, "b", false), DONE);
-    assertCaughtBy(4, 5, new Call.Get("b"), read(1, 9));
+    add(0, 1, new ShelfCall.Put("a", 1), DONE);
+    add(2, 3, new ShelfCall.Submit(9, "a", "b", false), DONE);
+    add(2, 8, new ShelfCall.Finish(9, "b", false), DONE);
+    assertCaughtBy(4, 5, new ShelfCall.Get("b"), read(1, 9));
   }
 
   @Test
   void wrongBytesAreReportedAsTheyWereDescribed() {
-    add(0, 1, new Call.Get("a"), Answer.wrong("promise 1: other bytes"));
+    add(0, 1, new ShelfCall.Get("a"), Answer.wrong("promise 1: other bytes"));
     assertThat(history.violations(true)).singleElement().asString().contains("other bytes");
   }
 
@@ -157,7 +157,7 @@ final class HistoryTest {
       assertThat(Linearizer.objection(operations)).as("seed %d", seed).isEmpty();
 
       // The first put was removed for good, long before this.
-      operations.add(new Operation(0, 0, 2_000, 2_001, new Call.Get("a"), read(1, 0)));
+      operations.add(new Operation(0, 0, 2_000, 2_001, new ShelfCall.Get("a"), read(1, 0)));
       assertThat(Linearizer.objection(operations).orElse("")).contains("not linearizable");
     }
   }
@@ -165,18 +165,18 @@ final class HistoryTest {
   /** Calls take effect ten ticks apart, and each overlaps several others. */
   private static List<Operation> randomHistory(SplittableRandom random) {
     List<Operation> operations = new ArrayList<>();
-    operations.add(new Operation(0, 0, 0, 1, new Call.Put("a", 1), DONE));
-    operations.add(new Operation(0, 0, 2, 3, new Call.Remove("a"), DONE));
+    operations.add(new Operation(0, 0, 0, 1, new ShelfCall.Put("a", 1), DONE));
+    operations.add(new Operation(0, 0, 2, 3, new ShelfCall.Remove("a"), DONE));
     Shelf shelf = Shelf.EMPTY;
     for (int at = 100; at < 4_000; at += 10) {
       String name = Shelf.NAMES.get(random.nextInt(3));
-      Call call =
+      ShelfCall call =
           switch (random.nextInt(5)) {
-            case 0 -> new Call.Put(name, at);
-            case 1 -> new Call.Move(name, Shelf.NAMES.get(random.nextInt(3)));
-            case 2 -> new Call.Remove(name);
-            case 3 -> new Call.ListNames();
-            default -> new Call.Get(name);
+            case 0 -> new ShelfCall.Put(name, at);
+            case 1 -> new ShelfCall.Move(name, Shelf.NAMES.get(random.nextInt(3)));
+            case 2 -> new ShelfCall.Remove(name);
+            case 3 -> new ShelfCall.ListNames();
+            default -> new ShelfCall.Get(name);
           };
       Shelf.Step step = shelf.apply(call);
       boolean answered = random.nextInt(40) > 0;
@@ -190,7 +190,7 @@ final class HistoryTest {
     return operations;
   }
 
-  private void assertCaughtBy(long start, long end, Call call, Answer answer) {
+  private void assertCaughtBy(long start, long end, ShelfCall call, Answer answer) {
     assertSound();
     add(start, end, call, answer);
     assertThat(history.violations(true)).singleElement().asString().contains("not linearizable");
@@ -200,11 +200,11 @@ final class HistoryTest {
     assertThat(history.violations(true)).isEmpty();
   }
 
-  private void add(long start, long end, Call call, Answer answer) {
+  private void add(long start, long end, ShelfCall call, Answer answer) {
     history.operations.add(new Operation(0, 0, start, end, call, answer));
   }
 
   private static Answer read(int put, int job) {
-    return Answer.found(new Content(put, job));
+    return Answer.found(new NumberedRecords(put, job));
   }
 }

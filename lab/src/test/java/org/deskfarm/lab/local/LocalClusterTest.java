@@ -30,12 +30,12 @@ class LocalClusterTest {
   private static final Shape THREE = new Shape(3, 2, 1);
 
   @TempDir private Path temporary;
-  private Layout layout;
+  private ClusterFolders layout;
   private LocalCluster cluster;
 
   @BeforeEach
   void name() throws IOException {
-    layout = new Layout(temporary.resolve("the office"));
+    layout = new ClusterFolders(temporary.resolve("the office"));
     cluster = new LocalCluster(layout.root(), _ -> {});
   }
 

@@ -16,8 +16,8 @@ class FlowsTest {
   void whatOneFlowCannotUseGoesToAnother() {
     var wide = new Resource(100);
     var narrow = new Resource(20);
-    start("held", new Demand().add(wide, 400).add(narrow, 400));
-    start("free", new Demand().add(wide, 800));
+    start("held", new ResourceDemand().add(wide, 400).add(narrow, 400));
+    start("free", new ResourceDemand().add(wide, 800));
 
     timeline.runFor(30_000);
 
@@ -27,8 +27,8 @@ class FlowsTest {
   @Test
   void aFlowFailsWithAnyOfItsResources() {
     var disk = new Resource(100);
-    start("copy", new Demand().add(disk, 1_000));
-    start("paced", new Demand().lasting(5));
+    start("copy", new ResourceDemand().add(disk, 1_000));
+    start("paced", new ResourceDemand().lasting(5));
     timeline.after(3_000, () -> disk.down = true);
 
     timeline.runFor(30_000);
@@ -36,7 +36,7 @@ class FlowsTest {
     assertThat(outcomes).containsExactly("copy failed at 3", "paced finished at 5");
   }
 
-  private void start(String name, Demand demand) {
+  private void start(String name, ResourceDemand demand) {
     flows.start(demand, () -> note(name + " finished"), () -> note(name + " failed"));
   }
 

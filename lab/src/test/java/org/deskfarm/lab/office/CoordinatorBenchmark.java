@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.Supplier;
-import org.deskfarm.core.store.Catalogue;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.GroupFact;
 import org.deskfarm.format.wire.ObjectRef;
@@ -38,7 +38,7 @@ class CoordinatorBenchmark {
           new Scenario.Job(DATA, 11, Scenario.Start.COLD, 0, 0),
           1,
           1);
-  private final Office office = new Office(scenario);
+  private final StorageOffice office = new StorageOffice(scenario);
   private final ModelCoordinator coordinator = office.coordinator;
 
   @Test
@@ -68,7 +68,7 @@ class CoordinatorBenchmark {
 
   /** Parity is handed out as if it had been built, which would take the model a long while. */
   private void fill() throws IOException {
-    office.desks.forEach(Desk::arrive);
+    office.desks.forEach(StoragePc::arrive);
     office.timeline.runFor(1);
     var store = new ProductStore(office, scenario);
     for (int put = 0; put < 100; put++) {

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.local.Trace.Event;
-import org.deskfarm.lab.office.Forecast.Day;
+import org.deskfarm.lab.office.OfficeForecast.Day;
 import org.deskfarm.lab.office.Scenario.Policy;
 import org.deskfarm.lab.office.Scenario.Routine;
 import org.deskfarm.lab.office.Scenario.Start;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.lab.local.Trace;
-import org.deskfarm.lab.office.Forecast.Day;
+import org.deskfarm.lab.office.OfficeForecast.Day;
 import org.deskfarm.lab.office.Scenario.Policy;
 import org.deskfarm.lab.office.Scenario.Routine;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,7 @@ class OfficeModelTest {
   @ParameterizedTest
   @EnumSource(Routine.class)
   void dataPutAtNoonIsReadEachNightWithinSixCopies(Routine routine) {
-    Forecast forecast = run(routine, 2, DATA, TRUNK);
+    OfficeForecast forecast = run(routine, 2, DATA, TRUNK);
     assertThat(forecast.nightsOnTime()).isEqualTo(2);
     assertThat(forecast.violations()).isZero();
     assertThat(forecast.copies()).isBetween(4.0, 6.0);
@@ -27,7 +27,7 @@ class OfficeModelTest {
 
   @Test
   void keptStateShortensEveryNightButTheFirst() {
-    Forecast kept =
+    OfficeForecast kept =
         run(
             Policy.DESKFARM,
             Routine.SAME,
@@ -70,9 +70,9 @@ class OfficeModelTest {
 
   @Test
   void copyingAloneMakesAMorningStormOrFillsTheDisks() {
-    Forecast product = run(Routine.BUSY, 2, DATA, TRUNK);
-    Forecast trimming = run(Policy.HDFS, Routine.BUSY, 2, DATA, TRUNK);
-    Forecast keeping = run(Policy.CARBONITE, Routine.BUSY, 2, DATA, TRUNK);
+    OfficeForecast product = run(Routine.BUSY, 2, DATA, TRUNK);
+    OfficeForecast trimming = run(Policy.HDFS, Routine.BUSY, 2, DATA, TRUNK);
+    OfficeForecast keeping = run(Policy.CARBONITE, Routine.BUSY, 2, DATA, TRUNK);
 
     assertThat(trimming.days().getLast().morningBytes())
         .isGreaterThan(3 * product.days().getLast().morningBytes());
@@ -80,16 +80,17 @@ class OfficeModelTest {
     assertThat(keeping.copies()).isGreaterThan(1.25 * product.copies());
   }
 
-  private static Forecast run(Routine routine, int nights, long reads, long trunk) {
+  private static OfficeForecast run(Routine routine, int nights, long reads, long trunk) {
     return run(Policy.DESKFARM, routine, nights, reads, trunk);
   }
 
-  private static Forecast run(Policy policy, Routine routine, int nights, long reads, long trunk) {
+  private static OfficeForecast run(
+      Policy policy, Routine routine, int nights, long reads, long trunk) {
     return run(
         policy, routine, nights, trunk, new Scenario.Job(reads, 11, Scenario.Start.COLD, 0, 0));
   }
 
-  private static Forecast run(
+  private static OfficeForecast run(
       Policy policy, Routine routine, int nights, long trunk, Scenario.Job job) {
     var hardware =
         new Hardware(

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
-import org.deskfarm.core.seats.Survey;
+import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.seats.Survey;
+import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.seats.Recovery.Outcome;
-import org.deskfarm.core.seats.Survey;
+import org.deskfarm.core.quorum.recovery.Recovery.Outcome;
+import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Seating;

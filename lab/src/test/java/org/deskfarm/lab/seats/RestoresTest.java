@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import org.deskfarm.core.seats.Survey;
+import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.lab.sim.VirtualNetwork;

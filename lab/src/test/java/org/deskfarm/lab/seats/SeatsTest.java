@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.seats.QuorumStatus;
+import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;

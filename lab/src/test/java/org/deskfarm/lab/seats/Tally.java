@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.seats.Replica;
-import org.deskfarm.core.seats.Stake;
+import org.deskfarm.core.quorum.log.DurabilityLevel;
+import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobState;
@@ -169,7 +169,7 @@ final class Tally implements Replica {
           log.read(
               () ->
                   log.whenKept(
-                      Stake.of(message.getRequest(), COMMITTED),
+                      DurabilityLevel.of(message.getRequest(), COMMITTED),
                       () -> answer.accept(COMMITTED.toBuilder())));
         } else {
           var record = LogRecord.newBuilder().setRequest(id).setTimeMillis(loop.wallClock());
@@ -177,7 +177,7 @@ final class Tally implements Replica {
               record.build(),
               reply ->
                   log.whenKept(
-                      Stake.of(message.getRequest(), reply),
+                      DurabilityLevel.of(message.getRequest(), reply),
                       () -> answer.accept(reply.toBuilder())));
         }
       }

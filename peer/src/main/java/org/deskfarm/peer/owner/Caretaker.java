@@ -8,8 +8,8 @@ import java.util.OptionalInt;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.PolicyFile;
-import org.deskfarm.peer.Main;
 import org.deskfarm.peer.Peer;
+import org.deskfarm.peer.PeerMain;
 import org.deskfarm.peer.owner.Lookout.Duty;
 import org.deskfarm.peer.owner.Lookout.Verdict;
 import org.slf4j.Logger;
@@ -54,7 +54,7 @@ public final class Caretaker {
     }
     OwnerPolicy policy = OwnerPolicy.read(folder);
     if (!policy.owned()) {
-      Main.start(
+      PeerMain.start(
           folder,
           new Peer.Limits(config.slots(), policy.memoryAllowanceBytes(), false),
           Wakefulness.ofThisPc());
@@ -66,7 +66,7 @@ public final class Caretaker {
       stopped = caretaker.doDuty();
     } while (stopped.isEmpty());
     log.error("The peer stopped with status {}", stopped.getAsInt());
-    return stopped.getAsInt() == Main.REVOKED ? Main.REVOKED : 1;
+    return stopped.getAsInt() == PeerMain.REVOKED ? PeerMain.REVOKED : 1;
   }
 
   /** Returns when the duty has changed, or with the peer's exit status if it stopped by itself. */

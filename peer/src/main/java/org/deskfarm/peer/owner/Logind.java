@@ -40,9 +40,9 @@ final class Logind {
         throw new TimeoutException();
       }
       question = asker.submit(this::ask);
-      return question.get(Probe.LIMIT_MILLIS, MILLISECONDS);
+      return question.get(CommandResult.LIMIT_MILLIS, MILLISECONDS);
     } catch (TimeoutException e) {
-      throw new IOException("logind gave no answer in " + Probe.LIMIT_MILLIS + " ms", e);
+      throw new IOException("logind gave no answer in " + CommandResult.LIMIT_MILLIS + " ms", e);
     } catch (ExecutionException e) {
       String cause = requireNonNull(e.getCause()).getMessage();
       throw new IOException("logind can't be asked at " + address + ": " + cause, e);

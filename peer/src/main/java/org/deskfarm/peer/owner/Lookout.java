@@ -55,7 +55,7 @@ final class Lookout {
     if (policy.command().isEmpty()) {
       return desk.unattended();
     }
-    Probe probe = Probe.run(policy.command());
+    CommandResult probe = CommandResult.run(policy.command());
     if (probe.status() != 0 && probe.status() != 1) {
       throw new IOException("owner_command ended with " + probe.status() + " " + probe.output());
     }

@@ -12,8 +12,8 @@ import java.util.List;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessTree;
-import org.deskfarm.peer.Main;
 import org.deskfarm.peer.Peer;
+import org.deskfarm.peer.PeerMain;
 import org.deskfarm.peer.owner.Lookout.Duty;
 import org.deskfarm.peer.tasks.PieceMemory;
 
@@ -30,7 +30,7 @@ public final class Shift {
     var limits =
         new Peer.Limits(Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]), true);
     // An owner who is at the PC decides when it sleeps.
-    Main.start(
+    PeerMain.start(
         Path.of(arguments[0]), limits, limits.slots() > 0 ? Wakefulness.ofThisPc() : () -> {});
     System.in.transferTo(OutputStream.nullOutputStream());
     System.exit(0);

@@ -11,7 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Checksummed;
-import org.deskfarm.core.seats.Positions;
+import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.format.wire.LogBookmark;
 import org.deskfarm.format.wire.Position;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ public final class Bookmark {
   private static final Path NOWHERE = Path.of("");
 
   private final Path path;
-  private final Hardware hardware;
+  private final MachineIdentity hardware;
   private final LogBookmark.Builder written = LogBookmark.newBuilder().setVersion(VERSION);
 
   /** Unlike a channel, it outlasts an interrupt. */
@@ -45,7 +45,7 @@ public final class Bookmark {
   /** Until it has been moved, it goes on saying what it said when it was found. */
   private boolean following;
 
-  Bookmark(Path path, Hardware hardware) {
+  Bookmark(Path path, MachineIdentity hardware) {
     this.path = path;
     this.hardware = hardware;
     name = path.toAbsolutePath().normalize().toString();
@@ -53,12 +53,13 @@ public final class Bookmark {
 
   public static Bookmark of(Path caches, String cluster, String peer) {
     return new Bookmark(
-        caches.resolve("deskfarm-bookmarks").resolve(cluster + "-" + peer), Hardware.ofThisPc());
+        caches.resolve("deskfarm-bookmarks").resolve(cluster + "-" + peer),
+        MachineIdentity.ofThisPc());
   }
 
   /** For a run that must not tie the log to its cache folder. */
   public static Bookmark none() {
-    return new Bookmark(NOWHERE, Hardware.ofThisPc());
+    return new Bookmark(NOWHERE, MachineIdentity.ofThisPc());
   }
 
   /** Backups tend to leave these out. */

@@ -17,7 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
-import org.deskfarm.core.seats.SeatDisk.Condition;
+import org.deskfarm.core.quorum.log.SeatDisk.Condition;
 import org.deskfarm.format.wire.FileIdentity;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.net.FolderSync;

@@ -12,7 +12,7 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.transfer.Fetched;
-import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.Transfers;
 
 /** Makes a task's chunks of input or code local. */
@@ -34,13 +34,13 @@ final class ChunkFetcher {
   List<Extent> fetch(Stream<Chunk> chunks, Locations recipes, Path folder, LongConsumer progress)
       throws IOException, InterruptedException, OutOfReach {
     List<Long> objects = chunks.map(chunk -> chunk.getObject().getId()).distinct().toList();
-    return fetch(objects, Piece::ofChunk, recipes, folder, progress);
+    return fetch(objects, ObjectSlice::ofChunk, recipes, folder, progress);
   }
 
   /** The same piece of each of any stored objects. */
   List<Extent> fetch(
       List<Long> objects,
-      Function<Long, Piece> pieceOf,
+      Function<Long, ObjectSlice> pieceOf,
       Locations recipes,
       Path folder,
       LongConsumer progress)

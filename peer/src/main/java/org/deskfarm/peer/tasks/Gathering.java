@@ -23,7 +23,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
-import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
@@ -33,7 +33,7 @@ import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.net.BulkStream;
 import org.deskfarm.net.PooledThread;
-import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.RunReader;
 import org.deskfarm.transfer.Transfers;
 import org.jspecify.annotations.Nullable;
@@ -257,13 +257,13 @@ final class Gathering implements AutoCloseable {
 
   private void read(FetchPlanner.Read read) {
     Map<Long, FetchPlanner.Want> wants = new HashMap<>();
-    Map<Long, List<Piece>> pieces = new LinkedHashMap<>();
+    Map<Long, List<ObjectSlice>> pieces = new LinkedHashMap<>();
     for (FetchPlanner.Want want : read.wants) {
       wants.put(want.object(), want);
       pieces.put(
           want.object(),
           want.ranges().stream()
-              .map(range -> Piece.ofSection(want.object(), range - band.getFirstRange()))
+              .map(range -> ObjectSlice.ofSection(want.object(), range - band.getFirstRange()))
               .toList());
     }
     var unreported = new AtomicLong();
@@ -308,10 +308,10 @@ final class Gathering implements AutoCloseable {
   private void arrived(
       FetchPlanner.Read read,
       FetchPlanner.Want want,
-      List<Piece> pieces,
-      Map<Piece, Extent> found) {
+      List<ObjectSlice> pieces,
+      Map<ObjectSlice, Extent> found) {
     List<Extent> extents = new ArrayList<>();
-    for (Piece piece : pieces) {
+    for (ObjectSlice piece : pieces) {
       Extent.Builder extent = requireNonNull(found.get(piece)).toBuilder();
       extents.add(extent.setSection(piece.first()).setDigest(want.digest()).build());
     }
@@ -327,7 +327,7 @@ final class Gathering implements AutoCloseable {
         });
   }
 
-  private int fileNumber(Piece piece) {
+  private int fileNumber(ObjectSlice piece) {
     return (band.getFirstRange() + piece.first()) % MOST_FILES;
   }
 

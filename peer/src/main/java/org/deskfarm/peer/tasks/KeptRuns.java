@@ -26,7 +26,7 @@ import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
-import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.ObjectSlice;
 
 /** What an attempt of an incremental job does besides: reading the base, folding, and checking. */
 final class KeptRuns {
@@ -57,7 +57,7 @@ final class KeptRuns {
     for (Extent extent :
         fetcher.fetch(
             List.copyOf(digests.keySet()),
-            object -> Piece.ofSection(object, 0),
+            object -> ObjectSlice.ofSection(object, 0),
             Locations.getDefaultInstance(),
             folder,
             progress)) {

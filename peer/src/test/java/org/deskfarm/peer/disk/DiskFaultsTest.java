@@ -22,7 +22,7 @@ import org.deskfarm.format.wire.SealCheck;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.transfer.CopyCheck;
-import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,7 +138,7 @@ class DiskFaultsTest extends OfficeTest {
   @Test
   void aReaderGetsPastCopiesThatOnlyItCanTellAreWrong() throws Exception {
     Sample held = samples.getFirst();
-    Piece piece = held.piece(0);
+    ObjectSlice piece = held.piece(0);
     byte[] other = Sample.of(held.id(), new Random(0), 1000).array();
     ByteBuffer sound = requireNonNull(office.get(piece).found().get(piece));
     for (TestPeer peer : office.peers) {

@@ -38,7 +38,7 @@ import org.deskfarm.net.Authority;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Transport;
 import org.deskfarm.transfer.Fetched;
-import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.Transfers;
 
 /**
@@ -117,11 +117,11 @@ final class Office implements Requests, Closeable {
     return object.getCopiesList().stream().map(Copy::getPeer).toList();
   }
 
-  Fetched<ByteBuffer> get(Piece... pieces) throws IOException, InterruptedException {
+  Fetched<ByteBuffer> get(ObjectSlice... pieces) throws IOException, InterruptedException {
     return client.fetchToMemory(List.of(pieces), Locations.getDefaultInstance(), _ -> {});
   }
 
-  Fetched<Extent> fetch(TestPeer reader, List<Piece> pieces)
+  Fetched<Extent> fetch(TestPeer reader, List<ObjectSlice> pieces)
       throws IOException, InterruptedException {
     Path scratch = Files.createTempDirectory(folder, "scratch");
     return reader

@@ -23,7 +23,7 @@ import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.transfer.CopyCheck;
 import org.deskfarm.transfer.Fetched;
-import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.RunReader;
 import org.deskfarm.transfer.Transfers;
 import org.junit.jupiter.api.Test;
@@ -63,7 +63,7 @@ class ReadingTest extends OfficeTest {
   @Test
   void aFetchOfVeryManyPiecesFromOneHolderIsAskedForInParts() throws Exception {
     open("abba");
-    List<Piece> pieces = new ArrayList<>();
+    List<ObjectSlice> pieces = new ArrayList<>();
     for (int map = 0; map < 3; map++) {
       Sample output = Sample.of(new int[10_000]);
       office.putOn(output, 0, 1, 2);
@@ -99,10 +99,10 @@ class ReadingTest extends OfficeTest {
     office.putOn(told, 0, 1, 2);
     office.requests.set(0);
     Path file = peer(3).fileOf(told.id()).getParent().resolveSibling("gathered");
-    Map<Long, List<Piece>> wanted = new LinkedHashMap<>();
+    Map<Long, List<ObjectSlice>> wanted = new LinkedHashMap<>();
     wanted.put(lacked.id(), List.of(lacked.piece(0)));
     wanted.put(told.id(), List.of(told.piece(0)));
-    Map<Piece, Extent> found = new HashMap<>();
+    Map<ObjectSlice, Extent> found = new HashMap<>();
 
     try (RunReader reader =
         peer(3).storage.transfers(office).runReader(_ -> file, RunReader.Memory.NONE)) {
@@ -244,7 +244,7 @@ class ReadingTest extends OfficeTest {
     office.put(sample);
     peer(3).volume.free.set(TestPeer.RESERVE + 500);
     Path scratch = Files.createDirectory(folder.resolve("pieces"));
-    List<Piece> pieces = List.of(sample.piece(0), sample.piece(1));
+    List<ObjectSlice> pieces = List.of(sample.piece(0), sample.piece(1));
     Transfers transfers = peer(3).storage.transfers(office);
 
     assertThatThrownBy(

@@ -17,7 +17,7 @@ import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.transfer.Fetched;
-import org.deskfarm.transfer.Piece;
+import org.deskfarm.transfer.ObjectSlice;
 
 /** An object of random sections, with what it should read back as. */
 record Sample(ObjectRef ref, ByteBuffer bytes, List<byte[]> sections) {
@@ -54,8 +54,8 @@ record Sample(ObjectRef ref, ByteBuffer bytes, List<byte[]> sections) {
     return array;
   }
 
-  Piece piece(int section) {
-    return Piece.ofSection(id(), section);
+  ObjectSlice piece(int section) {
+    return ObjectSlice.ofSection(id(), section);
   }
 
   void assertInMemory(Fetched<ByteBuffer> fetched, int section) throws IOException {

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.deskfarm.core.seats.SeatDisk;
-import org.deskfarm.core.seats.SeatDisk.Condition;
+import org.deskfarm.core.quorum.log.SeatDisk;
+import org.deskfarm.core.quorum.log.SeatDisk.Condition;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.format.wire.SeatVote;
 import org.deskfarm.testing.KnownBug;
@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BookmarkTest {
   @TempDir Path folder;
   @TempDir Path elsewhere;
-  private Hardware hardware = new Hardware("monday", List.of("card"));
+  private MachineIdentity hardware = new MachineIdentity("monday", List.of("card"));
 
   @BeforeEach
   void begin() throws Exception {
@@ -42,7 +42,7 @@ class BookmarkTest {
   @ValueSource(strings = {"card", "another PC's card"})
   void aLogThatWasMovedIsACopyUntilSomebodySaysSoAndThenNeedsNoNote(String card) throws Exception {
     replaceByCopy(log());
-    hardware = new Hardware("tuesday", List.of(card));
+    hardware = new MachineIdentity("tuesday", List.of(card));
     assertThat(load()).isEqualTo(Condition.COPIED);
 
     SeatFiles.declareMoved(folder);
@@ -117,11 +117,11 @@ class BookmarkTest {
       sync(disk);
     }
 
-    hardware = new Hardware("tuesday", hardware.networkCards());
+    hardware = new MachineIdentity("tuesday", hardware.networkCards());
     Files.write(bookmark(), behind);
     assertThat(load()).isEqualTo(Condition.ORIGINAL);
 
-    hardware = new Hardware("tuesday", List.of());
+    hardware = new MachineIdentity("tuesday", List.of());
     Files.write(bookmark(), behind);
     assertThat(load()).isEqualTo(Condition.INTACT);
 
@@ -276,7 +276,7 @@ class BookmarkTest {
 
   @Test
   void anImageOfTheWholeDiskIsACopyOnAnotherPc() throws Exception {
-    hardware = new Hardware("monday", List.of("another card"));
+    hardware = new MachineIdentity("monday", List.of("another card"));
 
     assertThat(load()).isEqualTo(Condition.COPIED);
   }
@@ -313,7 +313,7 @@ class BookmarkTest {
     }
 
     assertThat(load()).isEqualTo(Condition.COPIED);
-    hardware = new Hardware("tuesday", hardware.networkCards());
+    hardware = new MachineIdentity("tuesday", hardware.networkCards());
     assertThat(load()).isEqualTo(Condition.COPIED);
   }
 

@@ -25,10 +25,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.seats.SeatDisk;
-import org.deskfarm.core.seats.SeatDisk.Condition;
-import org.deskfarm.core.seats.SeatDisk.Contents;
-import org.deskfarm.core.seats.SeatDisk.Stops;
+import org.deskfarm.core.quorum.log.SeatDisk;
+import org.deskfarm.core.quorum.log.SeatDisk.Condition;
+import org.deskfarm.core.quorum.log.SeatDisk.Contents;
+import org.deskfarm.core.quorum.log.SeatDisk.Stops;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
@@ -309,7 +309,7 @@ class SeatFilesTest {
   /** Its folder can't be made. */
   private Bookmark noBookmark() throws IOException {
     Path file = Files.createTempFile(folder, "obstacle", "");
-    return new Bookmark(file.resolve("bookmark"), Hardware.ofThisPc());
+    return new Bookmark(file.resolve("bookmark"), MachineIdentity.ofThisPc());
   }
 
   private Path log() {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.deskfarm.core.jobs.Tasks;
+import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;

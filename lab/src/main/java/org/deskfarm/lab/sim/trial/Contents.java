@@ -39,7 +39,7 @@ final class Contents {
 
   ObjectRef create(long id, long job, Purpose purpose, List<Row> rows) {
     boolean fresh = contents.put(id, new Content(job, purpose, rows)) == null;
-    office.trace.require(fresh, "the id", Trace.object(id), "was used twice");
+    office.trace.require(fresh, "the id", TrialLog.object(id), "was used twice");
     return ObjectRef.newBuilder()
         .setId(id)
         .setSize(100 + (long) RECORD_BYTES * rows.size())
@@ -102,7 +102,7 @@ final class Contents {
 
   /** Destroys every copy, as if each had rotted and its holder had not yet noticed. */
   void destroyEverywhere(long object) {
-    office.trace.note("every copy of", Trace.object(object), "rots");
+    office.trace.note("every copy of", TrialLog.object(object), "rots");
     holders(object).forEach(pc -> rot(pc, object));
   }
 

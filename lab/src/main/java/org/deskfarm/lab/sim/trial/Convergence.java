@@ -60,7 +60,7 @@ final class Convergence {
     return ledger
         .promised()
         .filter(id -> office.contents.copies(id) < 3)
-        .map(id -> Trace.object(id) + " has copies only on " + office.contents.holders(id))
+        .map(id -> TrialLog.object(id) + " has copies only on " + office.contents.holders(id))
         .findFirst()
         .or(this::fsck);
   }
@@ -104,7 +104,7 @@ final class Convergence {
             pc ->
                 pc.disk.objects().stream()
                     .filter(id -> !code.contains(id))
-                    .map(id -> pc + " still holds the garbage " + Trace.object(id)))
+                    .map(id -> pc + " still holds the garbage " + TrialLog.object(id)))
         .findFirst()
         .or(this::stillRunning);
   }

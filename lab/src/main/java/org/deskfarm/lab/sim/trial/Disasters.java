@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.deskfarm.core.seats.Survey.Source;
+import org.deskfarm.core.quorum.recovery.Survey.Source;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.EmptyTrash;
@@ -49,7 +49,7 @@ final class Disasters {
 
   void play() {
     office.runFor(CALM_MILLIS);
-    var faults = new Faults(office, false);
+    var faults = new FaultInjector(office, false);
     for (int rounds = 1 + random.nextInt(3); rounds > 0; rounds--) {
       List<Owner> owners =
           Stream.generate(() -> new Owner(office, receipts)).limit(OWNERS).toList();
@@ -152,7 +152,7 @@ final class Disasters {
       }
       for (long id : pc.disk.objects()) {
         if (!books.holders.containsKey(id) && !books.openLeases.contains(ObjectIds.lease(id))) {
-          return Optional.of(pc + " still holds the garbage " + Trace.object(id));
+          return Optional.of(pc + " still holds the garbage " + TrialLog.object(id));
         }
       }
     }

@@ -34,7 +34,7 @@ final class DiskFaults {
   void rot(Pc pc) {
     for (long object : pc.disk.intact()) {
       if (random.nextInt(8) == 0 && expendable(pc, object)) {
-        office.trace.note("the copy of", Trace.object(object), "on", pc, "rots");
+        office.trace.note("the copy of", TrialLog.object(object), "on", pc, "rots");
         office.contents.rot(pc, object);
       }
     }

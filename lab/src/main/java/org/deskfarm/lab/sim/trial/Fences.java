@@ -28,7 +28,7 @@ final class Fences {
   /** A needed object loses only copies that the log has given up, and keeps three. */
   void deleted(long object, String peer) {
     if (office.ledger.needs(object)) {
-      String deed = "promise 1: " + peer + " deleted " + Trace.object(object);
+      String deed = "promise 1: " + peer + " deleted " + TrialLog.object(object);
       office.trace.require(office.contents.safe(object), deed, "and left it short of copies");
       // What the log counts may be the copy on this PC's clone.
       boolean cloned = office.pcs.stream().filter(pc -> pc.name().equals(peer)).count() > 1;

@@ -70,13 +70,13 @@ final class JobLedger {
   final Set<Long> mayFail = new HashSet<>();
 
   private final Office office;
-  private final Trace trace;
-  private final Names names;
+  private final TrialLog trace;
+  private final NamespaceModel names;
   private final Committer committer;
   private final Map<Long, Job> jobs = new HashMap<>();
   private final Map<Long, Job> live = new TreeMap<>();
 
-  JobLedger(Office office, Names names, Committer committer) {
+  JobLedger(Office office, NamespaceModel names, Committer committer) {
     this.office = office;
     this.names = names;
     this.committer = committer;

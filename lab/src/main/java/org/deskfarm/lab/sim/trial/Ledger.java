@@ -30,11 +30,11 @@ final class Ledger {
 
   private record Put(BeginPut request, List<Long> chunks) {}
 
-  final Names names;
+  final NamespaceModel names;
   final StateChecks states;
   final JobLedger jobs;
   private final Office office;
-  private final Trace trace;
+  private final TrialLog trace;
   private final Contents contents;
   private final Map<RequestId, Reply> answers = new HashMap<>();
   private final Map<Integer, Put> puts = new TreeMap<>();
@@ -45,7 +45,7 @@ final class Ledger {
     this.office = office;
     trace = office.trace;
     contents = office.contents;
-    names = new Names(office.history);
+    names = new NamespaceModel(office.history);
     states = new StateChecks(office, names);
     jobs = new JobLedger(office, names, this::commit);
   }

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
-import org.deskfarm.core.node.FetchPlanner;
 import org.deskfarm.core.node.OutputPlace;
 import org.deskfarm.core.node.TaskSlots;
+import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Locations;
@@ -215,6 +215,6 @@ final class ModelAttempt {
   }
 
   private void note(String verb) {
-    office.trace.note(pc, verb, Trace.object(task.getAttempt()), "of job", task.getJob(), name);
+    office.trace.note(pc, verb, TrialLog.object(task.getAttempt()), "of job", task.getJob(), name);
   }
 }

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.deskfarm.core.node.FetchPlanner;
+import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;

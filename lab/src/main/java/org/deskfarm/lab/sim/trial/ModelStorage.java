@@ -140,11 +140,11 @@ final class ModelStorage implements Storage {
         "promise 1:",
         station.name(),
         "obeyed an order from an ended session to delete",
-        Trace.object(object));
+        TrialLog.object(object));
     acquisitions.forEach(each -> each.wanted &= each.order.getObject().getId() != object);
     disk.tags.remove(object);
     if (disk.find(object) != null) {
-      station.office.trace.note(station.name(), "deletes", Trace.object(object));
+      station.office.trace.note(station.name(), "deletes", TrialLog.object(object));
       disk.delete(object, station.office.now());
       station.office.fences.deleted(object, station.name());
       station.office.readings.deleted(object, station.name());

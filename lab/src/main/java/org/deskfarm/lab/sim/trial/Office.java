@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class Office {
   final Timeline timeline;
   final VirtualNetwork network;
-  final Trace trace;
+  final TrialLog trace;
   final Wiring wiring;
   final Contents contents = new Contents(this);
   final Ledger ledger;
   final Fences fences = new Fences(this);
-  final Readings readings = new Readings(this);
-  final History history;
+  final DeletionCheck readings = new DeletionCheck(this);
+  final AgreedLog history;
   final Upgrade upgrade = new Upgrade(this);
   final List<Pc> pcs = new ArrayList<>();
 
@@ -38,9 +38,9 @@ final class Office {
   Office(long seed, Plan plan, @Nullable Consumer<String> reader) {
     timeline = new Timeline(seed);
     network = new VirtualNetwork(timeline);
-    trace = new Trace(timeline, reader);
+    trace = new TrialLog(timeline, reader);
     wiring = new Wiring(this);
-    history = new History(this);
+    history = new AgreedLog(this);
     ledger = new Ledger(this);
     for (int number = 0; number < plan.pcs; number++) {
       var contact =

@@ -113,7 +113,7 @@ final class Reader {
   private long checked(long object, long sum) {
     Office office = station.office;
     if (office.contents.precious(object)) {
-      office.trace.note(station.name(), "rebuilds", Trace.object(object), "from parity");
+      office.trace.note(station.name(), "rebuilds", TrialLog.object(object), "from parity");
       office.trace.require(sum == Contents.bytes(object), "parity rebuilt the wrong bytes");
     }
     return sum;

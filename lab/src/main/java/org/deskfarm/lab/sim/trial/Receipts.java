@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.deskfarm.core.store.RecoveredFolders;
+import org.deskfarm.core.store.state.RecoveredFolders;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Remove;
@@ -63,7 +63,7 @@ final class Receipts {
           office.trace.require(
               office.contents.harmed(id),
               "promise 1: no holder has a tag for",
-              Trace.object(id),
+              TrialLog.object(id),
               "of the acknowledged",
               receipt);
           receipt.promised = false;
@@ -88,7 +88,7 @@ final class Receipts {
           found.add(name);
         }
       }
-      Trace trace = office.trace;
+      TrialLog trace = office.trace;
       trace.require(found.size() <= 1 || !exact, receipt, "is there twice:", found);
       trace.require(!receipt.promised || !found.isEmpty(), "promise 1:", receipt, "is lost");
       trace.require(
@@ -114,7 +114,7 @@ final class Receipts {
         if (holders.stream().filter(pc -> tagged(pc, id)).count() < 3) {
           return Optional.of(
               "%s of %s lacks three tagged copies, on %s"
-                  .formatted(Trace.object(id), receipt, holders));
+                  .formatted(TrialLog.object(id), receipt, holders));
         }
       }
     }

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.deskfarm.core.store.StateRuns;
+import org.deskfarm.core.store.state.StateRuns;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobState;
@@ -43,13 +43,13 @@ final class StateChecks {
       Comparator.comparingLong(Row::record).thenComparingInt(Row::key);
 
   private final Office office;
-  private final Names names;
+  private final NamespaceModel names;
   private final Map<Long, Running> running = new TreeMap<>();
   private final Map<Long, Failed> failed = new TreeMap<>();
   private final Map<String, Long> writers = new TreeMap<>();
   private boolean used;
 
-  StateChecks(Office office, Names names) {
+  StateChecks(Office office, NamespaceModel names) {
     this.office = office;
     this.names = names;
   }

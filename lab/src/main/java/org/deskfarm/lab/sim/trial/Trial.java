@@ -83,7 +83,7 @@ public final class Trial {
     var first = new User(office);
     first.await("the code was put", first::putCode);
     Users traffic = nightly ? new NightlyTraffic(office, first) : new Traffic(office, 3, banded);
-    var faults = new Faults(office, banded);
+    var faults = new FaultInjector(office, banded);
     faults.runFor(STORM_MILLIS);
     office.trace.note("the faults stop");
     traffic.stop();

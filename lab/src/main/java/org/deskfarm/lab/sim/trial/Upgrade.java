@@ -3,7 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import org.deskfarm.core.access.Releases;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Release;
 

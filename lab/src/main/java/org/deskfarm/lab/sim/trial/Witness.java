@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
-import org.deskfarm.core.seats.Replica;
+import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
@@ -13,7 +13,7 @@ import org.deskfarm.format.wire.Orders;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Reply;
 
-/** Stands round one seat's real coordinator, and tells the {@link History} what it does. */
+/** Stands round one seat's real coordinator, and tells the {@link AgreedLog} what it does. */
 final class Witness implements Replica {
   private final Office office;
   private final String seat;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.deskfarm.core.store.StateRuns;
+import org.deskfarm.core.store.state.StateRuns;
 import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.KeptState;

@@ -1,0 +1,121 @@
+package org.deskfarm.cli.dashboard;
+
+import com.google.gson.Gson;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.jobs.JobJson;
+import org.deskfarm.cli.jobs.JobStory;
+import org.deskfarm.cli.office.StatusJson;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.FsckReport;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Margin;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.Span;
+
+/** What the page shows, read from a cluster with the user's own credentials. */
+final class DashboardData implements Server.Source {
+  private static final Duration QUICK = Duration.ofSeconds(2);
+  private static final Duration THOROUGH = Duration.ofSeconds(30);
+
+  private final Cluster cluster;
+  private final List<String> inputs;
+  private final Rationed<ClusterStatus> status;
+  private final Rationed<List<JobStatus>> jobs;
+  private final Rationed<CensusTotals> census;
+  private final Rationed<JsonElement> reach = new Rationed<>(THOROUGH, this::checkInputs);
+
+  DashboardData(Cluster cluster, List<String> inputs) {
+    this.cluster = cluster;
+    this.inputs = inputs;
+    status = new Rationed<>(QUICK, cluster::status);
+    jobs = new Rationed<>(QUICK, () -> cluster.jobs().list());
+    census = new Rationed<>(THOROUGH, () -> CensusTotals.take(cluster.requests()));
+  }
+
+  @Override
+  public JsonElement office() throws IOException, InterruptedException {
+    try {
+      JsonObject office = StatusJson.of(status.get());
+      office.add("jobs", JsonOption.array(jobs.get(), JobJson::of));
+      return office;
+    } catch (Unreachable _) {
+      return StatusJson.of(cluster.rollCall());
+    }
+  }
+
+  @Override
+  public JsonElement data() throws IOException, InterruptedException {
+    JsonObject data = new Gson().toJsonTree(census.get()).getAsJsonObject();
+    data.add("inputs", reach.get());
+    return data;
+  }
+
+  @Override
+  public JsonElement timeline(long job) throws IOException, InterruptedException {
+    var request = Request.newBuilder().setJob(JobRequest.newBuilder().setTimeline(job));
+    List<Span> spans = cluster.requests().ask(request).getJob().getTimeline().getSpansList();
+    return JsonOption.array(spans, DashboardData::describe);
+  }
+
+  @Override
+  public JsonElement story(long id) throws IOException, InterruptedException {
+    JobStatus job = cluster.jobs().status(id);
+    try {
+      boolean failed = job.getState() == JobState.FAILED;
+      return JobStory.of(job, failed ? cluster.jobs().logs(id) : List.of());
+    } catch (Refused someoneElses) {
+      return JobStory.of(job, List.of());
+    }
+  }
+
+  @Override
+  public byte[] metrics() throws IOException, InterruptedException {
+    try {
+      return Metrics.of(status.get(), jobs.get(), census.get());
+    } catch (Unreachable _) {
+      return Metrics.withoutLeader();
+    }
+  }
+
+  private JsonElement checkInputs() throws IOException, InterruptedException {
+    var checked = new JsonObject();
+    // The census counts the trash and knows no names, but is enough to show that all is well.
+    boolean doubt = census.get().chunks().getOrDefault(Margin.OUT_OF_REACH, 0L) > 0;
+    for (String path : inputs.isEmpty() && doubt ? List.of("/") : inputs) {
+      var input = new JsonObject();
+      try {
+        FsckReport report =
+            inputs.isEmpty() ? cluster.names().fsck(path) : cluster.names().fsckInput(path);
+        input.addProperty("chunks", report.getObjects());
+        input.addProperty("unreachable", report.getUnreachable());
+        input.add("problems", JsonOption.strings(report.getProblemsList()));
+      } catch (Refused refused) {
+        input.addProperty("refusal", refused.getMessage());
+      }
+      checked.add(path, input);
+    }
+    return checked;
+  }
+
+  static JsonObject describe(Span span) {
+    var json = new JsonObject();
+    json.addProperty("id", Long.toHexString(span.getAttempt()));
+    json.addProperty("task", span.getTask());
+    json.addProperty("peer", span.getPeer());
+    json.addProperty("start", span.getStartMillis() / 1e3);
+    json.addProperty("end", span.getEndMillis() / 1e3);
+    json.addProperty("outcome", span.getOutcome().name().toLowerCase(Locale.ROOT));
+    return json;
+  }
+}

@@ -1,0 +1,53 @@
+package org.deskfarm.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Refusal;
+
+/**
+ * Paces the retries of something that failed for want of peers. It outlasts a new leader's wait for
+ * the peers to report, and is short enough that a real absence is soon reported.
+ */
+public final class RetryPacer {
+  private static final Duration LIMIT = Duration.ofSeconds(6);
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private boolean waiting;
+  private long since;
+
+  /** Something that the coordinator may refuse. */
+  public interface Call<T> {
+    T run() throws IOException, InterruptedException;
+  }
+
+  /** Repeats a call for as long as it is refused for want of peers or room, and patience lasts. */
+  public static <T> T whileUnavailable(Call<T> call) throws IOException, InterruptedException {
+    var patience = new RetryPacer();
+    while (true) {
+      try {
+        return call.run();
+      } catch (Refused refused) {
+        boolean mayPass =
+            refused.reason() == Refusal.Reason.UNAVAILABLE
+                || refused.reason() == Refusal.Reason.FULL;
+        if (!mayPass || !patience.pause()) {
+          throw refused;
+        }
+      }
+    }
+  }
+
+  /** Called after each failure: pauses and returns true, or returns false if time is up. */
+  public boolean pause() throws InterruptedException {
+    if (!waiting) {
+      waiting = true;
+      since = System.nanoTime();
+    }
+    if (System.nanoTime() - since >= LIMIT.toNanos()) {
+      return false;
+    }
+    Thread.sleep(PAUSE);
+    return true;
+  }
+}

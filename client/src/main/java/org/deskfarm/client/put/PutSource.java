@@ -1,0 +1,122 @@
+package org.deskfarm.client.put;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.MessageDigest;
+import java.util.List;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.PutNames;
+import org.deskfarm.engine.process.Platform;
+import org.deskfarm.format.Digests;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.TextOptions;
+
+/** What a put will send: a file, all that is under a folder, or a stream. */
+public final class PutSource {
+  final List<SourceFile> files;
+  final List<String> emptyFolders;
+
+  private final List<Path> skippedLinks;
+
+  private PutSource(List<SourceFile> files, List<String> emptyFolders, List<Path> skippedLinks) {
+    this.files = files;
+    this.emptyFolders = emptyFolders;
+    this.skippedLinks = skippedLinks;
+  }
+
+  public static PutSource of(InputStream stream) {
+    return new PutSource(List.of(new SourceFile.Piped(stream)), List.of(), List.of());
+  }
+
+  public static PutSource of(Path path) throws IOException {
+    return of(path, Links.REFUSE);
+  }
+
+  /** Follows symbolic links. Whatever can't be stored is refused now, before a byte is sent. */
+  public static PutSource of(Path path, Links links) throws IOException {
+    if (Platform.isSpecialFile(Files.readAttributes(path, BasicFileAttributes.class))) {
+      return of(Files.newInputStream(path));
+    }
+    var walk = new FolderWalk(path, links);
+    return new PutSource(
+        walk.files, List.copyOf(walk.emptyFolders), List.copyOf(walk.skippedLinks));
+  }
+
+  public List<Path> skippedLinks() {
+    return skippedLinks;
+  }
+
+  public boolean isFolder() {
+    return files.size() != 1 || !files.getFirst().name().isEmpty();
+  }
+
+  /**
+   * The name that this gets, where a slash at the end of {@code remote} means a folder. A folder is
+   * never put into it, as `cp` would if it existed: a repeat would then store its files twice.
+   *
+   * @throws IllegalArgumentException if the slash leaves that in doubt
+   */
+  public String nameAt(String remote, boolean replace) throws IOException {
+    if (!remote.endsWith("/") || (isFolder() && !replace)) {
+      return remote;
+    } else if (isFolder()) {
+      throw new IllegalArgumentException(
+          "--replace would swap out all of "
+              + remote
+              + "; leave off the slash if you mean that, or add the new folder's name");
+    } else if (files.getFirst() instanceof SourceFile.Regular file) {
+      return remote + FolderWalk.storedName(file.path(), file.path().getFileName());
+    }
+    throw new IllegalArgumentException(remote + " is a folder, and a stream needs a name in it");
+  }
+
+  /** Whether it can be read a second time, as resuming needs. */
+  public boolean isRepeatable() {
+    return files.stream().allMatch(SourceFile.Regular.class::isInstance);
+  }
+
+  /** Refuses now what the coordinator would refuse at commit, after all was sent. */
+  void requireStorableAt(String path) {
+    if (files.size() + emptyFolders.size() > Paths.FILES_PER_PUT) {
+      throw new Refused(
+          Refusal.Reason.INVALID, "one put takes at most " + Paths.FILES_PER_PUT + " files");
+    }
+    files.forEach(file -> Paths.tidy(path + "/" + file.name()));
+    emptyFolders.forEach(folder -> Paths.tidy(path + "/" + folder));
+  }
+
+  /** A request that says about how much the put will add to the catalogue. */
+  BeginPut.Builder expectation(PutOptions options) {
+    int chunkSize = options.chunkSize();
+    TextOptions reading = options.reading();
+    int readingBytes = reading == null ? 0 : reading.getSerializedSize();
+    var names = new PutNames();
+    files.forEach(file -> names.add(file.name(), readingBytes));
+    emptyFolders.forEach(folder -> names.add(folder, 0));
+    return names
+        .expectation()
+        .setChunks(files.stream().mapToLong(file -> Math.ceilDiv(file.size(), chunkSize)).sum());
+  }
+
+  long bytes() {
+    return files.stream().mapToLong(SourceFile::size).sum();
+  }
+
+  /** Equal for two puts only if they would cut the same chunks. */
+  ByteString fingerprint(int chunkSize) {
+    MessageDigest digest = Digests.sha256();
+    digest.update(Integer.toString(chunkSize).getBytes(UTF_8));
+    for (SourceFile file : files) {
+      digest.update(("\0" + file.name() + "\0" + file.stamp()).getBytes(UTF_8));
+    }
+    return ByteString.copyFrom(digest.digest());
+  }
+}

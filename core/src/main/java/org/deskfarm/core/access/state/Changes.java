@@ -1,0 +1,134 @@
+package org.deskfarm.core.access.state;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.AccessImage;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.PolicyChange;
+import org.deskfarm.format.wire.RecordedChange;
+import org.deskfarm.format.wire.ReplyOrBuilder;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.SubmitJob;
+
+/** The latest changes that were asked for, with who asked. */
+public final class Changes {
+  private static final int KEPT = 10_000;
+  private static final int LONGEST_TEXT = 300;
+
+  // Apart, so that no analyst or guest can push an administrator's deeds out of the record.
+  private final Deque<RecordedChange> ofAccess;
+  private final Deque<RecordedChange> others;
+
+  public Changes(AccessImage image) {
+    ofAccess = new ArrayDeque<>(image.getAccessChangesList());
+    others = new ArrayDeque<>(image.getOtherChangesList());
+  }
+
+  public void save(AccessImage.Builder image) {
+    image.addAllAccessChanges(ofAccess).addAllOtherChanges(others);
+  }
+
+  /** Notes a record that a caller asked for, and what came of it. */
+  public void note(LogRecord record, ReplyOrBuilder outcome) {
+    String what =
+        switch (record.getKindCase()) {
+          case STORE -> describe(record.getStore(), outcome);
+          case JOB -> describe(record.getJob());
+          case ACCESS -> describe(record.getAccess(), outcome);
+          case INSTALMENT, KIND_NOT_SET -> "";
+        };
+    if (what.isEmpty() || outcome.getAccess().getNoIssuer()) {
+      return;
+    }
+    Deque<RecordedChange> kept = record.hasAccess() && !outcome.hasRefusal() ? ofAccess : others;
+    kept.add(
+        RecordedChange.newBuilder()
+            .setTimeMillis(record.getTimeMillis())
+            .setWho(record.getUser())
+            .setWhat(what.substring(0, Math.min(what.length(), LONGEST_TEXT)))
+            .setRefused(outcome.hasRefusal())
+            .build());
+    if (kept.size() > KEPT) {
+      kept.remove();
+    }
+  }
+
+  public List<RecordedChange> all() {
+    return Stream.concat(ofAccess.stream(), others.stream())
+        .sorted(Comparator.comparingLong(RecordedChange::getTimeMillis))
+        .toList();
+  }
+
+  private static String describe(StoreRecord change, ReplyOrBuilder outcome) {
+    return switch (change.getKindCase()) {
+      case BEGIN_PUT ->
+          "begin put %d: %s"
+              .formatted(
+                  outcome.getStore().getPutBegun().getLease(), change.getBeginPut().getPath());
+      case COMMIT_PUT ->
+          change.getCommitPut().getPart() ? "" : "commit put " + change.getCommitPut().getLease();
+      case ABORT_PUT -> "abort put " + change.getAbortPut().getLease();
+      case MOVE -> "move " + change.getMove().getFrom() + " to " + change.getMove().getTo();
+      case REMOVE ->
+          (change.getRemove().getPurge() ? "purge " : "remove ") + change.getRemove().getPath();
+      case RESTORE -> "restore " + change.getRestore().getPath();
+      case EMPTY_TRASH -> "empty trash " + change.getEmptyTrash().getPath();
+      case SALVAGE -> "bring back files from their tags";
+      case DISCARD_UNNAMED -> "discard unnamed objects";
+      default -> "";
+    };
+  }
+
+  private static String describe(PolicyChange change) {
+    var text = new StringBuilder("set policy");
+    change.getSettingsList().forEach(to -> text.append(" " + to.getKey() + "=" + to.getValue()));
+    return text + (change.getReplaceSubnets() ? " subnets=" + change.getSubnetsCount() : "");
+  }
+
+  private static String describe(JobRecord change) {
+    SubmitJob job = change.getSubmit().getJob();
+    return switch (change.getKindCase()) {
+      case SUBMIT ->
+          "submit "
+              + job.getName()
+              + (job.getReplace() ? ", replacing " : " into ")
+              + job.getOutput();
+      case CANCEL -> "cancel job " + change.getJob();
+      case RESUME -> "retry job " + change.getJob();
+      case PRIORITY -> "give job " + change.getJob() + " priority " + change.getPriority();
+      case REFUSAL -> "change job " + change.getJob();
+      default -> "";
+    };
+  }
+
+  private static String describe(AccessRequest change, ReplyOrBuilder outcome) {
+    return switch (change.getKindCase()) {
+      case APPOINT -> "appoint the issuer";
+      case INVITE -> "invite " + outcome.getAccess().getHolder().getName();
+      case ENROL -> "enrol peer " + change.getEnrol().getName();
+      case ADD_USER ->
+          (change.getAddUser().getAdmin() ? "add admin " : "add user ")
+              + change.getAddUser().getName();
+      case REVOKE ->
+          (change.getRevoke().getPeer() ? "revoke peer " : "revoke ")
+              + change.getRevoke().getName();
+      case QUARANTINE ->
+          (change.getQuarantine().getClear() ? "clear peer " : "quarantine peer ")
+              + change.getQuarantine().getPeer();
+      case GRANT_PRIORITY ->
+          "grant %s priority %d"
+              .formatted(
+                  change.getGrantPriority().getUser(), change.getGrantPriority().getPriority());
+      case REVOKE_PEERS ->
+          "revoke peer " + String.join(", ", change.getRevokePeers().getNamesList());
+      case CHANGE_POLICY -> describe(change.getChangePolicy());
+      case DRAIN -> "drain peer " + change.getDrain();
+      default -> "";
+    };
+  }
+}

@@ -1,0 +1,103 @@
+package org.deskfarm.core.jobs.cluster;
+
+import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Span;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+
+/** One try at a task, in the leader's memory. */
+public final class Attempt {
+  /** An attempt that has been fetching for longer than this is not about to need a slot. */
+  private static final long PROMPT_FETCH_MILLIS = 500;
+
+  public final long id;
+  public final long job;
+  final long memory;
+  public final TaskName task;
+  public final long startedAt;
+
+  /** The winning attempt that this one is to replace, or 0. */
+  public final long replaces;
+
+  public WorkerState worker;
+  public Stage stage = Stage.FETCHING;
+  public float fraction;
+  public long stageSince;
+  public long advancedAt;
+
+  /** When it last had a known reason to stand still. */
+  public long excusedAt = Long.MIN_VALUE;
+
+  /** Of use while it computes. */
+  public ProgressRate rate;
+
+  /** Its result is on the way into the log, and no longer depends on its host. */
+  public boolean reported;
+
+  /** What it has yet to send to other floors: an estimate, until it has computed. */
+  public long crossingBytes;
+
+  /** The weight of a map's splits. */
+  public long weight;
+
+  /** Of its input, what its peer held. */
+  public long localBytes;
+
+  /** Its floor lacked its input. */
+  public boolean foreign;
+
+  /** Why it ended, if it did so without a result. */
+  public Span.Outcome setback = Span.Outcome.DROPPED;
+
+  private long movedBytes;
+
+  public Attempt(
+      long id, long job, long memory, TaskName task, WorkerState worker, long replaces, long now) {
+    this.id = id;
+    this.job = job;
+    this.memory = memory;
+    this.task = task;
+    this.worker = worker;
+    this.replaces = replaces;
+    startedAt = now;
+    stageSince = now;
+    advancedAt = now;
+    rate = new ProgressRate(now);
+  }
+
+  public void update(AttemptProgress progress, long now) {
+    if (progress.getStage() != stage) {
+      stageSince = now;
+      rate = new ProgressRate(now - progress.getStageMillis());
+    }
+    if (progress.getStage() != stage
+        || progress.getFraction() != fraction
+        || progress.getMovedBytes() != movedBytes) {
+      advancedAt = now;
+    }
+    rate.update(progress.getFraction(), now - progress.getFractionMillis());
+    stage = progress.getStage();
+    fraction = progress.getFraction();
+    movedBytes = progress.getMovedBytes();
+    crossingBytes = stage == Stage.STORING ? progress.getCrossingBytes() : crossingBytes;
+  }
+
+  /** Whether it holds a slot or soon will. Waiting reducers don't, so they can't starve maps. */
+  public boolean needsSlot(long now) {
+    return switch (stage) {
+      // A map of local input is running by now, though the next heartbeat has yet to say so.
+      case FETCHING -> now - startedAt < PROMPT_FETCH_MILLIS || 2 * localBytes > weight;
+      case QUEUED, COMPUTING -> true;
+      case STORING, UNRECOGNIZED -> false;
+    };
+  }
+
+  /** How much of its computing is done, from 0 to 1. */
+  public double computed() {
+    return switch (stage) {
+      case COMPUTING -> fraction;
+      case STORING -> 1;
+      case FETCHING, QUEUED, UNRECOGNIZED -> 0;
+    };
+  }
+}

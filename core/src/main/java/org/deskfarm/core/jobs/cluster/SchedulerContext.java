@@ -1,0 +1,129 @@
+package org.deskfarm.core.jobs.cluster;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.store.leader.ObjectLocations;
+import org.jspecify.annotations.Nullable;
+
+/** What all jobs share under one leader: the peers that can work, the store, the log, the clock. */
+public final class SchedulerContext {
+  /** Long enough for a restarted peer to be back. */
+  private static final long RETURN_MILLIS = 10_000;
+
+  /** Sets of floors are bit masks. Floors past this many share the last bit. */
+  public static final int FLOOR_BITS = 14;
+
+  public final Loop loop;
+  public final SessionManager sessionManager;
+  public final ObjectLocations store;
+  public final Replica.Log log;
+  public final AttemptTimeline attemptTimeline;
+  public final Trunk trunk;
+  public final JobRecordBatcher records;
+  public final EligibleWorkers eligible;
+
+  /** Tells this leader's leases from those of the leaders before it. */
+  public final long mark;
+
+  /** How many more splits the jobs may look up in this review. */
+  public int surveyBudget;
+
+  private final Map<Session, WorkerState> workers = new LinkedHashMap<>();
+  private final Set<WorkerState> working = new LinkedHashSet<>();
+  private final List<String> floors = new ArrayList<>();
+  private int slots;
+  private long changedAt;
+
+  public SchedulerContext(
+      Loop loop, SessionManager sessionManager, ObjectLocations store, Replica.Log log) {
+    this.loop = loop;
+    this.sessionManager = sessionManager;
+    this.store = store;
+    this.log = log;
+    eligible = new EligibleWorkers(working, store);
+    records = new JobRecordBatcher(loop, log);
+    attemptTimeline = new AttemptTimeline(loop);
+    trunk = new Trunk(loop.now());
+    mark = loop.random().nextLong();
+    changedAt = loop.now();
+  }
+
+  public long now() {
+    return loop.now();
+  }
+
+  public int slots() {
+    return slots;
+  }
+
+  /** While the peers are still finding this leader, the log knows better. */
+  public int slotsToSizeBy() {
+    return sessionManager.settled() ? slots : Math.max(slots, store.loggedSlots());
+  }
+
+  public int floorBit(String floor) {
+    int number = floors.indexOf(floor);
+    if (number < 0) {
+      number = floors.size();
+      floors.add(floor.intern());
+    }
+    return 1 << Math.min(number, FLOOR_BITS - 1);
+  }
+
+  /** Shares the trunk out afresh. */
+  public void paceTrunk() {
+    trunk.tick(now());
+    store.trunkCarries(trunk.bytesPerSecond());
+    trunk.floors().forEach(floor -> sessionManager.allowTrunk(floor, trunk.allowance(floor)));
+  }
+
+  /** Those that may be given work. */
+  public Collection<WorkerState> workers() {
+    return working;
+  }
+
+  /** With those that are spared, which may still have work from an earlier leader. */
+  public Collection<WorkerState> everyWorker() {
+    return workers.values();
+  }
+
+  public @Nullable WorkerState worker(Session session) {
+    return workers.get(session);
+  }
+
+  /** Whether only one peer can work for the job, and no other has left lately. */
+  public boolean hasOneWorker(LoggedJob job) {
+    return eligible.of(job).size() == 1 && now() - changedAt >= RETURN_MILLIS;
+  }
+
+  public void join(Session session) {
+    if (session.info().getSlots() > 0) {
+      var worker = new WorkerState(session);
+      workers.put(session, worker);
+      if (!store.spared(session)) {
+        working.add(worker);
+      }
+      eligible.invalidate();
+      slots += session.info().getSlots();
+    }
+  }
+
+  public @Nullable WorkerState leave(Session session) {
+    WorkerState worker = workers.remove(session);
+    working.remove(worker);
+    eligible.invalidate();
+    changedAt = worker == null ? changedAt : now();
+    slots -= worker == null ? 0 : worker.slots();
+    return worker;
+  }
+}

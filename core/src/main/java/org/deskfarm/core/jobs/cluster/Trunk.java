@@ -1,0 +1,222 @@
+package org.deskfarm.core.jobs.cluster;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.TrunkUse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Schedules the link between floors. Each floor is told one rate, the most that any of its peers
+ * may send across, chosen so that together they stay just below the link's speed (max-min fair
+ * sharing). The link then has no queue, and heartbeats get through however much there is to send.
+ *
+ * <p>The speed is the lowest that a peer states. It is lowered to what was delivered whenever round
+ * trips show a queue, and then raised again while senders want more.
+ */
+public final class Trunk {
+  private static final Logger log = LoggerFactory.getLogger(Trunk.class);
+
+  /** The rest is for packet headers, acknowledgements and control traffic. */
+  static final double PAYLOAD_SHARE = 0.92;
+
+  static final long WINDOW_MILLIS = 1_000;
+
+  /**
+   * A round trip across floors is queued if it takes this much longer than the shortest, plus four
+   * within one.
+   */
+  private static final int QUEUE_MILLIS = 60;
+
+  private static final int NEAR_DELAYS = 4;
+
+  /** With fewer, the delay may be one slow PC's. */
+  private static final int FEWEST_WITNESSES = 3;
+
+  /** In a window. With less, the other floor is cut off rather than slow. */
+  private static final long FEWEST_BYTES = 250_000;
+
+  /** Each window without a queue raises the speed by this much more than the one before did. */
+  private static final double GROWTH = 0.01;
+
+  /** A queue lowers the speed no further than to this part of the most that the link delivered. */
+  private static final double LEAST_OF_PEAK = 0.6;
+
+  /** A stated speed stands through so many windows with a queue, as senders may start in a rush. */
+  private static final int DOUBTED_WINDOWS = 3;
+
+  /** Reports don't line up with windows, so the peak is of a mean over about this many. */
+  private static final int PEAK_WINDOWS = 3;
+
+  /** By floor and then peer, the latest use of those that have any. */
+  private final Map<String, Map<PeerInfo, TrunkUse>> uses = new TreeMap<>();
+
+  private final Map<PeerInfo, Long> stated = new LinkedHashMap<>();
+  private final Map<String, Long> inflow = new TreeMap<>();
+
+  // By peer, the shortest round trips of this window.
+  private final Map<PeerInfo, Integer> farDelays = new LinkedHashMap<>();
+  private final Map<PeerInfo, Integer> nearDelays = new LinkedHashMap<>();
+
+  private final SlowdownTrial trial = new SlowdownTrial();
+  private double statedRate = Double.POSITIVE_INFINITY;
+  private double measuredRate = Double.POSITIVE_INFINITY;
+  private double recentRate;
+  private double peakRate;
+
+  /** The shortest round trip across floors yet, which is the distance and no queue. */
+  private int baseDelayMillis = Integer.MAX_VALUE;
+
+  private boolean heldBack;
+  private int calmWindows;
+  private int queuedWindows;
+  private long windowStart;
+
+  Trunk(long now) {
+    windowStart = now;
+  }
+
+  /** Of payload, each way. Infinite if no speed is stated and the link has never been seen full. */
+  public double bytesPerSecond() {
+    return Math.min(statedRate, measuredRate);
+  }
+
+  Set<String> floors() {
+    return uses.keySet();
+  }
+
+  public void joined(PeerInfo peer) {
+    usesOn(peer.getContact().getFloor());
+    long bits = peer.getTrunkBitsPerSecond();
+    if (bits > 0) {
+      stated.put(peer, bits);
+      statedRate = Math.min(statedRate, payload(bits));
+    }
+  }
+
+  public void left(PeerInfo peer) {
+    usesOn(peer.getContact().getFloor()).remove(peer);
+    Long bits = stated.remove(peer);
+    if (bits != null && !stated.containsValue(bits)) {
+      statedRate =
+          stated.values().stream()
+              .mapToDouble(Trunk::payload)
+              .min()
+              .orElse(Double.POSITIVE_INFINITY);
+    }
+  }
+
+  public void reported(PeerInfo peer, TrunkUse use) {
+    if (use.getMillis() == 0) {
+      usesOn(peer.getContact().getFloor()).remove(peer);
+      return;
+    }
+    usesOn(peer.getContact().getFloor()).put(peer, use);
+    inflow.merge(peer.getContact().getFloor(), use.getReceivedBytes(), Long::sum);
+    heldBack |= wantsMore(use);
+    if (use.hasFarDelayMillis()) {
+      baseDelayMillis = Math.min(baseDelayMillis, use.getFarDelayMillis());
+      farDelays.merge(peer, use.getFarDelayMillis(), Math::min);
+    }
+    if (use.hasNearDelayMillis()) {
+      nearDelays.merge(peer, use.getNearDelayMillis(), Math::min);
+    }
+  }
+
+  void tick(long now) {
+    long millis = now - windowStart;
+    if (millis < WINDOW_MILLIS) {
+      return;
+    }
+    long bytes = inflow.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    double delivered = bytes * 1000.0 / millis;
+    recentRate += (delivered - recentRate) / (peakRate == 0 ? 1 : PEAK_WINDOWS);
+    peakRate = Math.max(peakRate, recentRate);
+    // A link that has carried far more is filled by this only if a trial shows it to have slowed.
+    boolean nearPeak = delivered >= LEAST_OF_PEAK * peakRate;
+    boolean queued = bytes >= FEWEST_BYTES && queued();
+    queuedWindows = queued && nearPeak ? queuedWindows + 1 : 0;
+    boolean onTrial = Double.isFinite(trial.limit());
+    if (trial.proves(onTrial ? queued() : queued && !nearPeak, heldBack, delivered)) {
+      log.info(
+          "The link between floors has slowed to about {} Mb/s", (long) trial.rate() / 125_000);
+      peakRate = trial.rate();
+      recentRate = peakRate;
+      measuredRate = PAYLOAD_SHARE * peakRate;
+      calmWindows = 0;
+    } else if (queuedWindows
+        > (Double.isFinite(bytesPerSecond()) && Double.isInfinite(measuredRate)
+            ? DOUBTED_WINDOWS
+            : 0)) {
+      if (Double.isInfinite(measuredRate)) {
+        log.info("The link between floors is full at about {} Mb/s", (long) delivered / 125_000);
+      }
+      double lowered = PAYLOAD_SHARE * Math.min(delivered, bytesPerSecond());
+      measuredRate = Math.max(lowered, LEAST_OF_PEAK * peakRate);
+      calmWindows = 0;
+    } else if (heldBack && !onTrial && measuredRate < statedRate) {
+      calmWindows++;
+      measuredRate *= 1 + GROWTH * calmWindows;
+    }
+    windowStart = now;
+    heldBack = false;
+    inflow.clear();
+    farDelays.clear();
+    nearDelays.clear();
+  }
+
+  /**
+   * Busy PCs answer late too, but also within a floor. A peer that has no such round trip of its
+   * own is compared with the others', since it may be just as busy.
+   */
+  private boolean queued() {
+    double usualNear = nearDelays.values().stream().mapToInt(each -> each).average().orElse(0);
+    long verifier =
+        farDelays.entrySet().stream()
+            .filter(
+                far -> {
+                  double near = nearDelays.getOrDefault(far.getKey(), (int) usualNear);
+                  return far.getValue() > baseDelayMillis + QUEUE_MILLIS + NEAR_DELAYS * near;
+                })
+            .count();
+    return verifier >= FEWEST_WITNESSES && 2 * verifier > farDelays.size();
+  }
+
+  /** The most that each peer on this floor may send across in a second, or 0 for no limit. */
+  long allowance(String floor) {
+    double left = Math.min(bytesPerSecond(), trial.limit());
+    if (Double.isInfinite(left)) {
+      return 0;
+    }
+    double[] demands =
+        usesOn(floor).values().stream()
+            .mapToDouble(use -> wantsMore(use) ? Double.POSITIVE_INFINITY : rate(use))
+            .sorted()
+            .toArray();
+    int sharers = demands.length;
+    for (int i = 0; sharers > 1 && demands[i] < left / sharers; i++) {
+      left -= demands[i];
+      sharers--;
+    }
+    return (long) Math.ceil(left / Math.max(1, sharers));
+  }
+
+  private Map<PeerInfo, TrunkUse> usesOn(String floor) {
+    return uses.computeIfAbsent(floor, _ -> new LinkedHashMap<>());
+  }
+
+  private static boolean wantsMore(TrunkUse use) {
+    return 2 * use.getHeldMillis() > use.getMillis();
+  }
+
+  private static double rate(TrunkUse use) {
+    return use.getSentBytes() * 1000.0 / use.getMillis();
+  }
+
+  private static double payload(long bitsPerSecond) {
+    return PAYLOAD_SHARE * bitsPerSecond / Byte.SIZE;
+  }
+}

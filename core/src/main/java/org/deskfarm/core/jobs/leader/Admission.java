@@ -1,0 +1,359 @@
+package org.deskfarm.core.jobs.leader;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.jobs.schedule.Sizing;
+import org.deskfarm.core.jobs.state.JobDigests;
+import org.deskfarm.core.jobs.state.JobHistory;
+import org.deskfarm.core.jobs.state.JobInput;
+import org.deskfarm.core.jobs.state.JobStates;
+import org.deskfarm.core.jobs.state.JobTable;
+import org.deskfarm.core.jobs.state.JobWeight;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.WaitingJob;
+import org.deskfarm.core.store.leader.JobMemoryLimit;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.Selection;
+import org.deskfarm.format.text.OptionsInForce;
+import org.deskfarm.format.wire.Admitted;
+import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.ReusePlan;
+import org.deskfarm.format.wire.Submission;
+import org.deskfarm.format.wire.SubmitJob;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's decision on a submitted job: checks it, resolves its input and fills in its
+ * defaults. It changes nothing. The outcome is logged, and {@link JobTable} applies it.
+ */
+public final class Admission {
+  private static final int MAX_RUNNING = 1_000;
+  private static final int MAX_REDUCERS = 10_000;
+  private static final int MAX_MAPS = 1_000_000;
+  private static final Duration LONGEST_DEADLINE = Duration.ofDays(366);
+
+  /** The seats keep a submit, and each task's order repeats most of it. */
+  private static final int MAX_BYTES = 1_000_000;
+
+  /** The leader's index has so many bits for a split's number. */
+  private static final int MAX_SPLITS = 1 << 29;
+
+  /** No submit waits so long. If it seems to have, the submitter's PC has the wrong date. */
+  private static final Duration LONGEST_WAIT = Duration.ofHours(12);
+
+  private static final int LONGEST_SUMMARY_TEXT = 300;
+
+  private final JobTable jobs;
+  private final JobStorage storage;
+  private final JobMemoryLimit memory;
+  private boolean memoryWanted;
+  private @Nullable Refused lastForMemory;
+
+  public Admission(JobTable jobs, JobMemoryLimit memory) {
+    this.memory = memory;
+    this.jobs = jobs;
+    storage = jobs.storage();
+  }
+
+  /**
+   * A refusal is logged like any other outcome. So if the request is a repeat of one that was
+   * admitted, its caller still gets the first answer.
+   *
+   * @param slots those of the whole office
+   */
+  public Submission.Builder decide(SubmitJob typed, Identity user, int slots) {
+    try {
+      String output = storage.spelling(Paths.tidy(typed.getOutput()));
+      typed.getReadMap().forEach(this::checkUnchanged);
+      checkOutputsOfEarlier(typed, typed.getReadMap().keySet(), Long.MAX_VALUE);
+      return admit(typed.toBuilder().setOutput(output).clearRead().build(), user, slots);
+    } catch (Refused refused) {
+      return refuse(typed, refused);
+    }
+  }
+
+  /** Counts a deadline that is a time of day from now, however long the submit has waited. */
+  static SubmitJob dated(SubmitJob job, long now) {
+    long left = job.getDeadlineAtMillis() - now;
+    SubmitJob.Builder dated = job.toBuilder().clearDeadlineAtMillis();
+    if (job.getDeadlineAtMillis() != 0
+        && Math.abs(job.getDeadlineMillis() - left) < LONGEST_WAIT.toMillis()) {
+      // 0 would mean that there is none.
+      dated.setDeadlineMillis(left == 0 ? -1 : left);
+    }
+    return dated.build();
+  }
+
+  static Submission.Builder refuse(SubmitJob typed, Refused refused) {
+    var summary =
+        SubmitJob.newBuilder()
+            .setName(shortened(typed.getName()))
+            .addAllInputs(
+                typed.getInputsList().stream()
+                    .limit(MAX_RUNNING)
+                    .map(Admission::shortened)
+                    .toList())
+            .addAllAfter(typed.getAfterList().stream().limit(MAX_RUNNING).toList())
+            .setToken(shortened(typed.getToken()))
+            .setPriority(typed.getPriority())
+            .setCurrentInput(typed.getCurrentInput())
+            .setOutput(shortened(typed.getOutput()))
+            .setReplace(typed.getReplace());
+    return Submission.newBuilder().setJob(summary).setRefusal(refused.toMessage());
+  }
+
+  private static String shortened(String text) {
+    return text.substring(0, Math.min(text.length(), LONGEST_SUMMARY_TEXT));
+  }
+
+  /** The rest of the decision on a job whose wait is over. */
+  Admitted.Builder start(WaitingJob waiting, int slots) {
+    SubmitJob job = waiting.spec();
+    Selection.Input input = select(job, waiting.history().view().getSubmittedMillis());
+    return size(job, waiting.history().submitter(), choose(job, input), input.files(), slots);
+  }
+
+  /** Whether, since this was last asked, a job has lacked memory that a failed one is keeping. */
+  boolean takeMemoryWanted() {
+    boolean wanted = memoryWanted;
+    memoryWanted = false;
+    return wanted;
+  }
+
+  /** Whether this is a refusal for memory, some of which the log or running jobs have just now. */
+  boolean memoryMayComeFree(Refused refused) {
+    return refused.equals(lastForMemory)
+        && (refused.toMessage().getReason() == Reason.UNAVAILABLE || !jobs.running().isEmpty());
+  }
+
+  private Submission.Builder admit(SubmitJob job, Identity user, int slots) {
+    checkOptions(job);
+    checkAfter(job);
+    var pending = new PendingOutputs(jobs.unfinished(), job, user.name());
+    job.getInputsList().forEach(pending::checkInput);
+    Selection.Input input = pending.awaitsAny() ? null : select(job, Long.MAX_VALUE);
+    Admitted.Builder admitted = input == null ? defer(job) : choose(job, input);
+    var submission = Submission.newBuilder().setJob(job).setCodeDigest(JobDigests.code(job));
+    if (!job.getToken().isEmpty()) {
+      Optional<JobHistory> repeated =
+          SubmitTokens.repeated(job, admitted.getFingerprint(), user, jobs, storage);
+      if (repeated.isPresent()) {
+        return submission.setJoins(repeated.get().id());
+      }
+    }
+    if (jobs.running().size() + jobs.waiting().size() >= MAX_RUNNING) {
+      throw new Refused(Reason.UNAVAILABLE, MAX_RUNNING + " jobs are running already");
+    }
+    admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
+    if (input == null) {
+      checkRoom(2 * Footprint.ofMessage(job.getSerializedSize()), 0, slots);
+      return submission.setDeferred(admitted);
+    }
+    return submission.setAdmitted(size(job, user, admitted, input.files(), slots));
+  }
+
+  private static Admitted.Builder defer(SubmitJob job) {
+    checkApart(job, job.getInputsList().stream().map(Paths::tidy).toList());
+    return Admitted.newBuilder().setFingerprint(SubmitTokens.fingerprintWaiting(job));
+  }
+
+  private Selection.Input select(SubmitJob job, long submittedMillis) {
+    checkOutputsOfEarlier(job, job.getInputsList(), submittedMillis);
+    Selection.Input input = storage.select(job.getInputsList());
+    checkApart(job, input.named());
+    checkOptionsAreUsed(job, input.files());
+    return input;
+  }
+
+  private static Admitted.Builder choose(SubmitJob job, Selection.Input input) {
+    ChosenFiles ids = input.files().ids();
+    return Admitted.newBuilder()
+        .setInput(ids)
+        .setFingerprint(
+            job.getToken().isEmpty() ? ByteString.EMPTY : SubmitTokens.fingerprint(job, ids))
+        .addAllLeftOut(input.leftOut())
+        .setLeftOutTotal(input.leftOutTotal())
+        .setMapEmptyFiles(
+            job.getProgram().hasStreaming() && job.getProgram().getRecords() == RecordKind.LINES);
+  }
+
+  private Admitted.Builder size(
+      SubmitJob job, Identity user, Admitted.Builder admitted, FileList stored, int slots) {
+    FileList files = stored.asReadBy(job.getProgram());
+    var sizing =
+        new Sizing(job.getInputsCount() > 0, files.bytes(), job.getMaps(), Math.max(1, slots));
+    int reducers = job.hasReducers() ? job.getReducers() : sizing.reducers();
+    boolean even = job.getEvenPartitions() && sizing.evenEnough(reducers);
+    boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1 && !even;
+    admitted
+        .setBanded(true)
+        .setReducers(reducers)
+        .setSliceBytes(sizing.sliceBytes())
+        .setWantedRanges(splittable ? sizing.ranges() : 0);
+    ReusePlanner.plan(job, user, files, admitted, storage);
+    checkRoom(job.toBuilder().setReducers(admitted.getReducers()).build(), admitted, stored, slots);
+    return admitted;
+  }
+
+  /** Weighs the job as the seats will cut it. */
+  private void checkRoom(SubmitJob job, Admitted.Builder plan, FileList stored, int slots) {
+    FileList files = plan.getMapEmptyFiles() ? stored : stored.withoutEmptyFiles();
+    var splits = new JobInput(files, job, plan.getSliceBytes());
+    if (splits.exactCount() > MAX_SPLITS) {
+      throw new Refused(Reason.INVALID, "the input would be cut into too many splits");
+    }
+    long logged =
+        Footprint.ofMessage((long) plan.build().getSerializedSize() + job.getSerializedSize());
+    ReusePlan reuse = plan.getReuse();
+    long reused = reuse.getJob() == 0 ? 0 : storage.states().footprint(reuse.getPath());
+    checkRoom(
+        Footprint.ofJob(files) + JobWeight.waiting(job, splits) + logged + reused,
+        JobWeight.work(job, splits, slots),
+        slots);
+  }
+
+  /** Failed jobs give way, if that could be enough. The job is then to be decided on again. */
+  private void checkRoom(long waitingBytes, long workBytes, int slots) {
+    try {
+      memory.checkJob(waitingBytes, workBytes);
+    } catch (Refused full) {
+      long kept = 0;
+      for (LoggedJob failed : jobs.suspended()) {
+        kept +=
+            Footprint.ofJob(failed.splits.files()) + JobWeight.waiting(failed.spec, failed.splits);
+        kept += Math.max(JobWeight.work(failed.spec, failed.splits, slots), JobWeight.done(failed));
+      }
+      memoryWanted = kept > 0 && memory.holdsJob(waitingBytes - kept, workBytes);
+      lastForMemory = full;
+      throw full;
+    }
+  }
+
+  private void checkUnchanged(String typed, long version) {
+    if (!storage.stillOpensAs(typed, version)) {
+      throw new Refused(Reason.CHANGED, typed + " kept changing while the job was being submitted");
+    }
+  }
+
+  private void checkAfter(SubmitJob job) {
+    within("jobs in --after", job.getAfterCount(), 0, MAX_RUNNING);
+    for (long id : job.getAfterList()) {
+      JobHistory earlier = jobs.history(id);
+      if (earlier.state() != JobState.RUNNING && earlier.state() != JobState.COMMITTED) {
+        throw new Refused(
+            Reason.INVALID,
+            "--after names job %d, which is %s and won't commit"
+                .formatted(id, JobStates.word(earlier.view())));
+      }
+    }
+  }
+
+  /**
+   * A job that follows others means the versions that they wrote, and those that they followed. Of
+   * these, one that had ended before the submit may have had its output removed.
+   */
+  private void checkOutputsOfEarlier(SubmitJob job, Collection<String> read, long submittedMillis) {
+    Collection<JobHistory> chain =
+        jobs.histories().chainOf(job.getCurrentInput() ? List.of() : job.getAfterList());
+    Set<Long> writers = new HashSet<>(job.getAfterList());
+    chain.forEach(earlier -> writers.add(earlier.id()));
+    for (JobHistory earlier : chain) {
+      String output = earlier.view().getOutput();
+      boolean pruned =
+          !job.getAfterList().contains(earlier.id())
+              && earlier.endedAt() < submittedMillis
+              && !storage.exists(output);
+      if (!pruned
+          && earlier.state() == JobState.COMMITTED
+          && read.stream().anyMatch(typed -> readsOther(typed, output, chain, writers))) {
+        throw new Refused(
+            Reason.INVALID,
+            "%s is no longer what job %d wrote; add --current-input to read it as it is"
+                .formatted(output, earlier.id()));
+      }
+    }
+  }
+
+  /** An output is altered by a later one inside it too, which is no matter to that one's reader. */
+  private boolean readsOther(
+      String typed, String output, Collection<JobHistory> chain, Set<Long> writers) {
+    if (!PendingOutputs.touches(typed, output)) {
+      return false;
+    }
+    long writer = storage.writerOf(output);
+    return !writers.contains(writer)
+        || (!storage.holdsOutput(output, writer)
+            && chain.stream()
+                .map(job -> job.view().getOutput())
+                .noneMatch(
+                    inner ->
+                        !Paths.within(output, inner) && Paths.within(Paths.tidy(typed), inner)));
+  }
+
+  private static void checkOptions(SubmitJob job) {
+    within("reducers", job.getReducers(), 0, MAX_REDUCERS);
+    within("maps", job.getMaps(), job.getInputsCount() == 0 ? 1 : 0, MAX_MAPS);
+    int bytes = job.toBuilder().clearMapsByFile().build().getSerializedSize();
+    if (bytes > MAX_BYTES) {
+      throw new Refused(
+          Reason.INVALID,
+          "a job's parameters, options and names may have %d bytes in all, and these have %d; ship a large table as a file, and name inputs by folder or pattern"
+              .formatted(MAX_BYTES, bytes));
+    }
+    if (job.getDeadlineMillis() < -LONGEST_WAIT.toMillis()
+        || job.getDeadlineMillis() > LONGEST_DEADLINE.toMillis()) {
+      throw new Refused(Reason.INVALID, "a deadline must lie within a year from now");
+    }
+    if (!job.getPartSuffix().matches("[\\w.-]{0,20}")) {
+      throw new Refused(Reason.INVALID, "a part file's name can't end in " + job.getPartSuffix());
+    }
+  }
+
+  private static void checkOptionsAreUsed(SubmitJob job, FileList files) {
+    var heads = IntStream.range(0, files.count()).mapToObj(i -> files.manifest(i).head().build());
+    String unused = OptionsInForce.unused(job.getProgram().getText(), heads.iterator());
+    if (unused != null) {
+      throw new Refused(Reason.INVALID, unused);
+    }
+  }
+
+  /** An output above the input would replace it. One below it would be read by the next run. */
+  private static void checkApart(SubmitJob job, List<String> paths) {
+    String output = job.getOutput();
+    for (String named : paths) {
+      if (Paths.within(named, output)) {
+        throw new Refused(
+            Reason.INVALID, "the output " + output + " would replace the job's own input " + named);
+      }
+    }
+    for (String typed : job.getInputsList()) {
+      if (Selection.covers(typed, output)) {
+        throw new Refused(
+            Reason.INVALID,
+            "the output %s is inside the input %s, so the next run would read it"
+                .formatted(output, typed));
+      }
+    }
+  }
+
+  private static void within(String what, int count, int least, int most) {
+    if (count < least || count > most) {
+      throw new Refused(
+          Reason.INVALID, "the number of " + what + " must be from " + least + " to " + most);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package org.deskfarm.core.jobs.leader;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.jobs.state.JobHistory;
+import org.deskfarm.core.jobs.state.JobStates;
+import org.deskfarm.core.jobs.state.JobTable;
+import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.wire.JobList;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.ListJobs;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.WatchJob;
+
+/** Finds jobs by number, by output or by a filter, and shows each caller what it may see. */
+final class JobQueries {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final JobTable jobs;
+  private final JobStorage storage;
+  private final Function<JobHistory, JobStatus> current;
+  private final UnaryOperator<JobStatus> reported;
+
+  /**
+   * {@code current} adds what the leader sees of a job to what the log says. A list can't wait for
+   * an output's tags, as one job's status does, so it goes by {@code reported}.
+   */
+  JobQueries(
+      JobTable jobs, Function<JobHistory, JobStatus> current, UnaryOperator<JobStatus> reported) {
+    this.reported = reported;
+    this.jobs = jobs;
+    this.current = current;
+    storage = jobs.storage();
+  }
+
+  JobStatus status(WatchJob watch, Identity caller) {
+    if (watch.getOutput().isEmpty()) {
+      return withRecipe(jobs.history(watch.getJob()), caller);
+    }
+    String path = Paths.tidy(watch.getOutput());
+    long job = storage.writerOf(path);
+    if (job == 0) {
+      throw new Refused(Reason.NOT_FOUND, "no job's output is known to be at " + path);
+    }
+    return withRecipe(jobs.history(job), caller).toBuilder()
+        .setOutputAltered(!storage.holdsOutput(path, job))
+        .build();
+  }
+
+  JobList.Builder list(ListJobs filter, Identity caller) {
+    String output = filter.getOutput().isEmpty() ? "/" : Paths.tidy(filter.getOutput());
+    long writer = storage.writerOf(output);
+    Iterator<JobHistory> found =
+        (filter.getArchived() ? jobs.histories().all() : jobs.histories().recent().stream())
+            .filter(job -> job.id() == writer || Paths.within(job.view().getOutput(), output))
+            .filter(job -> passes(job, filter, caller))
+            .sorted(Comparator.comparingLong(JobHistory::id).reversed())
+            .iterator();
+    var page = JobList.newBuilder();
+    for (int bytes = 0; found.hasNext() && bytes < PAGE_BYTES; ) {
+      JobHistory job = found.next();
+      JobStatus status = filter.getWithRecipes() ? withRecipe(job, caller) : current.apply(job);
+      bytes += status.getSerializedSize();
+      page.addJobs(reported.apply(status)).setNext(found.hasNext() ? job.id() : 0);
+    }
+    return page;
+  }
+
+  private boolean passes(JobHistory job, ListJobs filter, Identity caller) {
+    return (filter.getBefore() == 0 || job.id() < filter.getBefore())
+        && (filter.getUser().isEmpty() || filter.getUser().equals(job.user()))
+        && (filter.getName().isEmpty() || filter.getName().equals(job.view().getName()))
+        && (filter.getToken().isEmpty()
+            || (job.belongsTo(caller) && filter.getToken().equals(job.token())))
+        && (filter.getStatesCount() == 0
+            || filter.getStatesList().contains(JobStates.word(reported.apply(job.status()))))
+        && job.view().getSubmittedMillis() >= filter.getSubmittedSinceMillis();
+  }
+
+  /** Parameters may hold what others shouldn't see. */
+  private JobStatus withRecipe(JobHistory job, Identity caller) {
+    JobStatus status = current.apply(job);
+    return job.belongsTo(caller) ? status.toBuilder().setRecipe(job.recipe()).build() : status;
+  }
+}

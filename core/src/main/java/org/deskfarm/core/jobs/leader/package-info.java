@@ -1,0 +1,2 @@
+/** On the leader: admitting jobs, and answering requests about them. */
+package org.deskfarm.core.jobs.leader;

@@ -1,0 +1,111 @@
+package org.deskfarm.core.jobs.schedule;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.shuffle.Bands;
+import org.deskfarm.core.jobs.shuffle.Crossings;
+import org.deskfarm.core.jobs.shuffle.StalledFetchDetector;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.format.wire.TaskName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one job that the {@link Speculator} finds late, and where their backups may run.
+ */
+final class Backups {
+  private static final long SMALL_INPUT_BYTES = 16_000_000;
+
+  private final LoggedJob job;
+  private final SchedulerContext context;
+  private final Bands bands;
+  private final Crossings crossings;
+  private final TaskCosts costs;
+  private final Speculator speculator;
+  private final List<Attempt> stragglers = new ArrayList<>();
+
+  Backups(
+      LoggedJob job,
+      SchedulerContext context,
+      Bands bands,
+      Crossings crossings,
+      TaskCosts costs,
+      Speculator speculator) {
+    this.job = job;
+    this.context = context;
+    this.bands = bands;
+    this.crossings = crossings;
+    this.costs = costs;
+    this.speculator = speculator;
+  }
+
+  /** {@code doubled} are the tasks that have a backup already. */
+  void review(
+      Collection<Attempt> attempts,
+      List<TaskName> lost,
+      Predicate<Attempt> excused,
+      Predicate<TaskName> doubled) {
+    // Reduces that wait for a map use nothing, and must leave the budget to it.
+    stragglers.clear();
+    stragglers.addAll(
+        speculator.review(
+            attempts,
+            attempts.stream().filter(excused.negate().and(each -> doubled.test(each.task))).count()
+                / 2,
+            each ->
+                (each.replaces == 0 || lost.contains(each.task))
+                    && !each.task.getSample()
+                    && !each.reported
+                    && !doubled.test(each.task),
+            excused,
+            context.eligible.of(job).size(),
+            context.now()));
+  }
+
+  int count() {
+    return stragglers.size();
+  }
+
+  Stream<TaskName> wanted() {
+    return stragglers.stream().map(late -> late.task);
+  }
+
+  void ended(Attempt attempt) {
+    stragglers.remove(attempt);
+  }
+
+  @Nullable TaskName next(WorkerState worker, Predicate<Attempt> eligible) {
+    for (Attempt late : stragglers) {
+      if (!late.worker.equals(worker)
+          && !late.reported
+          && !costs.waitsForWarmer(worker, late.task)
+          && eligible.test(late)
+          && suits(worker, late)) {
+        return late.task;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Whether a backup here would use the trunk no more than the late attempt does. If that has long
+   * stood still, its floor seems unable to help, and any other is better.
+   */
+  private boolean suits(WorkerState worker, Attempt late) {
+    String floor = worker.session.floor();
+    boolean sameFloor = floor.equals(late.worker.session.floor());
+    if (StalledFetchDetector.stuck(late, context.now())) {
+      return (!sameFloor || bands.workingFloors() == context.floorBit(floor))
+          && !costs.waitsForUntried(worker, late.task);
+    }
+    return sameFloor
+        || job.history.inputBytes() < SMALL_INPUT_BYTES
+        || Double.isInfinite(context.trunk.bytesPerSecond())
+        || (costs.near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
+  }
+}

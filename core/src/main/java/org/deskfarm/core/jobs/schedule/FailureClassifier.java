@@ -1,0 +1,145 @@
+package org.deskfarm.core.jobs.schedule;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.deskfarm.core.env.Timing;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.text.Splits;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailed;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader makes of a failed attempt. A failure that says nothing against the task is
+ * excused, and so doesn't use up the job's {@code RetryBudget}.
+ */
+final class FailureClassifier {
+  /** From a failure in the evening until someone is at a desk. */
+  private static final long KEEP_MILLIS = Duration.ofHours(16).toMillis();
+
+  /** Each such failure costs the object a bad copy, and it has no more than these. */
+  private static final int EXCUSES_PER_OBJECT = 6;
+
+  private record Damage(int task, long object) {}
+
+  /** The record of a failure, and of a map whose run was sealed wrongly, if it found one. */
+  record Verdict(TaskFailed.Builder failed, @Nullable Ousting ousting) {}
+
+  private final LoggedJob job;
+  private final SchedulerContext context;
+  private final PeerBlocklist blocklist;
+  private final Map<Damage, Integer> damage = new HashMap<>();
+
+  // Until when a PC that has run a map, or a reduce, may only be napping.
+  private long mapperAwaitedUntil = Long.MIN_VALUE;
+  private long reducerAwaitedUntil = Long.MIN_VALUE;
+
+  FailureClassifier(LoggedJob job, SchedulerContext context, PeerBlocklist blocklist) {
+    this.job = job;
+    this.context = context;
+    this.blocklist = blocklist;
+  }
+
+  /** {@code contested}: a rival is still at work on the task. */
+  Verdict weigh(Attempt attempt, TaskResult result, boolean contested) {
+    int task = Tasks.key(attempt.task);
+    String peer = attempt.worker.name();
+    TaskFailure failure = result.getFailure();
+    if (failure.getBlame() == Blame.NOBODY && failure.getDamagedObject() != 0) {
+      context.store.doubt(failure.getDamagedObject(), keyOfDamaged(attempt, failure));
+    }
+    // A run that fails its own check was sealed so, and all its copies are alike.
+    Winner writer =
+        failure.getBlame() == Blame.CORRUPTION && failure.getDamagedObject() != 0
+            ? writerOf(failure)
+            : null;
+    boolean excused = job.atLevelTwo();
+    if (excused && foundDamage(task, failure, writer)) {
+      blocklist.gaveUp(task, peer);
+    } else if (excused
+        && failure.getBlame() == Blame.HOST
+        && !blocklist.able(peer)
+        && !blocklist.failsAnywhere(task)
+        && (contested || othersMayDoBetter(attempt.task))) {
+      blocklist.bar(task, peer, context.now());
+    } else {
+      excused = false;
+      blocklist.failed(task, peer, failure.getBlame(), context.now());
+    }
+    var failed =
+        TaskFailed.newBuilder()
+            .setTask(attempt.task)
+            .setPeer(peer)
+            .setAlone(context.hasOneWorker(job))
+            .setNeedsSecondOpinion(true)
+            .setExcused(excused)
+            .setKeepMillis(KEEP_MILLIS)
+            .setResult(result);
+    return new Verdict(
+        failed,
+        writer == null ? null : Ousting.newBuilder().addAttempts(writer.getAttempt()).build());
+  }
+
+  void left(boolean ranMap, boolean ranReduce) {
+    long until = context.now() + Timing.NAP_MILLIS;
+    mapperAwaitedUntil = ranMap ? until : mapperAwaitedUntil;
+    reducerAwaitedUntil = ranReduce ? until : reducerAwaitedUntil;
+  }
+
+  /** A PC that is present settles it by trying. One that is away is hoped for only briefly. */
+  private boolean othersMayDoBetter(TaskName task) {
+    return context.now() < (task.hasRange() ? reducerAwaitedUntil : mapperAwaitedUntil)
+        || context.eligible.of(job).stream().anyMatch(worker -> blocklist.able(worker.name()));
+  }
+
+  /** Runs that this job sealed wrongly count, since it might do so for ever. */
+  private boolean foundDamage(int task, TaskFailure failure, @Nullable Winner writer) {
+    return failure.getDamagedObject() != 0
+        && (failure.getBlame() == Blame.NOBODY || (writer != null && writer.getKeptFrom() != 0))
+        && damage.merge(new Damage(task, failure.getDamagedObject()), 1, Integer::sum)
+            <= EXCUSES_PER_OBJECT;
+  }
+
+  /** Empty unless the object is one that the task reads. */
+  private ByteString keyOfDamaged(Attempt attempt, TaskFailure failure) {
+    Task task = job.task(attempt.id, attempt.task);
+    Predicate<Chunk> damaged = chunk -> chunk.getObject().getId() == failure.getDamagedObject();
+    for (Split split : task.getMap().getSplitsList()) {
+      if (Splits.read(split).anyMatch(damaged)) {
+        return split.getKey();
+      }
+    }
+    for (ShippedFile file : task.getShippedList()) {
+      if (file.getManifest().getChunksList().stream().anyMatch(damaged)) {
+        return file.getManifest().getKey();
+      }
+    }
+    if (!task.hasReduce() || writerOf(failure) == null) {
+      return ByteString.EMPTY;
+    }
+    return task.getStateKey().isEmpty() ? task.getKey() : task.getStateKey();
+  }
+
+  private @Nullable Winner writerOf(TaskFailure failure) {
+    return job.winners.maps().stream()
+        .filter(map -> job.kept.objectsOf(map).anyMatch(id -> id == failure.getDamagedObject()))
+        .findAny()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,179 @@
+package org.deskfarm.core.jobs.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.state.JobHistory;
+import org.deskfarm.core.jobs.state.JobTable;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.WaitingJob;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Tally;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each running job's {@link JobForecast} fresh, and counts the time that it loses to others.
+ */
+public final class Forecasts {
+  private static final long LEAST_GAP_MILLIS = 250;
+
+  /** An update looks at every attempt, so a large office makes fewer. */
+  private static final int SLOTS_PER_GAP_MILLI = 4;
+
+  private static final long TALLY_MILLIS = 5_000;
+
+  private static final class Entry {
+    final JobForecast forecast;
+    boolean shutOut;
+
+    /** Not yet in the log. */
+    double queuedMillis;
+
+    Entry(JobForecast forecast) {
+      this.forecast = forecast;
+    }
+  }
+
+  private final JobTable jobs;
+  private final SchedulerContext context;
+  private final LongFunction<@Nullable JobExecution> runs;
+  private final Runnable changed;
+  private final Map<JobExecution, Entry> entries = new LinkedHashMap<>();
+
+  /** For waiting jobs: how long until each has ended. */
+  private final Map<Long, Long> chained = new LinkedHashMap<>();
+
+  private final Map<Long, JobStatus> lastRuns = new LinkedHashMap<>();
+  private long updatedAt;
+
+  public Forecasts(
+      JobTable jobs,
+      SchedulerContext context,
+      LongFunction<@Nullable JobExecution> runs,
+      Runnable changed) {
+    this.jobs = jobs;
+    this.context = context;
+    this.runs = runs;
+    this.changed = changed;
+    updatedAt = context.now();
+  }
+
+  public void tick() {
+    long now = context.now();
+    long passed = now - updatedAt;
+    if (passed < Math.max(LEAST_GAP_MILLIS, context.slots() / SLOTS_PER_GAP_MILLI)) {
+      return;
+    }
+    updatedAt = now;
+    entries.keySet().removeIf(run -> !run.equals(runs.apply(run.job.id())));
+    lastRuns.keySet().removeIf(job -> !jobs.unfinished(job));
+    List<JobExecution> running = new ArrayList<>();
+    for (LoggedJob job : jobs.running()) {
+      JobExecution run = runs.apply(job.id());
+      if (run != null) {
+        running.add(run);
+        entries.computeIfAbsent(
+            run,
+            _ -> new Entry(new JobForecast(job, run.planner.sizes, findLastRun(job.history), now)));
+      }
+    }
+    int used = running.stream().mapToInt(run -> slotsOf(run, now)).sum();
+    for (JobExecution run : running) {
+      update(run, requireNonNull(entries.get(run)), used, passed);
+    }
+    forecastWaiting();
+  }
+
+  /** Adds the progress, the forecast and whether the job is late. */
+  public JobStatus.Builder describe(JobStatus.Builder status) {
+    Entry entry = entries.get(runs.apply(status.getJob()));
+    long atLeast = 0;
+    if (entry != null) {
+      atLeast = entry.forecast.millisLeft(context.now());
+      status.setProgress(entry.forecast.progress());
+      long queued = status.getFigures().getQueuedMillis() + (long) entry.queuedMillis;
+      status.getFiguresBuilder().setQueuedMillis(queued);
+      if (entry.forecast.known() && !entry.shutOut && !status.hasStall()) {
+        status.setMillisLeft(atLeast);
+      }
+    } else if (status.getWaiting()) {
+      atLeast = chained.getOrDefault(status.getJob(), 0L);
+      if (atLeast > 0 && lastRun(jobs.history(status.getJob())).getJob() != 0) {
+        status.setMillisLeft(atLeast);
+      }
+    }
+    long end = status.getSubmittedMillis() + status.getElapsedMillis() + atLeast;
+    return status.setLate(status.getDeadlineMillis() != 0 && end > status.getDeadlineMillis());
+  }
+
+  private void update(JobExecution run, Entry entry, int used, long passed) {
+    int all = Math.max(1, context.slots());
+    int held = slotsOf(run, context.now());
+    int own = Math.min(all, held);
+    int slots = Math.max(own, all - (used - held));
+    entry.shutOut = slots == 0;
+    // With no slot there is no forecast, but the job is late if even all of them wouldn't do.
+    entry.forecast.update(run.attempts(), entry.shutOut ? all : slots, context.now());
+    long usable = Math.min(all, own + entry.forecast.pendingTasks());
+    boolean queued = usable > slots;
+    entry.queuedMillis += queued ? (double) passed * (usable - slots) / usable : 0;
+    if (entry.queuedMillis >= (queued ? TALLY_MILLIS : 1)) {
+      var tally = Tally.newBuilder().setQueuedMillis((long) entry.queuedMillis);
+      entry.queuedMillis = 0;
+      context.records.append(
+          JobRecord.newBuilder().setJob(run.job.id()).setTally(tally), false, _ -> changed.run());
+    }
+  }
+
+  private static int slotsOf(JobExecution run, long now) {
+    return (int) run.attempts().stream().filter(attempt -> attempt.needsSlot(now)).count();
+  }
+
+  /** A job waits only for lower numbers, so one pass in order does. */
+  private void forecastWaiting() {
+    chained.clear();
+    for (WaitingJob job : jobs.waiting()) {
+      long start = job.spec().getAfterList().stream().mapToLong(this::millisLeft).max().orElse(0);
+      JobStatus last = lastRun(job.history());
+      long idle = last.getFigures().getAfterMillis() + last.getFigures().getSuspendedMillis();
+      chained.put(job.history().id(), start + last.getElapsedMillis() - idle);
+    }
+  }
+
+  private long millisLeft(long job) {
+    Entry entry = entries.get(runs.apply(job));
+    return entry == null ? chained.getOrDefault(job, 0L) : entry.forecast.millisLeft(context.now());
+  }
+
+  private JobStatus lastRun(JobHistory job) {
+    return lastRuns.computeIfAbsent(job.id(), _ -> findLastRun(job));
+  }
+
+  /**
+   * The user's latest committed job with the same code and name, or the default instance. Once a
+   * job has begun, a full run is no guide to one that reuses kept state, nor the other way round.
+   */
+  private JobStatus findLastRun(JobHistory job) {
+    return jobs.histories()
+        .all()
+        .filter(other -> other.state() == JobState.COMMITTED && other.user().equals(job.user()))
+        .filter(other -> other.view().getCodeDigest().equals(job.view().getCodeDigest()))
+        .filter(other -> other.view().getName().equals(job.view().getName()))
+        .filter(other -> job.view().getWaiting() || reuses(other) == reuses(job))
+        .max(Comparator.comparingLong(JobHistory::id))
+        .map(JobHistory::status)
+        .orElse(JobStatus.getDefaultInstance());
+  }
+
+  private static boolean reuses(JobHistory job) {
+    return job.view().getFigures().getReusedInputBytes() > 0;
+  }
+}

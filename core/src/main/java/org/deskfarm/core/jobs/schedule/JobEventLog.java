@@ -1,0 +1,34 @@
+package org.deskfarm.core.jobs.schedule;
+
+import org.deskfarm.format.wire.JobStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells an operator of jobs, in the leader's log. Users' own text is left out: it could forge
+ * lines.
+ */
+final class JobEventLog {
+  private static final Logger log = LoggerFactory.getLogger(JobEventLog.class);
+
+  private JobEventLog() {}
+
+  static void announce(JobStatus job) {
+    String which = "Job " + job.getJob() + " of " + job.getUser();
+    double seconds = job.getElapsedMillis() / 1e3;
+    switch (job.getState()) {
+      case RUNNING -> log.info("{} is running, on {} MB", which, job.getInputBytes() / 1_000_000);
+      case COMMITTED ->
+          log.info(
+              "{} committed after {} s; {} of its attempts left with their PCs",
+              which,
+              seconds,
+              job.getFigures().getDepartedAttempts());
+      case FAILED ->
+          log.warn(
+              "{} failed after {} s; see `deskfarm job logs {}`", which, seconds, job.getJob());
+      case CANCELLED -> log.info("{} was cancelled after {} s", which, seconds);
+      case UNRECOGNIZED -> {}
+    }
+  }
+}

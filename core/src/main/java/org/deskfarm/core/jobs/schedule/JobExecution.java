@@ -1,0 +1,623 @@
+package org.deskfarm.core.jobs.schedule;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.shuffle.BaseReach;
+import org.deskfarm.core.jobs.shuffle.LostOutputs;
+import org.deskfarm.core.jobs.shuffle.MapDisagreements;
+import org.deskfarm.core.jobs.shuffle.MapOutputFeed;
+import org.deskfarm.core.jobs.shuffle.StalledFetchDetector;
+import org.deskfarm.core.jobs.state.Counters;
+import org.deskfarm.core.jobs.state.JobWeight;
+import org.deskfarm.core.jobs.state.KeptWork;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.core.jobs.state.Winners;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.transfer.FetchPlanner;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.BandMove;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.PurityVerdict;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.ShuffleLayout;
+import org.deskfarm.format.wire.Span;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.Tally;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One job under one leader: its attempts, from their start until the log has their result. Nothing
+ * here is needed for a right answer, which {@link LoggedJob} guards alone.
+ */
+public final class JobExecution implements Winners.Listener {
+  private static final long TALLY_MILLIS = 5_000;
+
+  final LoggedJob job;
+  final Planner planner;
+  final LostOutputs losses;
+  final JobStallDetector stallDetector;
+
+  private final SchedulerContext context;
+  private final Runnable changed;
+  private final Runnable roomMade;
+  private final MapDisagreements disputes;
+  private final BaseReach base;
+  private final AttemptLease lease;
+  private final AttemptOrders orders;
+  private final StalledFetchDetector stalledFetches;
+  private final List<MapOutputFeed> feeds = new ArrayList<>();
+
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final Set<Attempt> pastComputing = new HashSet<>();
+
+  /** The attempts whose orders may still be on their way. */
+  private final Set<Long> unheard = new HashSet<>();
+
+  private final Set<Long> rerun = new LinkedHashSet<>();
+  private final Counters counters = new Counters();
+  private final Tally.Builder tally = Tally.newBuilder();
+  private boolean awaitingLog;
+  private boolean layingOut;
+  private boolean judging;
+  private boolean hadBase;
+  private boolean mapsComplete;
+  private long servedAt = Long.MIN_VALUE;
+  private long tickedAt;
+  private long loggedAt;
+
+  /** Whatever this leader had been told by then is in the catalogue, such as a rescued copy. */
+  private long appliedAsOf;
+
+  private String taskStatus = "";
+
+  /**
+   * {@code changed} is called whenever one of the job's records has been applied, and {@code
+   * roomMade} when there may be work for any peer.
+   */
+  JobExecution(LoggedJob job, SchedulerContext context, Runnable changed, Runnable roomMade) {
+    this.roomMade = roomMade;
+    this.job = job;
+    this.context = context;
+    this.changed = changed;
+    planner = new Planner(job, context);
+    losses = new LostOutputs(job, context.store);
+    stalledFetches = new StalledFetchDetector(job, context, losses);
+    stallDetector = new JobStallDetector(context.now());
+    disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
+    base = new BaseReach(job, context);
+    lease = new AttemptLease(job, context);
+    orders = new AttemptOrders(job, context, planner);
+    hadBase = job.kept.hasBase();
+    openFeeds();
+    job.winners.watch(this);
+    tickedAt = context.now();
+    loggedAt = tickedAt;
+    appliedAsOf = tickedAt;
+  }
+
+  @Override
+  public void entered(Winner winner) {
+    planner.changed(winner.getTask());
+    feeds.forEach(feed -> feed.entered(winner));
+  }
+
+  @Override
+  public void ousted(Winner winner) {
+    planner.changed(winner.getTask());
+    feeds.forEach(feed -> feed.ousted(winner));
+    lease.voidWork.arose();
+  }
+
+  /** Answers a gathering peer, now or when there is news. */
+  public void follow(String reader, ListMapOutputs request, Consumer<MapOutputs> answer) {
+    if (request.getBand() < 0 || request.getBand() >= feeds.size()) {
+      throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
+    }
+    MapOutputFeed feed = feeds.get(request.getBand());
+    boolean trusted = planner.trusted(reader, context.now());
+    feed.noteWanted(request)
+        .forEach(winner -> losses.wanted(winner, request.getBand(), trusted, context.now()));
+    if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
+      losses.allNeeded(request.getBand(), context.now());
+    }
+    stalledFetches.wanted(reader, request.getBand(), feed.wantedObjects(request));
+    feed.ask(request, losses.any(), answer);
+  }
+
+  void publish() {
+    feeds.forEach(MapOutputFeed::tick);
+  }
+
+  /** Logs the job's layout as soon as it can be decided, since no map starts before that. */
+  void layOutIfDue() {
+    ShuffleLayout layout = layingOut ? null : planner.dueLayout();
+    if (layout != null) {
+      layingOut = true;
+      List.copyOf(attempts.values()).forEach(this::remove);
+      append(
+          JobRecord.newBuilder().setLayout(layout),
+          () -> {
+            planner.laidOut();
+            openFeeds();
+            roomMade.run();
+          });
+    }
+  }
+
+  /** Whether the last map has won since this was last asked. */
+  boolean mapsJustCompleted() {
+    boolean before = mapsComplete;
+    mapsComplete = job.winners.mapsComplete();
+    return mapsComplete && !before;
+  }
+
+  public Collection<Attempt> attempts() {
+    return attempts.values();
+  }
+
+  /** The attempts that have a slot or will need one. */
+  int demand() {
+    return attempts.size() - pastComputing.size();
+  }
+
+  int priority() {
+    return job.spec.getPriority();
+  }
+
+  /** When the job was last given a slot. */
+  long servedAt() {
+    return servedAt;
+  }
+
+  String taskStatus() {
+    return taskStatus;
+  }
+
+  /** Whether this leader has a lease with room to number another attempt. */
+  boolean leased() {
+    return lease.hasRoom() && !job.shuffle.legacy();
+  }
+
+  boolean mayOrder() {
+    return leased() && unheard.size() < JobWeight.mostOrdersOnTheWay(job.spec);
+  }
+
+  boolean hasWork() {
+    return leased() && planner.hasWork() && (job.shuffle.laidOut() || !layingOut);
+  }
+
+  void start(TaskName task, WorkerState worker) {
+    servedAt = context.now();
+    oustOtherRelease(worker);
+    Winner old = task.getSample() ? null : job.winners.of(task);
+    Attempt attempt = enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt());
+    unheard.add(attempt.id);
+    if (planner.contested(task)) {
+      tally.setBackupAttempts(tally.getBackupAttempts() + 1);
+    }
+    if (old != null && rerun.add(old.getAttempt())) {
+      if (task.hasRange()) {
+        tally.setFinishedReducesRerun(tally.getFinishedReducesRerun() + 1);
+      } else {
+        tally.setFinishedMapsRerun(tally.getFinishedMapsRerun() + 1);
+      }
+      append(JobRecord.newBuilder(), () -> {});
+    }
+    worker.order(JobOrder.newBuilder().setStart(orders.start(attempt)));
+  }
+
+  void joined(WorkerState worker) {
+    planner.peersChanged();
+    planner.homes.joined(worker);
+  }
+
+  void gathered(WorkerState worker, Gather gather) {
+    planner.homes.adopt(worker, gather.getRangesList());
+  }
+
+  void progress(WorkerState worker, AttemptProgress progress, boolean joining) {
+    Attempt attempt = find(progress.getAttempt(), progress.getTask(), worker, joining);
+    if (attempt != null) {
+      attempt.update(progress, context.now());
+      if (attempt.stage == Stage.STORING) {
+        pastComputing.add(attempt);
+      }
+      taskStatus = progress.getStatus().isEmpty() ? taskStatus : progress.getStatus();
+    }
+  }
+
+  void done(WorkerState worker, AttemptDone report, boolean joining) {
+    Attempt attempt = find(report.getAttempt(), report.getTask(), worker, joining);
+    if (attempt == null) {
+      return;
+    }
+    AttemptDone done = counters.admit(report, job.history.counterNames());
+    if (attempt.task.getCheck()) {
+      attempt.reported = true;
+      planner.purity.reported(done, worker.name());
+      if (done.getResult().hasFailure() && !PurityCheck.blamesMap(done.getResult())) {
+        fail(attempt, done.getResult());
+      }
+      remove(attempt);
+      reviewKeptRuns();
+    } else if (attempt.task.getSample()) {
+      planner.sampled(attempt, done.getResult().getOutput().getSample());
+      attempt.reported = true;
+      remove(attempt);
+    } else if (done.getResult().hasOutput()
+        && job.shuffle.fits(attempt.task, done.getResult().getOutput())) {
+      propose(attempt, done);
+    } else if (done.getResult().hasFailure()) {
+      fail(attempt, done.getResult());
+    } else {
+      planner.gaveUp(attempt);
+      discard(attempt);
+    }
+  }
+
+  /** Of any peer, whether or not it has slots. */
+  void peerLeft(Session peer) {
+    losses.peerLeft(peer.name(), peer.quiet(context.now()));
+    planner.peersChanged();
+    feeds.forEach(feed -> feed.left(peer.name()));
+  }
+
+  /** A departure is nobody's failure: the tasks simply go back to the backlog. */
+  void left(WorkerState worker) {
+    orders.left(worker);
+    if (planner.left(worker)) {
+      losses.neededByOpenRanges(context.now());
+    }
+    for (Attempt attempt : List.copyOf(worker.attempts)) {
+      if (attempt.job == job.id() && !attempt.reported) {
+        tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
+        attempt.setback = Span.Outcome.DEPARTED;
+        lease.voidWork.departed(attempt);
+        discard(attempt);
+      }
+    }
+  }
+
+  void tick() {
+    long now = context.now();
+    commitIfDue();
+    stallDetector.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
+    stallDetector.idle(attempts.isEmpty() && JobStatusView.couldStart(this, context), now);
+    if (!context.sessionManager.settled()) {
+      losses.restart(now);
+    }
+    losses.review(now);
+    Set<TaskName> overlong = planner.sizer.overlong(attempts.values());
+    if (!overlong.isEmpty()) {
+      discardAll(each -> overlong.contains(each.task));
+    }
+    long slack = planner.slackMillis();
+    List<TaskName> due = losses.due(appliedAsOf, slack);
+    boolean lossAwaitsLog = losses.due(now, slack).size() > due.size();
+    // Holders may still be on their way to a leader that is new.
+    List<TaskName> lost = context.sessionManager.settled() ? due : List.of();
+    Predicate<Attempt> excused = awaitsMaps(losses.anyNeeded());
+    for (Attempt stuck : stalledFetches.review(attempts.values(), excused)) {
+      planner.madeWay(stuck);
+      discard(stuck);
+    }
+    planner.review(attempts.values(), lost, excused);
+    if ((attempts.isEmpty() && !planner.stranded().isEmpty())
+        || (context.sessionManager.settled() && !JobStatusView.obstacle(this, context).isEmpty())) {
+      tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
+    }
+    tickedAt = now;
+    reviewKeptRuns();
+    if (awaitingLog) {
+      return;
+    }
+    BandMove move = planner.dueMove();
+    if (job.shuffle.legacy()) {
+      awaitingLog = true;
+      append(JobRecord.newBuilder().setRevoke(planner.release.beforeRestart()), () -> {});
+      append(JobRecord.newBuilder().setRestart(true), () -> awaitingLog = false);
+    } else if (move != null) {
+      awaitingLog = true;
+      append(
+          JobRecord.newBuilder().setMove(move),
+          () -> {
+            awaitingLog = false;
+            planner.homes.moved();
+          });
+    } else if (leased()
+        && (lossAwaitsLog || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0))) {
+      awaitingLog = true;
+      append(JobRecord.newBuilder(), () -> awaitingLog = false);
+    } else {
+      takeLeaseIfDue();
+    }
+  }
+
+  /** The reduces that wait for input which no other attempt could get either. */
+  private Predicate<Attempt> awaitsMaps(boolean anyLost) {
+    return each ->
+        each.task.hasRange()
+            && each.stage == Stage.FETCHING
+            && (anyLost
+                || !job.winners.mapsComplete(job.shuffle.bandOf(each.task.getRange()).getNumber()));
+  }
+
+  private void takeLeaseIfDue() {
+    JobRecord.Builder record = lease.dueRecord(attempts.values());
+    if (record == null) {
+      return;
+    }
+    awaitingLog = true;
+    append(
+        record,
+        () -> {
+          awaitingLog = false;
+          lease.logged();
+          // Those that were adopted while the record was on its way.
+          discardAll(each -> !job.mayWin(each.id));
+          roomMade.run();
+        });
+  }
+
+  /** The log counts the copies of absent PCs too, so only the leader knows what can be read. */
+  private void commitIfDue() {
+    if (job.winners.complete()
+        && losses.partsInReach(context.now())
+        && !awaitingLog
+        && job.history.state() == JobState.RUNNING
+        && !job.shuffle.legacy()
+        && job.ready()
+        && context.store.readyToCommit(job.id(), job.outputObjects())) {
+      awaitingLog = true;
+      append(JobRecord.newBuilder().setCommit(true), () -> awaitingLog = false);
+    }
+  }
+
+  /** The job is over. */
+  void close() {
+    job.winners.watch(null);
+    context.store.readyToCommit(job.id(), LongStream.empty());
+    List.copyOf(attempts.values()).forEach(this::remove);
+    context
+        .everyWorker()
+        .forEach(worker -> worker.order(JobOrder.newBuilder().setForget(job.id())));
+  }
+
+  private void reviewKeptRuns() {
+    if (hadBase && !job.kept.hasBase()) {
+      // They would wait for all the maps, and then read a base that no longer counts.
+      hadBase = false;
+      discardAll(each -> each.task.hasRange());
+    }
+    if (judging) {
+      return;
+    }
+    PurityVerdict verdict = planner.purity.dueVerdict();
+    var record = JobRecord.newBuilder();
+    if (verdict != null) {
+      record.setPurity(verdict);
+    } else if (base.lost()) {
+      record.getRevokeBuilder().addAttempts(KeptWork.BASE);
+    } else {
+      return;
+    }
+    judging = true;
+    append(
+        record,
+        () -> {
+          judging = false;
+          roomMade.run();
+        });
+  }
+
+  private void openFeeds() {
+    if (job.shuffle.laidOut() && !job.shuffle.legacy() && job.spec.getReducers() > 0) {
+      job.shuffle
+          .bands()
+          .forEach(band -> feeds.add(new MapOutputFeed(job, context, band.getNumber())));
+    }
+  }
+
+  /** The attempt that a report speaks of. A joining peer's attempts are adopted if still of use. */
+  private @Nullable Attempt find(long id, TaskName task, WorkerState worker, boolean joining) {
+    Attempt attempt = attempts.get(id);
+    if (attempt != null) {
+      unheard.remove(id);
+      // One that has reported may be heard of again, in its host's next session.
+      attempt.worker = worker;
+      return attempt.reported ? null : attempt;
+    }
+    if (joining && !job.shuffle.legacy() && job.winners.open(task) && job.mayWin(id)) {
+      lease.voidWork.adopted(id);
+      return enter(id, task, worker, 0);
+    }
+    worker.retire(id);
+    return null;
+  }
+
+  private Attempt enter(long id, TaskName task, WorkerState worker, long replaces) {
+    var attempt =
+        new Attempt(id, job.id(), job.taskMemory(), task, worker, replaces, context.now());
+    attempts.put(id, attempt);
+    worker.attempts.add(attempt);
+    planner.started(attempt);
+    return attempt;
+  }
+
+  /** The host keeps the result until it is retired, in case this leader falls before the commit. */
+  private void propose(Attempt attempt, AttemptDone done) {
+    oustOtherRelease(attempt.worker);
+    attempt.reported = true;
+    pastComputing.add(attempt);
+    attempt.worker.attempts.remove(attempt);
+    planner.succeeded(attempt, done);
+    losses.stored(done.getStoredList());
+    leaveFailingFloors(attempt);
+    // Nearly every rival is a backup, and those are far quicker to find.
+    discardRivals(attempt, TaskName::equals);
+    discardRivals(attempt, Tasks::overlap);
+    if (attempt.task.hasRange()) {
+      tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
+    }
+    String peer = attempt.worker.name();
+    boolean moreToCome =
+        attempts.values().stream()
+            .anyMatch(other -> !other.reported && other.task.hasRange() == attempt.task.hasRange());
+    append(
+        JobRecord.newBuilder().setWon(WinnerRecords.of(job, attempt, done)),
+        moreToCome,
+        () -> {
+          Winner winner = job.winners.of(attempt.task);
+          if (winner == null || winner.getAttempt() != attempt.id) {
+            lease.voidWork.arose();
+          }
+          settleDispute(done, peer);
+          remove(attempt);
+          feeds.forEach(MapOutputFeed::publishIfDue);
+          commitIfDue();
+        });
+  }
+
+  private void oustOtherRelease(WorkerState next) {
+    Ousting ousting = planner.release.before(next, attempts.values());
+    if (ousting != null) {
+      append(JobRecord.newBuilder().setRevoke(ousting), roomMade);
+    }
+  }
+
+  private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {
+    if (planner.contested(attempt.task)) {
+      discardAll(other -> rivals.test(other.task, attempt.task));
+    }
+  }
+
+  private void fail(Attempt attempt, TaskResult result) {
+    attempt.setback = Span.Outcome.FAILED;
+    stallDetector.failed(result.getFailure().getMessage());
+    FailureClassifier.Verdict verdict = planner.failed(attempt, result);
+    waste(attempt);
+    remove(attempt);
+    append(JobRecord.newBuilder().setFailed(verdict.failed()), () -> {});
+    Ousting ousting = verdict.ousting();
+    if (ousting != null) {
+      append(JobRecord.newBuilder().setRevoke(ousting), () -> {});
+    }
+  }
+
+  private void distrust(Collection<String> peers, long until) {
+    peers.forEach(peer -> planner.distrust(peer, until));
+    discardAll(each -> peers.contains(each.worker.name()));
+  }
+
+  private void leaveFailingFloors(Attempt success) {
+    List<Session> failing = stalledFetches.failingFloors(success, attempts.values());
+    if (!failing.isEmpty()) {
+      losses.doubt(failing, context.now());
+      distrust(
+          failing.stream().map(Session::name).collect(Collectors.toSet()),
+          context.now() + StalledFetchDetector.DOUBT_MILLIS);
+    }
+  }
+
+  private void settleDispute(AttemptDone done, String peer) {
+    Ousting ousting =
+        done.getTask().getBands() == 0 || job.shuffle.mapsOnce()
+            ? null
+            : disputes.settle(done, peer);
+    if (ousting != null) {
+      append(
+          JobRecord.newBuilder().setRevoke(ousting),
+          () -> discardAll(each -> job.shuffle.mapsOnce() && each.task.getBands() != 0));
+    }
+  }
+
+  /** Its slot goes to another job. That is nobody's failure. */
+  void preempt(Attempt attempt) {
+    discard(attempt);
+  }
+
+  /** Those that have reported are the log's to judge. */
+  private void discardAll(Predicate<Attempt> doomed) {
+    attempts.values().stream()
+        .filter(each -> !each.reported && doomed.test(each))
+        .toList()
+        .forEach(this::discard);
+  }
+
+  private void discard(Attempt attempt) {
+    if (!attempt.task.getSample()) {
+      tally.setDiscardedAttempts(tally.getDiscardedAttempts() + 1);
+      waste(attempt);
+    }
+    remove(attempt);
+  }
+
+  private void waste(Attempt attempt) {
+    lease.voidWork.arose();
+    if (attempt.setback != Span.Outcome.DROPPED) {
+      stallDetector.lostAttempt();
+    }
+    tally.setWastedTaskMillis(tally.getWastedTaskMillis() + context.now() - attempt.startedAt);
+  }
+
+  private void remove(Attempt attempt) {
+    if (attempts.remove(attempt.id) == null) {
+      return;
+    }
+    attempt.worker.attempts.remove(attempt);
+    pastComputing.remove(attempt);
+    unheard.remove(attempt.id);
+    planner.ended(attempt);
+    context.attemptTimeline.ended(attempt);
+    if (attempt.reported) {
+      attempt.worker.session.orderWithNext(JobOrder.newBuilder().setRetire(attempt.id).build());
+    } else {
+      attempt.worker.retire(attempt.id);
+    }
+  }
+
+  private void append(JobRecord.Builder record, Runnable applied) {
+    append(record, false, applied);
+  }
+
+  private void append(JobRecord.Builder record, boolean mayWait, Runnable applied) {
+    record.setJob(job.id()).setTally(tally.build());
+    tally.clear();
+    long appendedAt = context.now();
+    loggedAt = appendedAt;
+    context.records.append(
+        record,
+        mayWait,
+        _ -> {
+          appliedAsOf = appendedAt;
+          applied.run();
+          changed.run();
+        });
+  }
+}

@@ -1,0 +1,519 @@
+package org.deskfarm.core.jobs.schedule;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.shuffle.Backlog;
+import org.deskfarm.core.jobs.shuffle.Bands;
+import org.deskfarm.core.jobs.shuffle.Crossings;
+import org.deskfarm.core.jobs.shuffle.LayoutPlanner;
+import org.deskfarm.core.jobs.shuffle.MapSizer;
+import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
+import org.deskfarm.core.jobs.shuffle.RangeSizes;
+import org.deskfarm.core.jobs.shuffle.ReducerAssignment;
+import org.deskfarm.core.jobs.shuffle.Sampler;
+import org.deskfarm.core.jobs.shuffle.SplitIndex;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.Replication;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.BandMove;
+import org.deskfarm.format.wire.KeySample;
+import org.deskfarm.format.wire.ShuffleLayout;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses which of one job's tasks a peer should run next. */
+final class Planner {
+  /** What the scheduler is looking for; it tries them in this order. */
+  enum Search {
+    /** For a free slot: work that is urgent, or whose input is on the peer. */
+    LOCAL,
+    /** For a slot that found none: anything that would bring the end nearer. */
+    ANYWHERE,
+    /** For a busy peer: a short task to queue, so that its slots don't wait for the leader. */
+    AHEAD
+  }
+
+  /** Bounds the attempts that wait for input or for their copies on one peer. */
+  private static final int ATTEMPTS_PER_SLOT = 3;
+
+  private static final int SHORT_ATTEMPTS_PER_SLOT = 5;
+
+  /** A peer that is fetching this much takes no other task that it must fetch. */
+  private static final long BUSY_PORT_BYTES = 100_000_000;
+
+  /** A map this large was not sized for rebuilding, which reads up to 32 times as much. */
+  private static final long UNREBUILT_BYTES = 600_000_000;
+
+  /** Splits that are looked up when a job begins; and in each tick, however busy. */
+  private static final int FIRST_SURVEY = 5_000;
+
+  private static final int LEAST_SURVEY = 500;
+
+  /** An output that would take the trunk longer gets its copy on another floor after the commit. */
+  private static final double PROMPT_CROSSING_SECONDS = 10;
+
+  final ReducerAssignment homes;
+  final Sampler sampler;
+  final PurityCheck purity;
+  final RangeSizes sizes;
+  final MapSizer sizer;
+  final OneRelease release;
+
+  private final LoggedJob job;
+  private final SchedulerContext context;
+  private final SplitIndex index;
+  private final Bands bands;
+  private final Crossings crossings;
+  private final MapPlanner maps;
+  private final ReducePlanner reduces;
+  private final Backups backups;
+  private final PeerBlocklist blocklist = new PeerBlocklist();
+  private final FailureClassifier failures;
+  private final TaskCosts costs;
+  private final Speculator speculator;
+  private final Set<TaskName> retries = new LinkedHashSet<>();
+  private final List<TaskName> reruns = new ArrayList<>();
+  private final long startedAt;
+  private Backlog backlog;
+  private long progressedAt;
+
+  Planner(LoggedJob job, SchedulerContext context) {
+    this.job = job;
+    this.context = context;
+    release = new OneRelease(job);
+    backlog = new Backlog(job);
+    index = new SplitIndex(job, context);
+    index.survey(backlog, FIRST_SURVEY);
+    bands = new Bands(job, context);
+    bands.review(context.eligible.of(job));
+    sizer = new MapSizer(job, context);
+    sizes = new RangeSizes(job);
+    sampler = new Sampler(job, context, index);
+    purity = new PurityCheck(job, context, index);
+    crossings = new Crossings(context);
+    maps = new MapPlanner(job, context, index, bands, sizer, crossings);
+    homes = new ReducerAssignment(job, context, bands, sizes);
+    costs = new TaskCosts(job, context, index, bands, blocklist);
+    failures = new FailureClassifier(job, context, blocklist);
+    job.winners
+        .all()
+        .filter(winner -> winner.getKeptFrom() == 0)
+        .map(Winner::getPeer)
+        .forEach(blocklist::succeeded);
+    speculator = new Speculator(sizer, this::bytes);
+    reduces = new ReducePlanner(homes, sizes, costs, speculator, crossings);
+    backups = new Backups(job, context, bands, crossings, costs, speculator);
+    startedAt = context.now();
+    progressedAt = startedAt;
+  }
+
+  /** The layout to log, once any sample is in and the peers that will work are known. */
+  @Nullable ShuffleLayout dueLayout() {
+    if (job.shuffle.laidOut() || context.eligible.of(job).isEmpty() || !sampler.finished()) {
+      return null;
+    }
+    sampler.expansion().ifPresent(sizer::sampled);
+    index.invalidate();
+    index.survey(backlog, LEAST_SURVEY);
+    double shuffleBytes = sizer.expansion() * job.history.inputBytes();
+    return LayoutPlanner.plan(job, context, index, sampler.boundaries(), shuffleBytes);
+  }
+
+  void laidOut() {
+    backlog = new Backlog(job);
+    bands.review(context.eligible.of(job));
+    homes.invalidate();
+    homes.review(false);
+  }
+
+  @Nullable BandMove dueMove() {
+    return bands.dueMove(context.now() - startedAt);
+  }
+
+  /** The ledger has taken this task in, or put it out. */
+  void changed(TaskName task) {
+    if (task.hasRange()) {
+      homes.invalidate();
+    } else {
+      backlog.refresh(task);
+      index.returned(task, backlog);
+    }
+  }
+
+  /** Returns whether the peer was gathering an unfinished range. */
+  boolean left(WorkerState worker) {
+    failures.left(costs.hasRun(worker, false), costs.hasRun(worker, true));
+    costs.left(worker);
+    speculator.peerLeft();
+    return homes.left(worker, slackMillis());
+  }
+
+  /** The job gives the peer no more work, unless it has no other. */
+  void distrust(String peer, long until) {
+    blocklist.ban(peer, until);
+  }
+
+  void peersChanged() {
+    index.invalidate();
+  }
+
+  /** How long the pending maps will take at least. */
+  long slackMillis() {
+    return (long) (1000 * maps.secondsLeft(backlog));
+  }
+
+  /** From the maps that have yet to start. 0 while there is nothing to go by. */
+  double shuffleBytesToCome() {
+    return !sizer.expansionKnown()
+        ? 0
+        : Tasks.bands(job.shuffle.allBands())
+            .mapToDouble(
+                band -> sizer.expansion() * bands.share(1 << band) * backlog.pendingWeight(band))
+            .sum();
+  }
+
+  /** Whether the job's output should get all its first copies on its writers' floors. */
+  boolean outputStays() {
+    long bytes = job.spec.getReducers() > 0 ? job.history.shuffleBytes() : job.history.inputBytes();
+    return crossings.seconds((double) bytes / Replication.COPIES) > PROMPT_CROSSING_SECONDS;
+  }
+
+  /** False if {@link #next} is sure to find nothing, for any peer. */
+  boolean hasWork() {
+    return job.shuffle.laidOut()
+        ? !backlog.isEmpty()
+            || !retries.isEmpty()
+            || !reruns.isEmpty()
+            || backups.count() > 0
+            || purity.hasWork()
+            || (reducing() && !job.winners.complete())
+        : sampler.hasWork();
+  }
+
+  /** About how many more slots the job could use at once. */
+  int waitingTasks() {
+    if (!job.shuffle.laidOut()) {
+      return sampler.hasWork() ? job.splits.count() : 0;
+    }
+    return backlog.size()
+        + retries.size()
+        + reruns.size()
+        + backups.count()
+        + (reducing() ? homes.unclaimed() : 0);
+  }
+
+  /** About how many tasks have yet to start. */
+  int tasksLeft() {
+    return backlog.size() + homes.unclaimed();
+  }
+
+  /** Until an attempt has computed, as far as that can be told. */
+  double millisLeft(Attempt attempt) {
+    return speculator.millisLeft(attempt, context.now());
+  }
+
+  /** Whether a job of higher priority has work for the whole office. */
+  boolean yielding() {
+    return crossings.yielding;
+  }
+
+  void yielding(boolean yielding) {
+    crossings.yielding = yielding;
+  }
+
+  /**
+   * A band's reduces may start before the other bands' last maps have ended. With a kept base they
+   * start before any has, and fetch it meanwhile.
+   */
+  private boolean reducing() {
+    return backlog.isEmpty()
+        && (job.kept.hasBase()
+            || Tasks.bands(job.shuffle.allBands()).anyMatch(job.winners::mapsComplete));
+  }
+
+  @Nullable TaskName next(WorkerState worker, Search search) {
+    long now = context.now();
+    if (blocklist.barred(worker.name(), now) || release.ignoresOptions(worker)) {
+      return null;
+    } else if (!job.shuffle.laidOut()) {
+      return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);
+    }
+    if (search == Search.LOCAL) {
+      TaskName urgent = urgent(worker);
+      urgent = urgent == null && trusted(worker.name(), now) ? purity.next(worker) : urgent;
+      if (urgent != null) {
+        return urgent;
+      }
+    }
+    int perSlot =
+        speculator.mapsAreShort() || reducing() ? SHORT_ATTEMPTS_PER_SLOT : ATTEMPTS_PER_SLOT;
+    // Reduces may be waiting for the very maps that are pending or late, so they keep neither out.
+    if (search == Search.ANYWHERE && reducing() && trusted(worker.name(), now)) {
+      TaskName map = backup(worker, task -> !task.hasRange());
+      if (map != null) {
+        return map;
+      }
+    }
+    long attempts = worker.attempts.stream().filter(this::keepsOut).count();
+    if (attempts >= (long) perSlot * worker.slots() || !trusted(worker.name(), now)) {
+      return null;
+    }
+    if (search == Search.ANYWHERE && fetchingBytes(worker) > BUSY_PORT_BYTES) {
+      return null;
+    }
+    TaskName task =
+        reducing() ? reduces.next(worker, search, now - progressedAt) : map(worker, search, now);
+    return task == null && search == Search.ANYWHERE ? backup(worker, _ -> true) : task;
+  }
+
+  void started(Attempt attempt) {
+    TaskName task = attempt.task;
+    WorkerState worker = attempt.worker;
+    if (task.getCheck()) {
+      purity.started(task);
+      return;
+    } else if (task.getSample()) {
+      sampler.started(task);
+      return;
+    }
+    claim(task);
+    if (task.hasRange()) {
+      reduces.started(attempt);
+      return;
+    }
+    attempt.weight = backlog.weight(task);
+    attempt.crossingBytes = maps.crossingBytes(task, attempt.weight, worker);
+    attempt.foreign = !costs.near(worker, task);
+    attempt.localBytes =
+        task.getSplitsList().stream()
+            .filter(split -> index.holders(split).contains(worker.session))
+            .mapToLong(job.splits::bytes)
+            .sum();
+    crossings.started(attempt);
+  }
+
+  /** Whether the attempt should rebuild its input on its own floor, where that can be done. */
+  boolean rebuilds(Attempt attempt) {
+    return attempt.foreign
+        && attempt.weight < UNREBUILT_BYTES
+        && Double.isFinite(context.trunk.bytesPerSecond());
+  }
+
+  private void claim(TaskName task) {
+    if (task.hasRange()) {
+      homes.claim(task.getRange());
+    } else {
+      backlog.claim(task);
+      index.taken(task, backlog);
+    }
+    reruns.remove(task);
+    if (retries.remove(task)) {
+      release(task);
+    }
+  }
+
+  private void release(TaskName task) {
+    if (task.hasRange()) {
+      homes.release(task.getRange());
+    } else {
+      backlog.release(task);
+      index.returned(task, backlog);
+      maps.review();
+    }
+  }
+
+  boolean contested(TaskName task) {
+    return task.hasRange()
+        ? homes.contested(task.getRange())
+        : !task.getSample() && backlog.contested(task);
+  }
+
+  /** Whether it has a backup, or is one. Much quicker than {@link #contested}. */
+  boolean doubled(TaskName task) {
+    return task.hasRange() ? contested(task) : !task.getSample() && backlog.doubled(task);
+  }
+
+  void ended(Attempt attempt) {
+    if (attempt.task.getCheck()) {
+      purity.ended(attempt.task);
+    } else if (attempt.task.getSample()) {
+      sampler.ended();
+    } else {
+      release(attempt.task);
+      backups.ended(attempt);
+    }
+  }
+
+  void succeeded(Attempt attempt, AttemptDone done) {
+    TaskOutput output = done.getResult().getOutput();
+    if (attempt.task.hasRange()) {
+      homes.reduced(attempt.task.getRange());
+    } else {
+      long weight = attempt.weight;
+      sizer.mapFinished(attempt.worker.session, weight, output, done.getTimes().getRunMillis());
+      output.getRunsList().forEach(sizes::add);
+      if (maps.crossingBytes(attempt.task, weight, attempt.worker) > 0) {
+        crossings.finished(attempt, done.getTimes());
+      }
+    }
+    blocklist.succeeded(attempt.worker.name());
+    sizer.finishedOn(attempt.worker.session);
+    costs.finished(attempt.worker, attempt.task);
+    speculator.finished(attempt, done.getTimes());
+    progressedAt = context.now();
+  }
+
+  void sampled(Attempt attempt, KeySample sample) {
+    sampler.reported(sample, backlog.weight(attempt.task));
+  }
+
+  /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
+  FailureClassifier.Verdict failed(Attempt attempt, TaskResult result) {
+    boolean contested = contested(attempt.task);
+    if (!attempt.task.getCheck()) {
+      retry(attempt);
+    }
+    return failures.weigh(attempt, result, contested);
+  }
+
+  /** If the input is there for others, this peer can't get it, and would only fail again. */
+  void gaveUp(Attempt attempt) {
+    if (runnable(attempt.task)) {
+      blocklist.gaveUp(Tasks.key(attempt.task), attempt.worker.name());
+      retry(attempt);
+    }
+  }
+
+  /** It stood still, so other peers are offered its task first. */
+  void madeWay(Attempt attempt) {
+    blocklist.gaveUp(Tasks.key(attempt.task), attempt.worker.name());
+  }
+
+  private void retry(Attempt attempt) {
+    // If a rival is at work, a retry could start after that one has won.
+    if (attempt.replaces == 0 && !contested(attempt.task)) {
+      claim(attempt.task);
+      retries.add(attempt.task);
+    }
+  }
+
+  /** Looks up where some more of the input is. */
+  void survey() {
+    context.surveyBudget -= index.survey(backlog, Math.max(LEAST_SURVEY, context.surveyBudget));
+  }
+
+  /** Looks again at which outputs must be made again, and who is late. */
+  void review(Collection<Attempt> attempts, List<TaskName> lost, Predicate<Attempt> excused) {
+    long now = context.now();
+    Set<WorkerState> fit = new LinkedHashSet<>(context.eligible.of(job));
+    fit.removeIf(worker -> !trusted(worker.name(), now));
+    bands.review(fit);
+    if (!job.shuffle.laidOut()) {
+      return;
+    }
+    maps.review();
+    crossings.review(attempts);
+    reduces.review(attempts);
+    homes.review(!backlog.isEmpty());
+    if (job.winners.mapped() > 0) {
+      homes.settle(fit);
+    }
+    for (TaskName retry : List.copyOf(retries)) {
+      if (!job.winners.open(retry) && retries.remove(retry)) {
+        release(retry);
+      }
+    }
+    reruns.clear();
+    reruns.addAll(lost);
+    if (!reruns.isEmpty()) {
+      attempts.forEach(attempt -> reruns.remove(attempt.task));
+    }
+    backups.review(attempts, lost, excused, this::doubled);
+    costs.offer(Stream.concat(reruns.stream(), backups.wanted()).toList());
+  }
+
+  /** The splits that the job needs and can't read. */
+  List<Integer> stranded() {
+    List<Integer> stranded = new ArrayList<>(index.stranded());
+    stranded.addAll(purity.stranded());
+    for (Collection<TaskName> tasks : List.of(retries, reruns)) {
+      for (TaskName task : tasks) {
+        task.getSplitsList().stream().filter(s -> !index.readable(s)).forEach(stranded::add);
+      }
+    }
+    return stranded;
+  }
+
+  private @Nullable TaskName urgent(WorkerState worker) {
+    return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt))
+        .filter(task -> costs.cheapest(worker, task) && runnable(task))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Lists that were drawn up at the last review may name tasks that have been won since. */
+  private boolean needsAttempt(TaskName task) {
+    return job.winners.open(task) && !contested(task);
+  }
+
+  private boolean runnable(TaskName task) {
+    return task.getSplitsList().stream().allMatch(index::readable);
+  }
+
+  private long bytes(Attempt attempt) {
+    return attempt.task.hasRange() ? sizes.bytes(attempt.task.getRange()) : attempt.weight;
+  }
+
+  /**
+   * Whether it counts against its peer's room for the next task. A reduce never keeps a map out.
+   */
+  private boolean keepsOut(Attempt attempt) {
+    return attempt.job == job.id() && (reducing() || !attempt.task.hasRange());
+  }
+
+  private long fetchingBytes(WorkerState worker) {
+    return worker.attempts.stream()
+        .filter(each -> keepsOut(each) && each.stage == Stage.FETCHING)
+        .mapToLong(each -> bytes(each) - each.localBytes)
+        .sum();
+  }
+
+  /** When every peer is banned, the fault is not theirs. */
+  boolean trusted(String peer, long now) {
+    return !blocklist.banned(peer, now)
+        || context.eligible.of(job).stream().allMatch(any -> blocklist.banned(any.name(), now));
+  }
+
+  private @Nullable TaskName map(WorkerState worker, Search search, long now) {
+    return switch (search) {
+      case LOCAL -> maps.local(worker, backlog);
+      case ANYWHERE ->
+          maps.remote(
+              worker, backlog, Math.max(speculator.maps.meanMillis(), now - progressedAt) / 1000.0);
+      case AHEAD ->
+          speculator.mapsAreShort() && maps.plentiful(backlog) ? maps.local(worker, backlog) : null;
+    };
+  }
+
+  private @Nullable TaskName backup(WorkerState worker, Predicate<TaskName> wanted) {
+    return backups.next(
+        worker,
+        late ->
+            wanted.test(late.task)
+                && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
+                && runnable(late.task));
+  }
+}

@@ -1,0 +1,77 @@
+package org.deskfarm.core.jobs.schedule;
+
+import java.util.Collection;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.shuffle.Crossings;
+import org.deskfarm.core.jobs.shuffle.RangeSizes;
+import org.deskfarm.core.jobs.shuffle.ReducerAssignment;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the range that a peer should reduce next: its own, or one that is worth fetching again.
+ */
+final class ReducePlanner {
+  /** For reduces this slow, fetching their input again costs little beside waiting for a slot. */
+  private static final long SLOW_TASK_MILLIS = 3_000;
+
+  private final ReducerAssignment homes;
+  private final RangeSizes sizes;
+  private final TaskCosts costs;
+  private final Speculator speculator;
+  private final Crossings crossings;
+
+  /** What reduces are fetching from other floors. */
+  private long importingBytes;
+
+  ReducePlanner(
+      ReducerAssignment homes,
+      RangeSizes sizes,
+      TaskCosts costs,
+      Speculator speculator,
+      Crossings crossings) {
+    this.homes = homes;
+    this.sizes = sizes;
+    this.costs = costs;
+    this.speculator = speculator;
+    this.crossings = crossings;
+  }
+
+  void started(Attempt attempt) {
+    importingBytes += importedBytes(attempt);
+  }
+
+  void review(Collection<Attempt> attempts) {
+    importingBytes = attempts.stream().mapToLong(this::importedBytes).sum();
+  }
+
+  /** {@code lullMillis} is how long ago the last task succeeded. */
+  @Nullable TaskName next(WorkerState worker, Planner.Search search, long lullMillis) {
+    boolean slow = Math.max(speculator.reduces.meanMillis(), lullMillis) > SLOW_TASK_MILLIS;
+    Integer range =
+        switch (search) {
+          case LOCAL -> homes.own(worker);
+          case ANYWHERE ->
+              homes.spare(worker, slow, !costs.warmerIdle(worker, true), this::worthImporting);
+          case AHEAD -> speculator.reducesAreShort() ? homes.own(worker) : null;
+        };
+    return range == null ? null : Tasks.reduce(range);
+  }
+
+  private boolean worthImporting(long bytes, double waves) {
+    // It is reduced only once it is here, while its home would have begun by then.
+    return 2000 * crossings.seconds((double) (importingBytes + bytes))
+        <= waves * speculator.reduces.meanMillis();
+  }
+
+  private long importedBytes(Attempt attempt) {
+    boolean imports =
+        attempt.task.hasRange()
+            && attempt.stage == Stage.FETCHING
+            && !costs.near(attempt.worker, attempt.task);
+    return imports ? sizes.bytes(attempt.task.getRange()) : 0;
+  }
+}

@@ -1,0 +1,149 @@
+package org.deskfarm.core.jobs.schedule;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.shuffle.MapSizer;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskTimes;
+
+/**
+ * Speculative execution for one job. Each attempt gets one estimate, the time that a backup would
+ * be expected to save, and those with the most share one budget of backups.
+ */
+final class Speculator {
+  private static final long SHORT_TASK_MILLIS = 1_000;
+  private static final int LEAST_BACKUPS = 24;
+  private static final int TASKS_PER_BACKUP = 40;
+
+  /** Departures are forgotten over about this long. */
+  private static final double CHURN_MILLIS = 30_000;
+
+  /** With a recent departure for this many peers, another is likely before a transfer ends. */
+  private static final int PEERS_PER_DEPARTURE = 12;
+
+  /** With this many peers for each attempt, the job is so near its end that any loss delays it. */
+  private static final int PEERS_PER_LAST_ATTEMPT = 8;
+
+  private static final long SLOW_TRANSFER_MILLIS = 2_000;
+
+  private record Late(Attempt attempt, double gainMillis) {}
+
+  final TaskDurations maps = new TaskDurations();
+  final TaskDurations reduces = new TaskDurations();
+
+  private final MapSizer sizer;
+  private final ToLongFunction<Attempt> bytes;
+  private double departures;
+  private long reviewedAt;
+
+  Speculator(MapSizer sizer, ToLongFunction<Attempt> bytes) {
+    this.sizer = sizer;
+    this.bytes = bytes;
+  }
+
+  void finished(Attempt attempt, TaskTimes times) {
+    pace(attempt.task).finished(bytes.applyAsLong(attempt), times);
+  }
+
+  /**
+   * Until an attempt has computed, going by its progress or else by the job's other tasks. One that
+   * stands still, such as a script that has read all its input, may do so for as long again.
+   */
+  double millisLeft(Attempt attempt, long now) {
+    long spent = now - attempt.stageSince;
+    long usual = pace(attempt.task).meanMillis();
+    return attempt.fraction > 0
+        ? Math.max(
+            spent * (1.0 - attempt.fraction) / attempt.fraction,
+            (double) (now - attempt.advancedAt))
+        : spent < 2 * usual ? usual - spent : Double.POSITIVE_INFINITY;
+  }
+
+  boolean mapsAreShort() {
+    return areShort(maps);
+  }
+
+  boolean reducesAreShort() {
+    return areShort(reduces);
+  }
+
+  private static boolean areShort(TaskDurations tasks) {
+    return tasks.count() > 0 && tasks.meanMillis() < SHORT_TASK_MILLIS;
+  }
+
+  void peerLeft() {
+    departures++;
+  }
+
+  /**
+   * The attempts that deserve a backup, those that gain most first.
+   *
+   * @param backups how many of {@code all} are backups already
+   * @param eligible the attempts that may have one
+   * @param excused those that wait for input which no other attempt could get either
+   */
+  List<Attempt> review(
+      Collection<Attempt> all,
+      long backups,
+      Predicate<Attempt> eligible,
+      Predicate<Attempt> excused,
+      int peers,
+      long now) {
+    departures *= StrictMath.exp((reviewedAt - now) / CHURN_MILLIS);
+    reviewedAt = now;
+    boolean churning = departures * PEERS_PER_DEPARTURE >= peers;
+    boolean ending = (all.size() - backups) * PEERS_PER_LAST_ATTEMPT <= peers;
+    boolean alone = all.stream().map(each -> each.worker).distinct().limit(2).count() == 1;
+    List<Attempt> chosen = new ArrayList<>();
+    List<Late> late = new ArrayList<>();
+    for (Attempt attempt : all) {
+      if (!eligible.test(attempt)) {
+        continue;
+      } else if (attempt.worker.session.quiet(now)) {
+        // As good as gone, so this is a retry and no backup.
+        chosen.add(attempt);
+        continue;
+      }
+      double gain = excused.test(attempt) ? 0 : gainMillis(attempt, all.size(), alone, now);
+      // A whole band waits for a rerun, so the loss of that attempt would cost the job its age.
+      if (attempt.replaces != 0 || (churning && ending && inTransfer(attempt, now))) {
+        gain = Math.max(gain, (double) (1 + now - attempt.startedAt));
+      }
+      if (gain > 0) {
+        late.add(new Late(attempt, gain));
+      }
+    }
+    long tasks = Math.max(all.size(), Math.max(maps.count(), reduces.count()));
+    long budget = Math.max(ending ? peers / PEERS_PER_LAST_ATTEMPT : 0, tasks / TASKS_PER_BACKUP);
+    late.stream()
+        .sorted(Comparator.comparingDouble(each -> -each.gainMillis))
+        .limit(Math.max(0, Math.max(LEAST_BACKUPS, budget) - backups))
+        .forEach(each -> chosen.add(each.attempt));
+    return chosen;
+  }
+
+  private double gainMillis(Attempt attempt, int running, boolean alone, long now) {
+    TaskDurations pace = pace(attempt.task);
+    return pace.represent(running)
+        ? pace.gainMillis(
+            attempt, bytes.applyAsLong(attempt), !sizer.warm(attempt.worker.session), now)
+        : TaskDurations.guessedGainMillis(attempt, alone, now);
+  }
+
+  private static boolean inTransfer(Attempt attempt, long now) {
+    if (attempt.task.hasRange() && attempt.stage == Stage.FETCHING) {
+      return true;
+    }
+    return attempt.stage != Stage.COMPUTING && now - attempt.stageSince > SLOW_TRANSFER_MILLIS;
+  }
+
+  private TaskDurations pace(TaskName task) {
+    return task.hasRange() ? reduces : maps;
+  }
+}

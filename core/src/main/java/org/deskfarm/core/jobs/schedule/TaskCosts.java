@@ -1,0 +1,123 @@
+package org.deskfarm.core.jobs.schedule;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.shuffle.Bands;
+import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
+import org.deskfarm.core.jobs.shuffle.SplitIndex;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.wire.TaskName;
+
+/**
+ * What a given task, such as a retry or a backup, costs on a given peer. In falling order: the
+ * peer's failures, input from another floor, output to another floor, and a cold worker. A task
+ * waits for the cheapest peer, but for a warm worker only briefly (delay scheduling).
+ */
+final class TaskCosts {
+  private static final long WARM_WAIT_MILLIS = 400;
+  private static final long UNTRIED_WAIT_MILLIS = 2_000;
+
+  private final LoggedJob job;
+  private final SchedulerContext context;
+  private final SplitIndex index;
+  private final Bands bands;
+  private final PeerBlocklist blocklist;
+
+  // The peers that have finished a task of each kind, so their connections are open too.
+  private final Set<String> mappers = new HashSet<>();
+  private final Set<String> reducers = new HashSet<>();
+  private final Map<TaskName, Long> offeredAt = new HashMap<>();
+  private boolean mapperIdle;
+  private boolean reducerIdle;
+
+  TaskCosts(
+      LoggedJob job,
+      SchedulerContext context,
+      SplitIndex index,
+      Bands bands,
+      PeerBlocklist blocklist) {
+    this.job = job;
+    this.context = context;
+    this.index = index;
+    this.bands = bands;
+    this.blocklist = blocklist;
+    job.winners.maps().forEach(map -> mappers.add(map.getPeer()));
+    job.winners.reduces().forEach(reduce -> reducers.add(reduce.getPeer()));
+  }
+
+  void finished(WorkerState worker, TaskName task) {
+    (task.hasRange() ? reducers : mappers).add(worker.name());
+  }
+
+  boolean hasRun(WorkerState worker, boolean reduce) {
+    return (reduce ? reducers : mappers).contains(worker.name());
+  }
+
+  void left(WorkerState worker) {
+    mappers.remove(worker.name());
+    reducers.remove(worker.name());
+  }
+
+  /** Names the tasks that may wait for a warm worker from now on. */
+  void offer(Collection<TaskName> tasks) {
+    long now = context.now();
+    offeredAt.keySet().retainAll(Set.copyOf(tasks));
+    tasks.forEach(task -> offeredAt.putIfAbsent(task, now));
+    mapperIdle = anyIdle(mappers);
+    reducerIdle = anyIdle(reducers);
+  }
+
+  /** Whether no present peer is cheaper. */
+  boolean cheapest(WorkerState worker, TaskName task) {
+    if (waitsForWarmer(worker, task)) {
+      return false;
+    }
+    int cost = cost(worker, task);
+    return cost == 0 || context.eligible.of(job).stream().allMatch(any -> cost(any, task) >= cost);
+  }
+
+  boolean waitsForWarmer(WorkerState worker, TaskName task) {
+    return warmerIdle(worker, task.hasRange()) && offeredWithin(task, WARM_WAIT_MILLIS);
+  }
+
+  /** Whether this peer has tried the task in vain, and others may still take it up. */
+  boolean waitsForUntried(WorkerState worker, TaskName task) {
+    return blocklist.doubt(Tasks.key(task), worker.name(), context.now()) > 0
+        && offeredWithin(task, UNTRIED_WAIT_MILLIS);
+  }
+
+  private boolean offeredWithin(TaskName task, long millis) {
+    Long since = offeredAt.get(task);
+    return since != null && context.now() - since < millis;
+  }
+
+  /** Whether this peer is cold, and a warm one had a free slot at the last review. */
+  boolean warmerIdle(WorkerState worker, boolean reduce) {
+    return (reduce ? reducerIdle : mapperIdle) && !hasRun(worker, reduce);
+  }
+
+  /** Whether the peer can have the task's input without the trunk. */
+  boolean near(WorkerState worker, TaskName task) {
+    return task.hasRange()
+        ? bands.reads(worker, task.getRange())
+        : index.onFloor(task.getSplits(0), worker.session.floor());
+  }
+
+  private boolean anyIdle(Set<String> peers) {
+    long now = context.now();
+    return context.workers().stream()
+        .anyMatch(worker -> worker.hasRoom(job.taskMemory(), now) && peers.contains(worker.name()));
+  }
+
+  private int cost(WorkerState worker, TaskName task) {
+    return 4 * blocklist.doubt(Tasks.key(task), worker.name(), context.now())
+        + (near(worker, task) ? 0 : 2)
+        + (task.hasRange() || (job.shuffle.bandsOf(task) & bands.of(worker)) != 0 ? 0 : 1);
+  }
+}

@@ -1,0 +1,47 @@
+package org.deskfarm.core.jobs.schedule;
+
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskWon;
+
+/** Words the record that proposes a finished attempt as its task's winner. */
+final class WinnerRecords {
+  private WinnerRecords() {}
+
+  static TaskWon.Builder of(LoggedJob job, Attempt attempt, AttemptDone done) {
+    AttemptDone.Builder logged = forLedger(job, done);
+    logged
+        .getResultBuilder()
+        .getOutputBuilder()
+        .setByLevelTwo(OneRelease.knowsLevelTwo(attempt.worker));
+    return TaskWon.newBuilder()
+        .setAttempt(logged)
+        .setPeer(attempt.worker.name())
+        .setReplaces(attempt.replaces)
+        .setLocalInputBytes(attempt.localBytes);
+  }
+
+  /**
+   * Leaves out what the log has no use for. A run's digest comes to stand for all that is known of
+   * it, so that it differs between any two runs that a reduce couldn't use alike.
+   */
+  private static AttemptDone.Builder forLedger(LoggedJob job, AttemptDone done) {
+    AttemptDone.Builder logged = done.toBuilder();
+    TaskOutput.Builder output = logged.getResultBuilder().getOutputBuilder();
+    long place = ObjectIds.hash(Tasks.key(done.getTask()));
+    for (MapOutput.Builder run : output.getRunsBuilderList()) {
+      long content = ObjectIds.hash(run.getRecords() + ObjectIds.hash(run.getRecordsHash()));
+      run.setDigest(ObjectIds.hash(++place + ObjectIds.hash(run.getDigest() + content)))
+          .clearSectionBytes();
+    }
+    if (done.getTask().getBands() == 0 && !job.kept.active()) {
+      output.clearSplitHashes();
+    }
+    return logged;
+  }
+}

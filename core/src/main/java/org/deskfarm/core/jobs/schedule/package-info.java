@@ -1,0 +1,2 @@
+/** On the leader: what runs next, and where. */
+package org.deskfarm.core.jobs.schedule;

@@ -1,0 +1,137 @@
+package org.deskfarm.core.jobs.shuffle;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Shuffle;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.wire.TaskName;
+
+/** Which bands of which splits of a job nobody has won or is working on. */
+public final class Backlog {
+  /** Even an empty file costs about as much as this many bytes. */
+  private static final long LEAST_WEIGHT = 64_000;
+
+  private final LoggedJob job;
+  private final int splits;
+
+  /** The splits that are pending in any band, and for each split the mask of those bands. */
+  private final BitSet anyPending = new BitSet();
+
+  private final BitSet returned = new BitSet();
+  private final byte[] pending;
+  private final int[] pendingCount = new int[Shuffle.MOST_BANDS];
+
+  /** By band and split, the attempts under way. */
+  private final byte[][] claims;
+
+  /** Until a job is laid out, it has one band. */
+  public Backlog(LoggedJob job) {
+    this.job = job;
+    splits = job.splits.count();
+    pending = new byte[splits];
+    claims = new byte[job.shuffle.bands().size()][splits];
+    Arrays.fill(pending, (byte) job.shuffle.allBands());
+    Arrays.fill(pendingCount, 0, claims.length, splits);
+    anyPending.set(0, splits);
+    job.winners.maps().forEach(map -> refresh(map.getTask()));
+  }
+
+  public boolean isEmpty() {
+    return anyPending.isEmpty();
+  }
+
+  /** The splits that are pending in the band that has most. */
+  public int size() {
+    return Arrays.stream(pendingCount).max().orElse(0);
+  }
+
+  /** Whether the split has become pending since this was last asked of it. */
+  boolean takeReturned(int split) {
+    boolean was = returned.get(split);
+    returned.clear(split);
+    return was && pending[split] != 0;
+  }
+
+  /** A mask of bands. */
+  public int pending(int split) {
+    return pending[split] & 0xff;
+  }
+
+  /** The first split from this one on that is pending in any band, or -1. */
+  public int next(int split) {
+    return anyPending.nextSetBit(split);
+  }
+
+  /** About how much input is pending in a band. */
+  public long pendingWeight(int band) {
+    return pendingCount[band] * meanWeight();
+  }
+
+  long totalWeight() {
+    return splits * meanWeight();
+  }
+
+  /** What no kept run stands for. */
+  long newWeight() {
+    return (splits - job.kept.reusedSplits()) * meanWeight();
+  }
+
+  public long meanWeight() {
+    return Math.max(LEAST_WEIGHT, Math.ceilDiv(job.history.inputBytes(), Math.max(1, splits)));
+  }
+
+  public long weight(int split) {
+    return Math.max(LEAST_WEIGHT, job.splits.bytes(split));
+  }
+
+  public long weight(TaskName map) {
+    return map.getSplitsList().stream().mapToLong(this::weight).sum();
+  }
+
+  public void claim(TaskName task) {
+    count(task, 1);
+  }
+
+  public void release(TaskName task) {
+    count(task, -1);
+  }
+
+  /** The task has won, or has been put out. */
+  public void refresh(TaskName task) {
+    task.getSplitsList().forEach(this::refresh);
+  }
+
+  /** Whether more than one attempt is working on some part of this task. */
+  public boolean contested(TaskName task) {
+    return Tasks.bands(job.shuffle.bandsOf(task))
+        .anyMatch(band -> task.getSplitsList().stream().anyMatch(split -> claims[band][split] > 1));
+  }
+
+  /** The same for its first split alone, which is enough to know a map that has a backup. */
+  public boolean doubled(TaskName task) {
+    return claims[Integer.numberOfTrailingZeros(job.shuffle.bandsOf(task))][task.getSplits(0)] > 1;
+  }
+
+  private void count(TaskName task, int change) {
+    for (int band : Tasks.bands(job.shuffle.bandsOf(task)).toArray()) {
+      task.getSplitsList().forEach(split -> claims[band][split] += (byte) change);
+    }
+    refresh(task);
+  }
+
+  private void refresh(int split) {
+    int open = ~job.winners.won(split);
+    int mask = 0;
+    for (int band = 0; band < claims.length; band++) {
+      int bit = claims[band][split] == 0 ? open >> band & 1 : 0;
+      pendingCount[band] += bit - (pending[split] >> band & 1);
+      mask |= bit << band;
+    }
+    if (pending[split] == 0 && mask != 0) {
+      returned.set(split);
+    }
+    pending[split] = (byte) mask;
+    anyPending.set(split, mask != 0);
+  }
+}

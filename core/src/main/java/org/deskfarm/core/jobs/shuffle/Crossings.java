@@ -1,0 +1,153 @@
+package org.deskfarm.core.jobs.shuffle;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskTimes;
+
+/**
+ * The output that a job's running maps have yet to send to other floors. Enough is kept in hand to
+ * fill the trunk, and no more: what waits on a PC is lost if that PC leaves.
+ */
+public final class Crossings {
+  /** The trunk has work for this many maps' computing, and a little longer. */
+  private static final double MAPS_AHEAD = 1.5;
+
+  private static final double SECONDS_AHEAD = 1;
+  private static final double LONGEST_MAP_SECONDS = 45;
+
+  /** An attempt that has stood still for this long isn't about to use the trunk. */
+  private static final long STUCK_MILLIS = 5_000;
+
+  /** The first maps are small, so that the trunk starts soon, and none takes long to send. */
+  private static final double FIRST_MAP_SECONDS = 0.25;
+
+  private static final double LARGEST_MAP_SECONDS = 1.5;
+  private static final double GROWTH_MILLIS = 8_000;
+
+  /** New workers get up to this much faster, over about this long, as their code is compiled. */
+  private static final double MOST_SPEED_UP = 4;
+
+  private static final double WARMING_MILLIS = 15_000;
+
+  /** Jobs that yield to a higher priority keep one part in this many of the slots and the trunk. */
+  public static final int YIELDED_PART = 16;
+
+  public boolean yielding;
+
+  private final SchedulerContext context;
+  private final Map<String, Long> waiting = new HashMap<>();
+  private final long startedAt;
+
+  /** From a crossing map's start until it has something to send. */
+  private double leadSeconds = 1;
+
+  /** The same, going by those that are running, since the first to finish are the smallest. */
+  private double runningLeadSeconds;
+
+  /**
+   * Of the job's other maps. While they fill the slots, nothing new can be started for the trunk.
+   */
+  private double mapSeconds;
+
+  public Crossings(SchedulerContext context) {
+    this.context = context;
+    startedAt = context.now();
+  }
+
+  public void started(Attempt attempt) {
+    if (runningLeadSeconds == 0 && attempt.crossingBytes > 0) {
+      runningLeadSeconds = computingSeconds(List.of(attempt), _ -> true);
+    }
+    waiting.merge(attempt.worker.session.floor(), attempt.crossingBytes, Long::sum);
+  }
+
+  public void finished(Attempt attempt, TaskTimes times) {
+    double lead = (context.now() - attempt.startedAt - times.getStoreMillis()) / 1000.0;
+    leadSeconds += (Math.max(0, lead) - leadSeconds) / 4;
+  }
+
+  public void review(Collection<Attempt> attempts) {
+    mapSeconds = computingSeconds(attempts, _ -> true);
+    runningLeadSeconds = computingSeconds(attempts, each -> each.crossingBytes > 0);
+    waiting.clear();
+    for (Attempt attempt : attempts) {
+      boolean stuck = context.now() - attempt.advancedAt > STUCK_MILLIS + 1000 * leadSeconds;
+      if (attempt.crossingBytes > 0 && !attempt.reported && !stuck) {
+        started(attempt);
+      }
+    }
+  }
+
+  /** How long these maps will have computed for in all, on average. */
+  private double computingSeconds(Collection<Attempt> attempts, Predicate<Attempt> counted) {
+    long now = context.now();
+    return attempts.stream()
+        .filter(each -> each.stage != Stage.STORING && !each.task.hasRange())
+        .filter(counted)
+        .mapToDouble(
+            each ->
+                each.computed() > 0
+                    ? (now - each.stageSince) / 1000.0 / each.fraction
+                    : each.weight / MapSizer.USUAL_BYTES_PER_SECOND)
+        .map(seconds -> Math.min(seconds, LONGEST_MAP_SECONDS))
+        .average()
+        .orElse(0);
+  }
+
+  public double seconds(double bytes) {
+    return bytes / bytesPerSecond();
+  }
+
+  private double bytesPerSecond() {
+    return context.trunk.bytesPerSecond() / (yielding ? YIELDED_PART : 1);
+  }
+
+  /** How long the trunk needs for what this floor's attempts will send. */
+  public double waitingSeconds(String floor) {
+    return seconds(waiting.getOrDefault(floor, 0L));
+  }
+
+  /** How much work the trunk should have in hand. */
+  public double horizonSeconds() {
+    return horizonSeconds(mapSeconds);
+  }
+
+  private double horizonSeconds(double secondsPerMap) {
+    return MAPS_AHEAD * Math.max(leadSeconds, runningLeadSeconds)
+        + SECONDS_AHEAD
+        + secondsPerMap / 2;
+  }
+
+  /**
+   * Whether to rebuild input rather than wait for output that needs the trunk for this long. The
+   * other floor must first free a slot, so running maps that are slower than usual add to the wait.
+   */
+  public boolean slowerThanRebuilding(double trunkSeconds, double usualMapSeconds) {
+    double late = Math.max(0, mapSeconds - usualMapSeconds);
+    return trunkSeconds + late > horizonSeconds(mapSeconds - late);
+  }
+
+  public boolean hasRoom(String floor) {
+    return waitingSeconds(floor) < horizonSeconds();
+  }
+
+  /**
+   * How much sooner than their pace so far suggests the maps may end, and then wait for the trunk.
+   */
+  public double speedUpToCome() {
+    double cold = Math.max(0, 1 - (context.now() - startedAt) / WARMING_MILLIS);
+    return 1 + (MOST_SPEED_UP - 1) * cold;
+  }
+
+  /** The most that one map should send across. */
+  public double largestBytes() {
+    double seconds = (context.now() - startedAt) / GROWTH_MILLIS;
+    return Math.clamp(seconds, FIRST_MAP_SECONDS, LARGEST_MAP_SECONDS) * bytesPerSecond();
+  }
+}

@@ -1,0 +1,279 @@
+package org.deskfarm.core.jobs.shuffle;
+
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Timing;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.store.leader.ObjectLocations;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.Winner;
+
+/**
+ * Decides when a finished task runs again: only if its output is needed, and no copy has been in
+ * reach for a grace period. Waiting as long as doing its work again would take costs at most twice
+ * the best choice.
+ */
+public final class LostOutputs {
+  static final long LEAST_GRACE_MILLIS = 1_000;
+
+  /** A peer that still needs an output says so about once a second. */
+  private static final long NEED_LASTS_MILLIS = 3_000;
+
+  private static final int MAPS_PER_REVIEW = 3_000;
+
+  private static final class Loss {
+    final Winner winner;
+    long since;
+    final Int2LongMap neededUntil = needs();
+
+    /** A kept map's runs are being rebuilt from parity. */
+    boolean restoring;
+
+    /** Those of its objects that were needed, and out of reach, at the last review. */
+    List<Long> missed = List.of();
+
+    Loss(Winner winner, long since) {
+      this.winner = winner;
+      this.since = since;
+    }
+  }
+
+  private final LoggedJob job;
+  private final ObjectLocations store;
+
+  /** The outputs that are out of reach, needed or not, by winning attempt. */
+  private final Map<Long, Loss> losses = new LinkedHashMap<>();
+
+  /**
+   * The peers that last left by saying so, or closing their connection. Any other may be asleep.
+   */
+  private final Set<String> gone = new HashSet<>();
+
+  /** Present holders that serve no reader, and until when their copies don't count. */
+  private final Map<Session, Long> doubted = new HashMap<>();
+
+  private final Int2LongMap bandNeededUntil = needs();
+  private boolean surveyDue = true;
+  private final Deque<Winner> unsurveyed = new ArrayDeque<>();
+
+  public LostOutputs(LoggedJob job, ObjectLocations store) {
+    this.job = job;
+    this.store = store;
+  }
+
+  /** An output is often gone for seconds before a reducer's new home asks for it. */
+  public void peerLeft(String peer, boolean silently) {
+    if (silently) {
+      gone.remove(peer);
+    } else {
+      gone.add(peer);
+    }
+    surveyDue = true;
+  }
+
+  /** These holders are present, but seem to pass no data. */
+  public void doubt(List<Session> holders, long now) {
+    holders.forEach(holder -> doubted.put(holder, now + StalledFetchDetector.DOUBT_MILLIS));
+  }
+
+  /** Whoever has taken a copy passes data after all. */
+  public void stored(List<StoredObject> objects) {
+    doubted
+        .keySet()
+        .removeIf(
+            holder ->
+                objects.stream()
+                    .flatMap(object -> object.getCopiesList().stream())
+                    .anyMatch(copy -> copy.getPeer().equals(holder.name())));
+  }
+
+  /** A leader that was paused can't tell who was in reach meanwhile. */
+  public void restart(long now) {
+    losses.values().forEach(loss -> loss.since = now);
+  }
+
+  /**
+   * A range is about to be gathered afresh, so it needs every run of its band, and has yet to say
+   * so.
+   */
+  public void allNeeded(int band, long now) {
+    bandNeededUntil.put(band, now + NEED_LASTS_MILLIS);
+  }
+
+  /** The same, for every range that has yet to be reduced. */
+  public void neededByOpenRanges(long now) {
+    IntStream.range(0, job.winners.reduceTasks())
+        .filter(range -> job.winners.open(Tasks.reduce(range)))
+        .forEach(range -> allNeeded(job.shuffle.bandOf(range).getNumber(), now));
+  }
+
+  /**
+   * A reader could not fetch the map's run for this band. Unless the job trusts that reader, that
+   * says nothing about holders that are present.
+   */
+  public void wanted(Winner map, int band, boolean trusted, long now) {
+    if (trusted || Tasks.objects(map.getOutput()).stream().anyMatch(id -> absent(map, id))) {
+      needed(map, band, now);
+    }
+  }
+
+  /** Returns whether the output is in reach. */
+  private boolean needed(Winner winner, int band, long now) {
+    boolean readable = readable(winner);
+    if (!readable) {
+      lose(winner, now).neededUntil.put(band, now + NEED_LASTS_MILLIS);
+    }
+    return readable;
+  }
+
+  /** The commit needs every part. A part counts as of band 0. */
+  public boolean partsInReach(long now) {
+    boolean all = true;
+    for (Winner part : job.winners.parts()) {
+      all &= needed(part, 0, now);
+    }
+    return all;
+  }
+
+  public boolean any() {
+    return !losses.isEmpty();
+  }
+
+  /** The absent holders of the outputs that the job is waiting for. */
+  public List<String> awaitedHolders(long now) {
+    return losses.values().stream()
+        .filter(loss -> now - loss.since > NEED_LASTS_MILLIS)
+        .flatMap(loss -> awayHolders(loss.missed))
+        .distinct()
+        .toList();
+  }
+
+  public boolean anyNeeded() {
+    return losses.values().stream().anyMatch(loss -> !loss.missed.isEmpty());
+  }
+
+  public void review(long now) {
+    doubted.values().removeIf(until -> now >= until);
+    if (surveyDue && unsurveyed.isEmpty()) {
+      surveyDue = false;
+      unsurveyed.addAll(job.winners.maps());
+    }
+    for (int i = 0; i < MAPS_PER_REVIEW && !unsurveyed.isEmpty(); i++) {
+      Winner map = unsurveyed.remove();
+      if (map.getOutput().getRunsCount() > 0 && !readable(map)) {
+        lose(map, now);
+      }
+    }
+    losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner));
+    for (Loss loss : losses.values()) {
+      loss.missed = missed(loss, now);
+      loss.restoring =
+          loss.winner.getKeptFrom() != 0
+              && now - loss.since < Timing.NAP_MILLIS
+              && unreadable(loss.winner).allMatch(store::restore);
+    }
+  }
+
+  /**
+   * The tasks whose output is needed now, and whose grace had ended by {@code asOf}.
+   *
+   * @param slackMillis how long the job's other maps have yet to run
+   */
+  public List<TaskName> due(long asOf, long slackMillis) {
+    return losses.values().stream()
+        .filter(loss -> !loss.restoring && !loss.missed.isEmpty())
+        .filter(loss -> asOf - loss.since >= grace(loss.winner, loss.missed, slackMillis))
+        .map(loss -> loss.winner.getTask())
+        .toList();
+  }
+
+  /**
+   * A map of this job is not run again over a nap: only once each holder of a run has left, or been
+   * silent for long. While a holder may be back, waiting is also free until the other maps end.
+   */
+  private long grace(Winner winner, List<Long> missed, long slackMillis) {
+    long grace = Math.max(LEAST_GRACE_MILLIS, winner.getMillis());
+    if (winner.getTask().hasRange()
+        || missed.stream().anyMatch(id -> store.awayHolders(id).isEmpty())) {
+      return grace;
+    }
+    boolean napping =
+        winner.getKeptFrom() == 0
+            && missed.stream().allMatch(id -> !gone.containsAll(store.awayHolders(id)));
+    return napping || slackMillis > 2 * grace ? Math.max(grace, Timing.NAP_MILLIS) : grace;
+  }
+
+  private Stream<String> awayHolders(List<Long> objects) {
+    return objects.stream().flatMap(id -> store.awayHolders(id).stream());
+  }
+
+  private List<Long> missed(Loss loss, long now) {
+    TaskOutput output = loss.winner.getOutput();
+    if (output.getRunsCount() == 0) {
+      return now < loss.neededUntil.get(0) ? unreadable(loss.winner).toList() : List.of();
+    }
+    return output.getRunsList().stream()
+        .filter(run -> missed(loss, run, now))
+        .map(run -> run.getObject().getId())
+        .toList();
+  }
+
+  /** A run with a present holder is given up only once a reader has tried for it. */
+  private boolean missed(Loss loss, MapOutput run, long now) {
+    long object = run.getObject().getId();
+    return now < loss.neededUntil.get(run.getBand())
+        ? outOfReach(loss.winner, object)
+        : now < bandNeededUntil.get(run.getBand()) && absent(loss.winner, object);
+  }
+
+  private Loss lose(Winner winner, long now) {
+    return losses.computeIfAbsent(winner.getAttempt(), _ -> new Loss(winner, now));
+  }
+
+  private boolean replaced(Winner winner) {
+    return !winner.equals(job.winners.of(winner.getTask()));
+  }
+
+  private boolean readable(Winner winner) {
+    return unreadable(winner).findAny().isEmpty();
+  }
+
+  private Stream<Long> unreadable(Winner winner) {
+    return Tasks.objects(winner.getOutput()).stream().filter(id -> outOfReach(winner, id));
+  }
+
+  private boolean outOfReach(Winner winner, long object) {
+    return doubted.isEmpty()
+        ? absent(winner, object)
+        : store.presentHolders(object).stream().allMatch(doubted::containsKey);
+  }
+
+  /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */
+  private boolean absent(Winner winner, long object) {
+    return winner.getKeptFrom() == 0
+        ? !store.readable(object)
+        : store.presentHolders(object).isEmpty();
+  }
+
+  /** By band, until when something is needed. */
+  private static Int2LongMap needs() {
+    var needs = new Int2LongArrayMap();
+    needs.defaultReturnValue(Long.MIN_VALUE);
+    return needs;
+  }
+}

@@ -1,0 +1,86 @@
+package org.deskfarm.core.jobs.shuffle;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+
+/** The peers that one job should keep away from: those that can't run it, or fail all of it. */
+public final class PeerBlocklist {
+  private static final int FAILURES_IN_A_ROW = 3;
+
+  /** A full disk or a missing interpreter may be put right, so a peer gets another chance. */
+  private static final long BAN_MILLIS = 60_000;
+
+  private final Map<String, Integer> failuresInARow = new HashMap<>();
+  private final Map<String, Long> bannedUntil = new HashMap<>();
+  private final Map<Integer, Map<String, Integer>> failedAt = new HashMap<>();
+
+  /** Those that have run a task of the job, whether or not they are still present. */
+  private final Set<String> able = new HashSet<>();
+
+  private final Map<Integer, Integer> failuresOfAble = new HashMap<>();
+
+  /** Those whose last failure was excused. Trying them again at once could go on for ever. */
+  private final Set<String> unsuited = new HashSet<>();
+
+  public void succeeded(String peer) {
+    able.add(peer);
+    unsuited.remove(peer);
+    failuresInARow.remove(peer);
+  }
+
+  public void gaveUp(int task, String peer) {
+    failedAt.computeIfAbsent(task, _ -> new HashMap<>()).merge(peer, 1, Integer::sum);
+  }
+
+  public void failed(int task, String peer, Blame blame, long now) {
+    gaveUp(task, peer);
+    unsuited.remove(peer);
+    if (able.contains(peer) && failuresOfAble.merge(task, 1, Integer::sum) >= FAILURES_IN_A_ROW) {
+      // The fault seems to be the task's, which takes a second opinion.
+      unsuited.clear();
+    }
+    if (failuresInARow.merge(peer, 1, Integer::sum) >= FAILURES_IN_A_ROW || blame == Blame.HOST) {
+      ban(peer, now + BAN_MILLIS);
+    }
+  }
+
+  public boolean able(String peer) {
+    return able.contains(peer);
+  }
+
+  /** Whether the task has failed so often on able peers that no peer's own lack explains it. */
+  public boolean failsAnywhere(int task) {
+    return failuresOfAble.getOrDefault(task, 0) >= FAILURES_IN_A_ROW;
+  }
+
+  public void bar(int task, String peer, long now) {
+    gaveUp(task, peer);
+    ban(peer, now + BAN_MILLIS);
+    unsuited.add(peer);
+  }
+
+  /** Whether it gets no task of the job, not even one that no other peer can have. */
+  public boolean barred(String peer, long now) {
+    return unsuited.contains(peer) && banned(peer, now);
+  }
+
+  public void ban(String peer, long until) {
+    bannedUntil.merge(peer, until, Math::max);
+  }
+
+  public boolean banned(String peer, long now) {
+    return now < bannedUntil.getOrDefault(peer, Long.MIN_VALUE);
+  }
+
+  /** 0 for a peer that nothing is held against; higher the worse it is for this task. */
+  public int doubt(int task, String peer, long now) {
+    if (barred(peer, now)) {
+      return Short.MAX_VALUE;
+    }
+    return 2 * failedAt.getOrDefault(task, Map.of()).getOrDefault(peer, 0)
+        + (banned(peer, now) ? 1 : 0);
+  }
+}

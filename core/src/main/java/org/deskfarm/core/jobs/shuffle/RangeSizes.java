@@ -1,0 +1,44 @@
+package org.deskfarm.core.jobs.shuffle;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Shuffle;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.MapOutput;
+
+/** About how large each of a job's ranges is, going by the maps that this leader saw finish. */
+public final class RangeSizes {
+  private final LoggedJob job;
+  private final LongArrayList seen = new LongArrayList();
+  private final long[] seenInBand = new long[Shuffle.MOST_BANDS];
+
+  public RangeSizes(LoggedJob job) {
+    this.job = job;
+  }
+
+  public void add(MapOutput run) {
+    int first = job.shuffle.bands().get(run.getBand()).getFirstRange();
+    seen.size(job.shuffle.ranges().count());
+    for (int section = 0; section < run.getSectionBytesCount(); section++) {
+      seen.set(first + section, seen.getLong(first + section) + run.getSectionBytes(section));
+      seenInBand[run.getBand()] += run.getSectionBytes(section);
+    }
+  }
+
+  /** What the maps that have won so far hold of it. */
+  public long bytes(int range) {
+    if (job.kept.hasBase()) {
+      // It is most of the range, and a far better guide than one day's maps.
+      return job.kept.base(range).stream().mapToLong(run -> run.getObject().getSize()).sum();
+    }
+    Band band = job.shuffle.bandOf(range);
+    long all = seenInBand[band.getNumber()];
+    return all == 0
+        ? mean()
+        : (long) ((double) seen.getLong(range) / all * band.getRanges() * mean());
+  }
+
+  long mean() {
+    return job.history.shuffleBytes() / Math.max(1, job.shuffle.ranges().count());
+  }
+}

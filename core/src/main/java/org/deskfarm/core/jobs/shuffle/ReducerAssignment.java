@@ -1,0 +1,422 @@
+package org.deskfarm.core.jobs.shuffle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeSet;
+import org.deskfarm.core.env.Timing;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.Stage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which peer gathers each unfinished range while the maps run, and so is the best place to reduce
+ * it. A peer's ranges are consecutive where they can be, so that one read fetches them, and lie in
+ * its floor's band. A peer that leaves keeps its ranges for as long as gathering them again would
+ * take, if the job can wait.
+ *
+ * <p>A range that is far larger than the others sets the job's time. So it gets its homes to
+ * itself, and has two or three if it is long to do again. All of them reduce it.
+ */
+public final class ReducerAssignment {
+  private static final long TINY_BYTES = 500_000;
+
+  /** Fetched in about a second, which beats waiting for another job's task. */
+  private static final long QUICK_BYTES = 50_000_000;
+
+  private static final double GATHERED_BYTES_PER_MILLI = 50_000;
+
+  /** A range of this many times the mean size is placed by itself. */
+  private static final int OUTSIZED = 2;
+
+  /** Gathering and reducing so much again takes about a minute. */
+  private static final long LONG_BYTES = 1_500_000_000;
+
+  /** In an exodus, two homes of a range that takes this much longer are too often both lost. */
+  private static final int VERY_LONG = 3;
+
+  private record Absence(List<Integer> ranges, long until) {}
+
+  /** A peer that may be given ranges. Its load is in usual ranges. */
+  private static final class Candidate {
+    final WorkerState worker;
+    final int turn;
+    double load;
+    int usualRanges;
+
+    Candidate(WorkerState worker, int turn, double load) {
+      this.worker = worker;
+      this.turn = turn;
+      this.load = load;
+    }
+  }
+
+  private final LoggedJob job;
+  private final SchedulerContext context;
+  private final Bands bands;
+  private final RangeSizes sizes;
+  private final Map<String, Absence> absences = new LinkedHashMap<>();
+  private final Map<Integer, Integer> claims = new HashMap<>();
+  private final NavigableSet<Integer> homeless = new TreeSet<>();
+  private final Map<WorkerState, NavigableSet<Integer>> homes = new LinkedHashMap<>();
+
+  /** The ranges that get several homes, with an attempt on each, and how many. */
+  private final Map<Integer, Integer> replicated = new HashMap<>();
+
+  /** By floor. Hundreds of idle peers may ask at once, and the answer is the same for all. */
+  private final Map<String, Long> noneSpareAt = new HashMap<>();
+
+  private boolean stale = true;
+
+  public ReducerAssignment(LoggedJob job, SchedulerContext context, Bands bands, RangeSizes sizes) {
+    this.job = job;
+    this.context = context;
+    this.bands = bands;
+    this.sizes = sizes;
+    review(false);
+  }
+
+  /** The job has been laid out, or a range has been won or put out. */
+  public void invalidate() {
+    stale = true;
+  }
+
+  /**
+   * Drops the ranges that have been won, and takes back those whose winner was put out.
+   *
+   * @param patient whether there is still time to wait for absent homes
+   */
+  public void review(boolean patient) {
+    stale |= absences.values().removeIf(absence -> !patient || context.now() >= absence.until);
+    if (!stale) {
+      return;
+    }
+    stale = false;
+    var unfinished = new TreeSet<Integer>();
+    for (int range = 0; range < job.shuffle.ranges().count(); range++) {
+      if (job.winners.open(Tasks.reduce(range))) {
+        unfinished.add(range);
+      }
+    }
+    for (var home : homes.entrySet()) {
+      if (home.getValue().retainAll(unfinished)) {
+        tell(home.getKey());
+      }
+    }
+    int[] housed = new int[job.shuffle.ranges().count()];
+    homes.values().forEach(ranges -> ranges.forEach(range -> housed[range]++));
+    absences.values().forEach(absence -> absence.ranges.forEach(range -> housed[range]++));
+    unfinished.removeIf(range -> housed[range] >= wanted(range));
+    homeless.clear();
+    homeless.addAll(unfinished);
+  }
+
+  /** Shares the ranges that have no home out between those of these peers that read their band. */
+  public void settle(Set<WorkerState> workers) {
+    homes.keySet().stream()
+        .filter(worker -> !workers.contains(worker))
+        .toList()
+        .forEach(this::evict);
+    if (job.kept.hasBase() && !homeless.isEmpty()) {
+      settleAtBase(workers);
+    }
+    for (Band band : job.shuffle.bands()) {
+      int first = band.getFirstRange();
+      NavigableSet<Integer> ranges = homeless.subSet(first, true, first + band.getRanges(), false);
+      double mapped = job.winners.mapped(band.getNumber());
+      if (!ranges.isEmpty() && mapped > 0) {
+        settle(ranges, workers.stream().filter(worker -> bands.reads(worker, first)).toList());
+      }
+    }
+  }
+
+  /** By bytes for each slot, as far as the peers' disks have room. */
+  private void settle(NavigableSet<Integer> ranges, List<WorkerState> workers) {
+    if (workers.isEmpty()) {
+      return;
+    }
+    double meanBytes = sizes.mean() / job.winners.mapped();
+    Map<WorkerState, Integer> turns = turns(workers);
+    List<Candidate> candidates = new ArrayList<>();
+    for (WorkerState worker : workers) {
+      double load = at(worker).stream().mapToDouble(this::weight).sum();
+      candidates.add(new Candidate(worker, requireNonNull(turns.get(worker)), load));
+    }
+    var queue =
+        new PriorityQueue<>(
+            Comparator.comparing(
+                    (Candidate each) ->
+                        (each.load + 1) * meanBytes > each.worker.session.disk().getFreeBytes())
+                .thenComparingDouble(each -> (each.load + 1) / each.worker.slots())
+                .thenComparingInt(each -> each.turn)
+                .thenComparing(each -> each.worker.name()));
+    queue.addAll(candidates);
+    Set<Candidate> chosen = new LinkedHashSet<>();
+    for (int range : outsized(ranges)) {
+      ranges.remove(range);
+      double length = weight(range) * meanBytes / LONG_BYTES;
+      if (length > 1) {
+        replicated.merge(range, length > VERY_LONG ? 3 : 2, Math::max);
+      }
+      List<Candidate> passed = new ArrayList<>();
+      while (queue.size() > 1 && at(queue.element().worker).contains(range)) {
+        passed.add(queue.remove());
+      }
+      Candidate home = queue.remove();
+      home.load += weight(range);
+      // The next review finds it one more home, if it wants one and there was a peer for this.
+      stale |= homes.computeIfAbsent(home.worker, _ -> new TreeSet<>()).add(range) && length > 1;
+      chosen.add(home);
+      queue.add(home);
+      queue.addAll(passed);
+    }
+    for (int left = ranges.size(); left > 0; left--) {
+      Candidate home = queue.remove();
+      home.load++;
+      home.usualRanges++;
+      chosen.add(home);
+      queue.add(home);
+    }
+    for (Candidate home : chosen) {
+      for (int i = 0; i < home.usualRanges; i++) {
+        homes.computeIfAbsent(home.worker, _ -> new TreeSet<>()).add(ranges.removeFirst());
+      }
+      tell(home.worker);
+    }
+  }
+
+  /** The largest first. */
+  private List<Integer> outsized(Collection<Integer> ranges) {
+    return ranges.stream()
+        .filter(range -> weight(range) > 1 || replicated.containsKey(range))
+        .sorted(Comparator.comparingDouble(range -> -weight(range)))
+        .toList();
+  }
+
+  /** In usual ranges. */
+  private double weight(int range) {
+    double weight = (double) sizes.bytes(range) / Math.max(1, sizes.mean());
+    return weight > OUTSIZED ? weight : 1;
+  }
+
+  private int wanted(int range) {
+    return replicated.getOrDefault(range, 1);
+  }
+
+  /** The band has moved, so its ranges need homes on its new floor. */
+  public void moved() {
+    for (WorkerState worker : List.copyOf(homes.keySet())) {
+      if (!at(worker).stream().allMatch(range -> bands.reads(worker, range))) {
+        evict(worker);
+      }
+    }
+  }
+
+  /** Returns whether the peer had an unfinished range. The maps have {@code slackMillis} to run. */
+  public boolean left(WorkerState worker, long slackMillis) {
+    List<Integer> ranges = List.copyOf(at(worker));
+    boolean hadAny = evict(worker);
+    long cost = (long) (ranges.stream().mapToLong(sizes::bytes).sum() / GATHERED_BYTES_PER_MILLI);
+    long wait = Math.min(Math.min(cost, slackMillis - cost), Timing.NAP_MILLIS);
+    if (hadAny && wait > 0) {
+      ranges.forEach(homeless::remove);
+      absences.put(worker.name(), new Absence(ranges, context.now() + wait));
+    }
+    return hadAny;
+  }
+
+  /** The peer is back. Its ranges are its own again if it {@linkplain #adopt still has them}. */
+  public void joined(WorkerState worker) {
+    Absence absence = absences.remove(worker.name());
+    if (absence != null) {
+      homeless.addAll(absence.ranges);
+      invalidate();
+    }
+  }
+
+  /** Keeps what a joining peer has gathered, where no other peer has been given it since. */
+  public void adopt(WorkerState worker, List<Integer> ranges) {
+    for (int range : ranges) {
+      if (homeless.remove(range)) {
+        homes.computeIfAbsent(worker, _ -> new TreeSet<>()).add(range);
+      }
+    }
+    tell(worker);
+  }
+
+  private boolean evict(WorkerState worker) {
+    boolean hadAny = at(worker).stream().anyMatch(range -> job.winners.open(Tasks.reduce(range)));
+    homeless.addAll(at(worker));
+    stale |= at(worker).stream().anyMatch(replicated::containsKey);
+    if (homes.remove(worker) != null) {
+      tell(worker);
+    }
+    return hadAny;
+  }
+
+  public void claim(int range) {
+    claims.merge(range, 1, Integer::sum);
+  }
+
+  public void release(int range) {
+    claims.compute(range, (_, count) -> count == null || count == 1 ? null : count - 1);
+  }
+
+  /** An attempt at the range has succeeded, so it wants no other. */
+  public void reduced(int range) {
+    replicated.remove(range);
+  }
+
+  /** About how many ranges have neither a winner nor an attempt. */
+  public int unclaimed() {
+    return Math.max(0, job.shuffle.ranges().count() - job.winners.reduces().size() - claims.size());
+  }
+
+  public boolean contested(int range) {
+    return claims.getOrDefault(range, 0) > 1;
+  }
+
+  /** The largest range that waits for this peer. */
+  public @Nullable Integer own(WorkerState worker) {
+    return at(worker).stream()
+        .filter(range -> claims.getOrDefault(range, 0) < wanted(range))
+        .filter(range -> reducible(range) || startsEarly(range, worker))
+        .filter(range -> worker.attempts.stream().noneMatch(each -> reduces(each, range)))
+        .max(Comparator.comparingLong(sizes::bytes))
+        .orElse(null);
+  }
+
+  /**
+   * A range that is worth fetching all over again to an idle peer: one that is tiny or has no home,
+   * or whose home seems asleep or is short of slots rather than of bandwidth.
+   *
+   * @param slow whether a reduce takes so long that even one wave is worth saving
+   * @param anyWillDo whether a range without a home goes to this peer. If not, it waits a moment to
+   *     be {@linkplain #settle settled}.
+   */
+  public @Nullable Integer spare(
+      WorkerState idle, boolean slow, boolean anyWillDo, Crossing crossing) {
+    long now = context.now();
+    List<Integer> longest = anyWillDo ? waiting(homeless) : new ArrayList<>();
+    longest.removeIf(range -> !bands.reads(idle, range));
+    if (longest.isEmpty()
+        && now != noneSpareAt.getOrDefault(idle.session.floor(), Long.MIN_VALUE)) {
+      for (var home : homes.entrySet()) {
+        WorkerState worker = home.getKey();
+        List<Integer> queue = waiting(home.getValue());
+        if (queue.size() <= longest.size()) {
+          continue;
+        }
+        long bytes = sizes.bytes(queue.getLast());
+        boolean behind =
+            ((!worker.hasRoom(job.taskMemory(), now)
+                        && (slow || (bytes < QUICK_BYTES && !working(worker))))
+                    || queue.size() > worker.slots())
+                && !fetching(worker);
+        if ((worker.session.quiet(now) || bytes < TINY_BYTES || behind)
+            && (bands.reads(idle, queue.getLast())
+                || crossing.worthIt(bytes, (double) queue.size() / worker.slots()))) {
+          longest = queue;
+        }
+      }
+    }
+    if (longest.isEmpty()) {
+      noneSpareAt.put(idle.session.floor(), now);
+    }
+    return longest.isEmpty() ? null : longest.getLast();
+  }
+
+  /** Whether fetching a range across the trunk beats waiting so many waves at its home. */
+  public interface Crossing {
+    boolean worthIt(long bytes, double waves);
+  }
+
+  /** With fewer ranges than peers, floors take turns, and so do the machines of a floor. */
+  private static Map<WorkerState, Integer> turns(List<WorkerState> workers) {
+    Map<WorkerState, Integer> turns = new HashMap<>();
+    Map<String, Integer> onMachine = new HashMap<>();
+    Map<String, Integer> onFloor = new HashMap<>();
+    List<WorkerState> queue = new ArrayList<>(workers);
+    for (WorkerState worker : queue) {
+      turns.put(worker, onMachine.merge(worker.session.info().getMachine(), 1, Integer::sum));
+    }
+    queue.sort(Comparator.comparing(turns::get));
+    queue.forEach(
+        worker -> turns.put(worker, onFloor.merge(worker.session.floor(), 1, Integer::sum)));
+    return turns;
+  }
+
+  private boolean working(WorkerState worker) {
+    return worker.attempts.stream()
+        .anyMatch(attempt -> attempt.job == job.id() && attempt.stage != Stage.STORING);
+  }
+
+  private boolean fetching(WorkerState worker) {
+    return worker.attempts.stream()
+        .anyMatch(attempt -> attempt.job == job.id() && attempt.stage == Stage.FETCHING);
+  }
+
+  private List<Integer> waiting(Collection<Integer> ranges) {
+    List<Integer> waiting = new ArrayList<>(ranges);
+    waiting.removeIf(range -> claims.getOrDefault(range, 0) > 0 || !reducible(range));
+    return waiting;
+  }
+
+  private boolean reducible(int range) {
+    return job.winners.open(Tasks.reduce(range))
+        && job.winners.mapsComplete(job.shuffle.bandOf(range).getNumber());
+  }
+
+  /**
+   * A base that is large, far away or to be rebuilt sets the job's time, so it is fetched while the
+   * maps run. One that is quick to fetch would only get in their way.
+   */
+  private boolean startsEarly(int range, WorkerState home) {
+    return job.kept.hasBase()
+        && job.winners.open(Tasks.reduce(range))
+        && (weight(range) > 1 || !BaseHomes.quickToFetch(job, context, range, home.session));
+  }
+
+  private boolean reduces(Attempt attempt, int range) {
+    return attempt.job == job.id() && attempt.task.hasRange() && attempt.task.getRange() == range;
+  }
+
+  private Collection<Integer> at(WorkerState worker) {
+    Collection<Integer> ranges = homes.get(worker);
+    return ranges == null ? List.of() : ranges;
+  }
+
+  private void tell(WorkerState worker) {
+    var gather =
+        Gather.newBuilder()
+            .setJob(job.id())
+            .addAllRanges(at(worker))
+            .addAllBands(job.shuffle.bands());
+    worker.order(JobOrder.newBuilder().setGather(gather));
+  }
+
+  private void settleAtBase(Set<WorkerState> workers) {
+    Map<Integer, WorkerState> chosen =
+        BaseHomes.choose(job, context, sizes, homeless, homes, workers);
+    chosen.forEach((range, home) -> homes.computeIfAbsent(home, _ -> new TreeSet<>()).add(range));
+    homeless.removeAll(chosen.keySet());
+    chosen.values().stream().distinct().forEach(this::tell);
+  }
+}

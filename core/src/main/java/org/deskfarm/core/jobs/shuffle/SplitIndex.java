@@ -1,0 +1,250 @@
+package org.deskfarm.core.jobs.shuffle;
+
+import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.TaskName;
+
+/**
+ * Where a job's pending splits are: which peers hold them, and which floors have them in reach. It
+ * is a cache of the catalogue, renewed by a survey that goes round in small steps. So a split is
+ * checked again before it is handed out.
+ */
+public final class SplitIndex {
+  // A split's entry: the bits of the floors where a holder is present, and these two.
+  private static final int COUNTED = 1 << SchedulerContext.FLOOR_BITS;
+  private static final int READABLE = COUNTED << 1;
+
+  /** In a peer's list, the bits above these count the split's other holders on the same floor. */
+  private static final int SPLIT_BITS = 29;
+
+  private static final int MOST_RIVALS = 3;
+
+  /** Passing a split that isn't pending costs this much less than looking one up. */
+  private static final int SKIPS_PER_LOOKUP = 32;
+
+  /** Neighbouring splits are near each other in memory, so this many are looked up together. */
+  private static final int BLOCK = 16;
+
+  /** Several maps' worth. Each task that is dealt looks through so many. */
+  private static final int MOST_HELD = 8_000;
+
+  private static final long RESURVEY_MILLIS = 1_000;
+
+  /** Later rounds only find what has changed, so they look up no more than this at once. */
+  private static final int RESURVEY_BUDGET = 2_500;
+
+  /** Pending splits by their holders, as one round of the survey found them. */
+  private static final class Round {
+    final Map<String, IntArrayList> held = new HashMap<>();
+    final Set<String> sorted = new HashSet<>();
+  }
+
+  private final LoggedJob job;
+  private final SchedulerContext context;
+  private final short[] entries;
+  private final Int2IntMap countByReach = new Int2IntAVLTreeMap();
+  private final IntSet stranded = new IntLinkedOpenHashSet();
+
+  private final int blocks;
+
+  /**
+   * The survey goes in steps of so many blocks, so that any part of a round is spread over the
+   * input.
+   */
+  private final long stride;
+
+  private Round current = new Round();
+  private Round next = current;
+  private int cursor;
+  private boolean stale = true;
+  private long surveyedAt;
+
+  public SplitIndex(LoggedJob job, SchedulerContext context) {
+    this.job = job;
+    this.context = context;
+    entries = new short[job.splits.count()];
+    blocks = Math.ceilDiv(entries.length, BLOCK);
+    BigInteger count = BigInteger.valueOf(blocks);
+    stride =
+        LongStream.iterate((long) (blocks * 0.618) | 1, step -> step + 1)
+            .filter(step -> BigInteger.valueOf(step).gcd(count).equals(BigInteger.ONE))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  /** Whether every split has been looked up at least once. */
+  public boolean complete() {
+    return !current.equals(next);
+  }
+
+  /** A peer has come or gone, or splits have gone back to the backlog. */
+  public void invalidate() {
+    stale = true;
+  }
+
+  /** Looks up at most {@code budget} splits, and returns how many it did. */
+  public int survey(Backlog backlog, int budget) {
+    if (cursor == 0 && !stale && context.now() - surveyedAt < RESURVEY_MILLIS) {
+      return 0;
+    }
+    stale &= cursor > 0;
+    long work = 0;
+    long most = (long) SKIPS_PER_LOOKUP * (complete() ? Math.min(budget, RESURVEY_BUDGET) : budget);
+    for (; cursor < blocks * BLOCK && work < most; cursor++) {
+      int split = (int) (cursor / BLOCK * stride % blocks) * BLOCK + cursor % BLOCK;
+      work++;
+      if (split < entries.length && backlog.pending(split) != 0) {
+        work += SKIPS_PER_LOOKUP;
+        enter(split, next);
+      } else if (split < entries.length) {
+        uncount(split);
+      }
+    }
+    next.sorted.clear();
+    if (cursor == blocks * BLOCK) {
+      cursor = 0;
+      surveyedAt = context.now();
+      current = next;
+      next = new Round();
+      stranded.removeIf((int split) -> backlog.pending(split) == 0);
+    }
+    return (int) (work / SKIPS_PER_LOOKUP);
+  }
+
+  /** Those of these splits that are pending again shouldn't wait for the survey. */
+  public void returned(TaskName task, Backlog backlog) {
+    for (int split : task.getSplitsList()) {
+      if (backlog.takeReturned(split)) {
+        enter(split, current);
+        stale = true;
+      }
+    }
+  }
+
+  /** Those of these splits that are no longer pending stop counting. */
+  public void taken(TaskName task, Backlog backlog) {
+    task.getSplitsList().stream()
+        .filter(split -> backlog.pending(split) == 0)
+        .forEach(this::uncount);
+  }
+
+  /** The floors that have the split, or -1 if it can't be read or has yet to be looked up. */
+  public int reach(int split) {
+    return (entries[split] & READABLE) == 0 ? -1 : entries[split] & (COUNTED - 1);
+  }
+
+  /** About how many pending splits have a reach that passes the test. */
+  public int count(IntPredicate reach) {
+    int count = 0;
+    for (Int2IntMap.Entry entry : countByReach.int2IntEntrySet()) {
+      count += reach.test(entry.getIntKey()) ? entry.getIntValue() : 0;
+    }
+    return count;
+  }
+
+  /**
+   * Some pending splits that a peer holds, those with the fewest other holders on its floor first.
+   */
+  public IntList heldBy(String peer, Backlog backlog) {
+    // A peer that has come since the last round needn't wait for this one to end.
+    Round round = current.held.containsKey(peer) ? current : next;
+    IntArrayList listed = round.held.getOrDefault(peer, new IntArrayList());
+    if (round.sorted.add(peer)) {
+      listed.unstableSort(null);
+    }
+    IntList pending = new IntArrayList();
+    int seen = 0;
+    for (; seen < listed.size() && pending.size() < MOST_HELD; seen++) {
+      int entry = listed.getInt(seen);
+      if (backlog.pending(split(entry)) != 0) {
+        listed.set(pending.size(), entry);
+        pending.add(split(entry));
+      }
+    }
+    listed.removeElements(pending.size(), seen);
+    return pending;
+  }
+
+  /** Splits that can be neither read nor rebuilt. */
+  public IntSet stranded() {
+    return stranded;
+  }
+
+  /** Asks the catalogue afresh, and keeps the answer. Returns {@link #reach}. */
+  public int check(int split) {
+    note(split, holders(split), readable(split));
+    return reach(split);
+  }
+
+  public boolean readable(int split) {
+    return Tasks.objects(job.splits.chunks(split)).stream().allMatch(context.store::readable);
+  }
+
+  public List<Session> holders(int split) {
+    return context.store.presentHolders(job.splits.object(split));
+  }
+
+  public boolean onFloor(int split, String floor) {
+    return job.splits.bytes(split) == 0
+        || holders(split).stream().anyMatch(holder -> holder.floor().equals(floor));
+  }
+
+  private void enter(int split, Round round) {
+    List<Session> holders = holders(split);
+    // Only a split that has given trouble is worth the look at the other chunks that it needs.
+    note(split, holders, (!holders.isEmpty() && !stranded.contains(split)) || readable(split));
+    for (Session holder : holders) {
+      int rivals = -1;
+      for (Session other : holders) {
+        rivals += other.floor().equals(holder.floor()) ? 1 : 0;
+      }
+      round
+          .held
+          .computeIfAbsent(holder.name(), _ -> new IntArrayList())
+          .add(Math.min(rivals, MOST_RIVALS) << SPLIT_BITS | split);
+    }
+  }
+
+  private void note(int split, List<Session> holders, boolean readable) {
+    // A split with nothing to read is at home on every floor.
+    int floors = holders.isEmpty() && job.splits.bytes(split) == 0 ? COUNTED - 1 : 0;
+    for (Session holder : holders) {
+      floors |= context.floorBit(holder.floor());
+    }
+    uncount(split);
+    entries[split] = (short) (floors | COUNTED | (readable ? READABLE : 0));
+    countByReach.mergeInt(reach(split), 1, Integer::sum);
+    if (readable) {
+      stranded.remove(split);
+    } else {
+      stranded.add(split);
+    }
+  }
+
+  private void uncount(int split) {
+    if ((entries[split] & COUNTED) != 0) {
+      entries[split] &= (short) ~COUNTED;
+      countByReach.mergeInt(reach(split), -1, Integer::sum);
+    }
+  }
+
+  private static int split(int entry) {
+    return entry & ((1 << SPLIT_BITS) - 1);
+  }
+}

@@ -1,0 +1,105 @@
+package org.deskfarm.core.jobs.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.format.wire.JobImage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jobs that are remembered: the unfinished ones, the last 500 others, and any older one whose
+ * output is still stored. Those are archived, which keeps all but their tasks' logs.
+ */
+public final class JobHistories {
+  /** The log's records of release 0.1.0 join a job by its token, so this may never change. */
+  private static final int ENDED_KEPT = 500;
+
+  /** Finding the stored outputs means walking the whole tree, so it is done seldom. */
+  private static final int JOBS_PER_SWEEP = 100;
+
+  private final NavigableMap<Long, JobHistory> recent = new TreeMap<>();
+  private final NavigableMap<Long, JobHistory> archived = new TreeMap<>();
+
+  /** Negative if it has to be worked out again. */
+  private long archivedFootprint = -1;
+
+  JobHistory add(JobImage image) {
+    var history = new JobHistory(image);
+    (image.getArchived() ? archived : recent).put(history.id(), history);
+    archivedFootprint = -1;
+    return history;
+  }
+
+  @Nullable JobHistory get(long job) {
+    return recent.getOrDefault(job, archived.get(job));
+  }
+
+  /** Oldest first. */
+  public Collection<JobHistory> recent() {
+    return recent.values();
+  }
+
+  public Stream<JobHistory> all() {
+    return Stream.concat(archived.values().stream(), recent.values().stream());
+  }
+
+  /** These jobs, those that they followed, and so on, as far as they are remembered. */
+  public Collection<JobHistory> chainOf(List<Long> jobs) {
+    Map<Long, JobHistory> chain = new LinkedHashMap<>();
+    for (Deque<Long> next = new ArrayDeque<>(jobs); !next.isEmpty(); ) {
+      JobHistory job = get(next.remove());
+      if (job != null && chain.put(job.id(), job) == null) {
+        next.addAll(job.view().getAfterList());
+      }
+    }
+    return chain.values();
+  }
+
+  public long footprint() {
+    if (archivedFootprint < 0) {
+      archivedFootprint = archived.values().stream().mapToLong(JobHistory::footprint).sum();
+    }
+    return archivedFootprint + recent.values().stream().mapToLong(JobHistory::footprint).sum();
+  }
+
+  void forget(long job) {
+    recent.remove(job);
+    archived.remove(job);
+    archivedFootprint = -1;
+  }
+
+  List<JobImage> archivedImages() {
+    return archived.values().stream().map(job -> job.image().setArchived(true).build()).toList();
+  }
+
+  /** To be called once for each new job. */
+  void forgetOldest(LongPredicate inUse, JobStorage storage) {
+    archivedFootprint = -1;
+    List<Long> ended = recent.keySet().stream().filter(job -> !inUse.test(job)).toList();
+    if (ended.size() > ENDED_KEPT) {
+      long first =
+          storage.rules().atLeast(2)
+              ? Collections.min(
+                  ended, Comparator.comparingLong(job -> requireNonNull(recent.get(job)).endedAt()))
+              : ended.getFirst();
+      JobHistory oldest = requireNonNull(recent.remove(first));
+      oldest.logs().clear();
+      archived.put(oldest.id(), oldest);
+    }
+    if (!archived.isEmpty() && recent.lastKey() % JOBS_PER_SWEEP == 0) {
+      archived.keySet().retainAll(storage.storedOutputs());
+    }
+  }
+}

@@ -1,0 +1,345 @@
+package org.deskfarm.core.jobs.state;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.format.CounterLimits;
+import org.deskfarm.format.wire.Admitted;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.AttemptLog;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobRecipe;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.JobStatusOrBuilder;
+import org.deskfarm.format.wire.Tally;
+import org.deskfarm.format.wire.TaskFailed;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskTimes;
+import org.deskfarm.format.wire.Winner;
+
+/** A job's status, figures and logs. They are in the log, so they outlast leaders and the job. */
+public final class JobHistory {
+  /** Logs are kept of this many winning attempts, the first; and of as many failures, the last. */
+  private static final int LOGS_KEPT = 20;
+
+  private static final long USUAL_BYTES = 500;
+  private static final int COUNTER_BYTES =
+      CounterLimits.MAX_NAME_BYTES / CounterLimits.MAX_COUNTERS;
+
+  private final JobStatus.Builder status;
+  private final String token;
+  private final JobRecipe recipe;
+  private final boolean byAdmin;
+  private final List<AttemptLog> logs;
+  private ByteString fingerprint;
+  private String doubtedPeer;
+
+  JobHistory(JobImage image) {
+    status = image.getStatus().toBuilder();
+    token = image.getToken();
+    fingerprint = image.getFingerprint();
+    doubtedPeer = image.getDoubtedPeer();
+    recipe = image.getRecipe();
+    byAdmin = image.getByAdmin();
+    logs = new ArrayList<>(image.getLogsList());
+  }
+
+  JobImage.Builder image() {
+    return JobImage.newBuilder()
+        .setStatus(status)
+        .setToken(token)
+        .setFingerprint(fingerprint)
+        .setDoubtedPeer(doubtedPeer)
+        .setRecipe(recipe)
+        .setByAdmin(byAdmin)
+        .addAllLogs(logs);
+  }
+
+  public long id() {
+    return status.getJob();
+  }
+
+  public String user() {
+    return status.getUser();
+  }
+
+  public Identity submitter() {
+    return new Identity(byAdmin ? Identity.Role.ADMIN : Identity.Role.USER, user());
+  }
+
+  public boolean belongsTo(Identity caller) {
+    return caller.role() == Identity.Role.ADMIN || caller.name().equals(user());
+  }
+
+  public JobRecipe recipe() {
+    return recipe.toBuilder().setToken(token).build();
+  }
+
+  public String token() {
+    return token;
+  }
+
+  /** See {@code SubmitTokens.fingerprint}. */
+  public ByteString fingerprint() {
+    return fingerprint;
+  }
+
+  /** A PC that may have worked on the output and was then put in quarantine, or empty. */
+  public String doubtedPeer() {
+    return doubtedPeer;
+  }
+
+  void doubt(String peer) {
+    doubtedPeer = peer;
+  }
+
+  public JobState state() {
+    return status.getState();
+  }
+
+  public JobStatus status() {
+    return status.build();
+  }
+
+  /** The status without a copy. It changes as the job does. */
+  public JobStatusOrBuilder view() {
+    return status;
+  }
+
+  public long inputBytes() {
+    return status.getInputBytes();
+  }
+
+  public long shuffleBytes() {
+    return status.getFiguresOrBuilder().getShuffleBytes();
+  }
+
+  public Set<String> counterNames() {
+    return status.getFiguresOrBuilder().getCountersMap().keySet();
+  }
+
+  /** About how much of a seat's memory it takes. */
+  public long footprint() {
+    long bytes = USUAL_BYTES + recipe.getSerializedSize() + token.length();
+    bytes += status.getName().length() + status.getFailure().length();
+    bytes += (long) status.getFiguresOrBuilder().getCountersCount() * COUNTER_BYTES;
+    for (AttemptLog log : logs) {
+      bytes += log.getSerializedSize();
+    }
+    return Footprint.ofMessage(bytes);
+  }
+
+  public List<AttemptLog> logs() {
+    return logs;
+  }
+
+  void started(Admitted admitted, FileList input, long time) {
+    fingerprint = admitted.getFingerprint();
+    if (status.getWaiting()) {
+      status.getFiguresBuilder().setAfterMillis(time - status.getSubmittedMillis());
+    }
+    status
+        .setWaiting(false)
+        .setInputBytes(input.bytes())
+        .setInputFiles(input.count())
+        .addAllLeftOut(admitted.getLeftOutList())
+        .setLeftOutTotal(admitted.getLeftOutTotal())
+        .setReducers(admitted.getReducers())
+        .setRanges(admitted.getReducers());
+  }
+
+  void setPriority(int priority) {
+    status.setPriority(priority);
+  }
+
+  void suspended(long until) {
+    status.setRetryUntilMillis(until);
+  }
+
+  void abandoned(String why) {
+    status.clearRetryUntilMillis().setNotRetryable(why);
+  }
+
+  void resumed(long time) {
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    long failedAt = status.getSubmittedMillis() + status.getElapsedMillis();
+    figures.setSuspendedMillis(figures.getSuspendedMillis() + Math.max(0, time - failedAt));
+    figures.setRetries(figures.getRetries() + 1);
+    status.setState(JobState.RUNNING).clearFailure().clearRetryUntilMillis().clearLate();
+  }
+
+  /** To be called before {@link #ended}. The next run's forecast goes by the splits. */
+  void published(OptionalLong digest, int splits) {
+    digest.ifPresent(status::setOutputDigest);
+    status.setSplits(splits);
+  }
+
+  void add(Tally tally) {
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    figures
+        .setAttempts(figures.getAttempts() + tally.getDiscardedAttempts())
+        .setDepartedAttempts(figures.getDepartedAttempts() + tally.getDepartedAttempts())
+        .setBackupAttempts(figures.getBackupAttempts() + tally.getBackupAttempts())
+        .setFinishedMapsRerun(figures.getFinishedMapsRerun() + tally.getFinishedMapsRerun())
+        .setFinishedReducesRerun(
+            figures.getFinishedReducesRerun() + tally.getFinishedReducesRerun())
+        .setWastedTaskMillis(figures.getWastedTaskMillis() + tally.getWastedTaskMillis())
+        .setStalledMillis(figures.getStalledMillis() + tally.getStalledMillis())
+        .setQueuedMillis(figures.getQueuedMillis() + tally.getQueuedMillis())
+        .setLargestRangeBytes(
+            Math.max(figures.getLargestRangeBytes(), tally.getLargestRangeBytes()));
+  }
+
+  void discarded(long millis) {
+    add(Tally.newBuilder().setDiscardedAttempts(1).setWastedTaskMillis(millis).build());
+  }
+
+  void keeps(String state, String note) {
+    status.setKeptState(state).setReuseNote(note);
+  }
+
+  void reused(long inputBytes, int maps) {
+    status.getFiguresBuilder().setReusedInputBytes(inputBytes).setReusedMaps(maps);
+  }
+
+  /** Counts runs that are no map's. */
+  void shuffled(long bytes) {
+    status.getFiguresBuilder().setShuffleBytes(shuffleBytes() + bytes);
+  }
+
+  void outage(long millis) {
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    figures.setOutageMillis(figures.getOutageMillis() + millis);
+  }
+
+  void leaderChanged() {
+    status.getFiguresBuilder().setLeaderChanges(status.getFigures().getLeaderChanges() + 1);
+  }
+
+  void tasksChanged(Winners winners) {
+    status
+        .setMapsDone(winners.maps().size() - status.getFiguresOrBuilder().getReusedMaps())
+        .setReducersDone(winners.partitionsDone())
+        .setRanges(winners.reduceTasks())
+        .setRangesDone(winners.reduces().size());
+  }
+
+  void won(AttemptDone done, String peer, String input, Winners winners, long time) {
+    TaskName task = done.getTask();
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    figures.setAttempts(figures.getAttempts() + 1);
+
+    TaskTimes.Builder times =
+        task.hasRange() ? figures.getReduceTimesBuilder() : figures.getMapTimesBuilder();
+    times
+        .setFetchMillis(times.getFetchMillis() + done.getTimes().getFetchMillis())
+        .setRunMillis(times.getRunMillis() + done.getTimes().getRunMillis())
+        .setStoreMillis(times.getStoreMillis() + done.getTimes().getStoreMillis())
+        .setLongestRunMillis(Math.max(times.getLongestRunMillis(), done.getTimes().getRunMillis()));
+    if (status.getMapsDone() == 0) {
+      figures.setFirstMapDoneMillis(time - status.getSubmittedMillis());
+    }
+    if (winners.mapsComplete() && figures.getMapsDoneMillis() == 0) {
+      figures.setMapsDoneMillis(time - status.getSubmittedMillis());
+    }
+    tasksChanged(winners);
+    String log = done.getResult().getLog();
+    if (!log.isEmpty() && logs.stream().filter(JobHistory::ofWinner).count() < LOGS_KEPT) {
+      logs.add(entry(task, peer, input, log).build());
+    }
+  }
+
+  void ousted(Winner winner, boolean mustRunAgain) {
+    boolean reduce = winner.getTask().hasRange();
+    add(
+        Tally.newBuilder()
+            .setWastedTaskMillis(winner.getMillis())
+            .setFinishedReducesRerun(mustRunAgain && reduce ? 1 : 0)
+            .setFinishedMapsRerun(mustRunAgain && !reduce ? 1 : 0)
+            .build());
+  }
+
+  void failed(TaskFailed setback, String input) {
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    figures.setAttempts(figures.getAttempts() + 1);
+    figures.setFailedAttempts(figures.getFailedAttempts() + 1);
+    if (figures.getFailedAttempts() > LOGS_KEPT) {
+      logs.stream().filter(log -> !ofWinner(log)).findFirst().ifPresent(logs::remove);
+    }
+    logs.add(
+        entry(setback.getTask(), setback.getPeer(), input, setback.getResult().getLog())
+            .setFailure(setback.getResult().getFailure().getMessage())
+            .build());
+  }
+
+  /** The time of day at which it ended. */
+  public long endedAt() {
+    return status.getSubmittedMillis() + status.getElapsedMillis();
+  }
+
+  void ended(JobState state, String failure, long time) {
+    status.setState(state).setFailure(failure).setElapsedMillis(time - status.getSubmittedMillis());
+    status.clearWaiting();
+    status.setLate(status.getDeadlineMillis() != 0 && time > status.getDeadlineMillis());
+    if (state == JobState.COMMITTED) {
+      status.setProgress(1).setMappedBytes(status.getInputBytes());
+    }
+  }
+
+  /**
+   * Adds a winner to the figures, or with a {@code sign} of -1 takes it out. A split that is mapped
+   * for each band gives its records and counters once, with the first band.
+   *
+   * @param share the part of the bands that it covers
+   */
+  void count(Winner winner, long inputBytes, double share, int sign) {
+    TaskName task = winner.getTask();
+    TaskOutput output = winner.getOutput();
+    JobFigures.Builder figures = status.getFiguresBuilder();
+    status.setMappedBytes(status.getMappedBytes() + sign * (long) (share * inputBytes));
+    figures.setLocalInputBytes(
+        figures.getLocalInputBytes() + sign * (long) (share * winner.getLocalInputBytes()));
+    long runBytes = output.getRunsList().stream().mapToLong(run -> run.getObject().getSize()).sum();
+    figures.setShuffleBytes(figures.getShuffleBytes() + sign * runBytes);
+    if (!countsRecordsOf(task)) {
+      return;
+    }
+    if (!task.hasRange()) {
+      figures.setInputRecords(figures.getInputRecords() + sign * output.getInputRecords());
+    }
+    if (output.getRunsCount() == 0) {
+      long size = output.getChunksList().stream().mapToLong(Chunk::getLength).sum();
+      figures.setOutputBytes(figures.getOutputBytes() + sign * size);
+      figures.setOutputRecords(figures.getOutputRecords() + sign * output.getOutputRecords());
+    }
+    Counters.of(output, counterNames())
+        .forEach(
+            (name, amount) ->
+                figures.putCounters(name, figures.getCountersOrDefault(name, 0) + sign * amount));
+  }
+
+  static boolean countsRecordsOf(TaskName task) {
+    return task.getBands() == 0 || (task.getBands() & 1) != 0;
+  }
+
+  private static boolean ofWinner(AttemptLog log) {
+    return log.getFailure().isEmpty();
+  }
+
+  private static AttemptLog.Builder entry(TaskName task, String peer, String input, String log) {
+    return AttemptLog.newBuilder()
+        .setTask(Tasks.label(task))
+        .setPeer(peer)
+        .setInput(input)
+        .setLog(log);
+  }
+}

@@ -1,0 +1,239 @@
+package org.deskfarm.core.jobs.state;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.format.text.Splits;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TaskName;
+
+/**
+ * A job's frozen input, cut into numbered splits that share no record and miss none. A job without
+ * input has one empty split for each generator task.
+ *
+ * <p>A split is worked out from the catalogue's own manifest when it is asked for. This costs four
+ * bytes for each file, and four for each chunk of a file whose chunks are not one split each.
+ */
+public final class JobInput {
+  private record Place(int file, int chunk, int slice, int slices) {}
+
+  /** Bounds the splits that a job's own wishes can add. */
+  private static final int MOST_ASKED_SPLITS = 1_000_000;
+
+  private final FileList files;
+  private final RecordKind records;
+  private final long sliceBytes;
+  private final long wholeFileBytes;
+  private final Map<String, Integer> mapsByFile;
+  private final int generators;
+
+  /** Each file's first split, and then the number of splits. */
+  private final int[] fileStarts;
+
+  /** The same for the chunks of each uneven file, counted from the file's first split. */
+  private final Int2ObjectMap<int[]> chunkStarts = new Int2ObjectOpenHashMap<>();
+
+  private long exactCount;
+
+  /** A chunk is cut into slices of about {@code sliceBytes}. */
+  public JobInput(FileList stored, SubmitJob spec, long sliceBytes) {
+    files = stored.asReadBy(spec.getProgram());
+    this.sliceBytes =
+        spec.getLargestSplitBytes() > 0
+            ? Math.max(spec.getLargestSplitBytes(), files.bytes() / MOST_ASKED_SPLITS)
+            : sliceBytes;
+    mapsByFile = spec.getMapsByFileMap();
+    records = spec.getProgram().getRecords();
+    wholeFileBytes = spec.getWholeFileBytes();
+    generators = spec.getInputsCount() == 0 ? spec.getMaps() : 0;
+    fileStarts = new int[files.count() + 1];
+    for (int file = 0; file < files.count(); file++) {
+      long splits = cut(file);
+      fileStarts[file + 1] = fileStarts[file] + (int) splits;
+      exactCount += splits;
+    }
+  }
+
+  public FileList files() {
+    return files;
+  }
+
+  public long sliceBytes() {
+    return sliceBytes;
+  }
+
+  public int generators() {
+    return generators;
+  }
+
+  public int count() {
+    return generators + fileStarts[files.count()];
+  }
+
+  /** Right even for a plan with more splits than can be numbered, which must be refused. */
+  public long exactCount() {
+    return generators + exactCount;
+  }
+
+  /** Its place among the files. */
+  int file(int split) {
+    return runOf(split, fileStarts);
+  }
+
+  /** Those of a map's splits that lie in one file, by their places in its list. */
+  record Stretch(int file, int from, int to) {}
+
+  /** A kept base is a map of millions of splits, in far fewer files. */
+  List<Stretch> byFile(TaskName map) {
+    List<Stretch> stretches = new ArrayList<>();
+    for (int from = 0, to = 1; from < map.getSplitsCount(); from = to++) {
+      int file = file(map.getSplits(from));
+      while (to < map.getSplitsCount() && isOf(map.getSplits(to), file)) {
+        to++;
+      }
+      stretches.add(new Stretch(file, from, to));
+    }
+    return stretches;
+  }
+
+  long bytes(TaskName map) {
+    long bytes = 0;
+    for (Stretch each : generators > 0 ? List.<Stretch>of() : byFile(map)) {
+      bytes +=
+          each.to - each.from == fileStarts[each.file + 1] - fileStarts[each.file]
+              ? files.manifest(each.file).size()
+              : IntStream.range(each.from, each.to).mapToLong(i -> bytes(map.getSplits(i))).sum();
+    }
+    return bytes;
+  }
+
+  /** Past the last file, the number of splits. */
+  public int firstSplit(int file) {
+    return fileStarts[file];
+  }
+
+  public String path(int split) {
+    return generators > 0 ? "" : files.path(runOf(split, fileStarts));
+  }
+
+  public long bytes(int split) {
+    if (generators > 0) {
+      return 0;
+    }
+    Place place = place(split);
+    PackedManifest file = files.manifest(place.file);
+    if (file.hasTail() && !whole(file)) {
+      return unnamed(place).getChunksList().stream().mapToLong(Chunk::getLength).sum()
+          / place.slices;
+    }
+    return (whole(file) ? file.size() : file.length(place.chunk)) / place.slices;
+  }
+
+  /**
+   * The object of the split's own chunk. Much quicker than {@link #chunks}. It is 0 for a
+   * generator's or an empty file's, which has no chunk.
+   */
+  public long object(int split) {
+    if (generators > 0) {
+      return 0;
+    }
+    Place place = place(split);
+    PackedManifest file = files.manifest(place.file);
+    return file.chunkCount() == 0 ? 0 : file.object(place.chunk);
+  }
+
+  /** Every chunk that a map of this split reads, its own first. */
+  public List<Chunk> chunks(int split) {
+    return generators > 0 ? List.of() : Splits.read(unnamed(place(split)).build()).toList();
+  }
+
+  Split describe(int split) {
+    Place place = place(split);
+    return unnamed(place).setPath(files.path(place.file)).build();
+  }
+
+  private Split.Builder unnamed(Place place) {
+    PackedManifest file = files.manifest(place.file);
+    Manifest head = file.head().setIndivisible(whole(file)).build();
+    return Splits.of(head, file.chunks(), place.chunk, records)
+        .setSlice(place.slice)
+        .setSlices(place.slices);
+  }
+
+  /** Returns how many splits the file has. */
+  private long cut(int index) {
+    PackedManifest file = files.manifest(index);
+    if (whole(file)) {
+      return mapsByFile.isEmpty() ? 1 : askedSlices(index);
+    }
+    if (file.recordStartsInEveryChunk(records) && slices(file.longestChunk()) == 1) {
+      return file.chunkCount();
+    }
+    int[] starts = new int[file.chunkCount() + 1];
+    long splits = 0;
+    for (int i = 0; i < file.chunkCount(); i++) {
+      Chunk chunk = file.chunk(i);
+      boolean startsRecord = Splits.firstRecord(chunk, records) >= 0;
+      splits += startsRecord ? slices(chunk.getLength()) : 0;
+      starts[i + 1] = (int) splits;
+    }
+    chunkStarts.put(index, starts);
+    return splits;
+  }
+
+  /** Each such slice is given the whole file, and takes its own lines from it. */
+  private int askedSlices(int file) {
+    int asked = mapsByFile.getOrDefault(files.path(file), 1);
+    return Math.max(1, Math.min(asked, MOST_ASKED_SPLITS - fileStarts[file]));
+  }
+
+  private Place place(int split) {
+    int file = runOf(split, fileStarts);
+    int inFile = split - fileStarts[file];
+    if (!mapsByFile.isEmpty() && whole(files.manifest(file))) {
+      return new Place(file, 0, inFile, fileStarts[file + 1] - fileStarts[file]);
+    }
+    int[] starts = chunkStarts.get(file);
+    if (starts == null) {
+      return new Place(file, inFile, 0, 1);
+    }
+    int chunk = runOf(inFile, starts);
+    return new Place(file, chunk, inFile - starts[chunk], starts[chunk + 1] - starts[chunk]);
+  }
+
+  private boolean isOf(int split, int file) {
+    return split >= fileStarts[file] && split < fileStarts[file + 1];
+  }
+
+  private boolean whole(PackedManifest file) {
+    return file.indivisible() || file.size() <= wholeFileBytes;
+  }
+
+  private int slices(int chunkLength) {
+    return (int) Math.max(1, Math.round((double) chunkLength / sliceBytes));
+  }
+
+  /** The last run that starts at or before a position. Empty runs make equal starts. */
+  public static int runOf(int position, int[] starts) {
+    int low = 0;
+    int high = starts.length - 1;
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (starts[middle] <= position) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,456 @@
+package org.deskfarm.core.jobs.state;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.format.wire.Admitted;
+import org.deskfarm.format.wire.CoordinatorImage;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobRecipe;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobReply;
+import org.deskfarm.format.wire.JobStart;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.ShuffleImage;
+import org.deskfarm.format.wire.Submission;
+import org.deskfarm.format.wire.SubmitJob;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of all jobs. Only {@link #apply} changes it. */
+public final class JobTable {
+  /** A recovery skips some of these blocks of job numbers, which a lost history may have used. */
+  private static final long RECOVERY_BLOCK = 1_000_000;
+
+  private static final int MOST_RECOVERY_BLOCKS = 100_000;
+
+  private final JobStorage storage;
+  private final JobHistories histories = new JobHistories();
+  private final NavigableMap<Long, WaitingJob> waiting = new TreeMap<>();
+  private final NavigableMap<Long, LoggedJob> running = new TreeMap<>();
+
+  /** Failed jobs that can be retried. */
+  private final NavigableMap<Long, LoggedJob> suspended = new TreeMap<>();
+
+  private long lastJob;
+
+  public JobTable(JobStorage storage, CoordinatorImage image) {
+    this.storage = storage;
+    lastJob = image.getLastJob();
+    Map<Long, List<NamedFile>> copies = new TreeMap<>();
+    for (JobImage job : image.getJobsList()) {
+      JobStatus status = job.getStatus();
+      if (status.getState() == JobState.RUNNING
+          && !status.getWaiting()
+          && !job.getInputInCatalogue()) {
+        copies.put(job.getStatus().getJob(), job.getInputsList());
+      }
+    }
+    if (!copies.isEmpty()) {
+      storage.adoptInputs(copies);
+    }
+    image.getJobsList().forEach(this::enter);
+  }
+
+  public void save(CoordinatorImage.Builder image) {
+    image.setLastJob(lastJob);
+    image.addAllJobs(histories.archivedImages());
+    for (JobHistory history : histories.recent()) {
+      LoggedJob job = running.getOrDefault(history.id(), suspended.get(history.id()));
+      WaitingJob next = waiting.get(history.id());
+      image.addJobs(
+          job != null
+              ? job.image().setInputInCatalogue(true)
+              : next != null ? next.image() : history.image());
+    }
+  }
+
+  /**
+   * Fails the running jobs: the lost history may have ended them, and deleted what they wrote. The
+   * next number is left to chance, since the same copy may be recovered twice.
+   */
+  public void recovered(long time, RandomGenerator random) {
+    lastJob += RECOVERY_BLOCK * (1 + random.nextInt(MOST_RECOVERY_BLOCKS));
+    running.values().forEach(job -> job.end(JobState.FAILED, "the cluster was recovered", time));
+    running.clear();
+    List.copyOf(waiting.values())
+        .forEach(job -> end(job, JobState.FAILED, "the cluster was recovered", time));
+    suspended.values().forEach(job -> job.abandon("the cluster was recovered"));
+    suspended.clear();
+  }
+
+  public Reply.Builder apply(JobRecord record, Identity user, long time) {
+    if (record.hasRefusal()) {
+      throw new Refused(record.getRefusal().getReason(), record.getRefusal().getMessage());
+    }
+    if (record.getForgetCount() > 0) {
+      record.getForgetList().stream().filter(job -> !inUse(job)).forEach(histories::forget);
+      return Reply.newBuilder();
+    }
+    long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
+    JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(id);
+    if (record.hasResume() && !suspended.containsKey(id)) {
+      throw JobStates.notRetryable(history.status());
+    } else if (record.hasPriority() && !inUse(id)) {
+      throw new Refused(Reason.INVALID, "job " + id + " has already ended");
+    } else if (record.hasCancel() && history.state() == JobState.COMMITTED) {
+      throw new Refused(Reason.INVALID, "job " + id + " has already committed");
+    }
+    WaitingJob next = waiting.get(id);
+    if (next != null) {
+      advanceWaiting(next, record, user, time);
+    }
+    LoggedJob failed = suspended.get(id);
+    if (failed != null) {
+      advanceSuspended(failed, record, user, time);
+    }
+    LoggedJob job = running.get(id);
+    if (job != null) {
+      advance(job, record, user, time);
+    }
+    return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(history.status()));
+  }
+
+  /** About how much of a seat's memory the jobs take, but for their inputs and their work. */
+  public long footprint() {
+    return histories.footprint()
+        + waiting.values().stream()
+            .mapToLong(job -> Footprint.ofMessage(job.spec().getSerializedSize()))
+            .sum()
+        + Stream.concat(running.values().stream(), suspended.values().stream())
+            .mapToLong(job -> JobWeight.waiting(job.spec, job.splits))
+            .sum();
+  }
+
+  /** Has all that a PC won for unfinished jobs done again. */
+  public void discardWorkOf(String peer) {
+    running.values().forEach(job -> job.discardWorkOf(peer));
+    suspended.values().forEach(job -> job.discardWorkOf(peer));
+    storage.states().dropWorkOf(peer);
+  }
+
+  /** A PC that may have worked on these committed jobs has been put in quarantine. */
+  public void doubt(LongPredicate doubted, String peer) {
+    histories
+        .all()
+        .filter(job -> job.state() == JobState.COMMITTED && doubted.test(job.id()))
+        .forEach(job -> job.doubt(peer));
+  }
+
+  /** The PCs whose work for earlier jobs a running job reuses. */
+  public List<String> makersOfKeptRuns(long id) {
+    LoggedJob job = running.get(id);
+    return job == null ? List.of() : job.kept.makers().distinct().toList();
+  }
+
+  /** The cluster has had no leader for so long. */
+  public void outage(long millis) {
+    running.values().forEach(job -> job.history.outage(millis));
+  }
+
+  public JobStorage storage() {
+    return storage;
+  }
+
+  public Collection<LoggedJob> running() {
+    return running.values();
+  }
+
+  public @Nullable LoggedJob running(long id) {
+    return running.get(id);
+  }
+
+  public Collection<WaitingJob> waiting() {
+    return waiting.values();
+  }
+
+  public Collection<LoggedJob> suspended() {
+    return suspended.values();
+  }
+
+  public @Nullable LoggedJob suspended(long id) {
+    return suspended.get(id);
+  }
+
+  public boolean unfinished(long id) {
+    return running.containsKey(id) || waiting.containsKey(id);
+  }
+
+  public List<JobStatus> unfinished() {
+    return Stream.concat(running.keySet().stream(), waiting.keySet().stream())
+        .map(id -> history(id).status())
+        .toList();
+  }
+
+  public JobHistories histories() {
+    return histories;
+  }
+
+  public JobHistory history(long id) {
+    JobHistory history = histories.get(id);
+    if (history == null) {
+      throw new Refused(Reason.NOT_FOUND, "there is no job " + id);
+    }
+    return history;
+  }
+
+  public JobHistory ownHistory(long id, Identity user) {
+    JobHistory history = history(id);
+    if (!history.belongsTo(user)) {
+      throw new Refused(Reason.FORBIDDEN, "job " + id + " belongs to " + history.user());
+    }
+    return history;
+  }
+
+  private void advance(LoggedJob job, JobRecord record, Identity user, long time) {
+    job.history.add(record.getTally());
+    switch (record.getKindCase()) {
+      case OPEN_LEASE -> {
+        if (job.leaseOf(record.getOpenLease()) == 0) {
+          job.history.leaderChanged();
+        }
+        job.openLease(record.getOpenLease());
+      }
+      case RENEW_LEASE -> job.renewLease(record.getRenewLease());
+      case WON -> job.win(record.getWon(), time);
+      case FAILED -> job.fail(record.getFailed(), time);
+      case LAYOUT -> job.layOut(record.getLayout());
+      case MOVE -> job.shuffle.move(record.getMove());
+      case REVOKE -> job.revoke(record.getRevoke());
+      case RESTART -> job.restart();
+      case PURITY -> job.judge(record.getPurity());
+      case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
+      case PRIORITY -> setPriority(job, record.getPriority());
+      case STOP -> job.end(JobState.FAILED, record.getStop(), time);
+      case COMMIT, SUBMIT, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
+    }
+    if (job.history.state() == JobState.RUNNING
+        && job.ready()
+        && (record.hasCommit() || !job.awaitsCommitOrder())) {
+      job.commit(time);
+    }
+    if (job.history.state() != JobState.RUNNING) {
+      running.remove(job.id());
+      if (job.suspended()) {
+        suspended.put(job.id(), job);
+      }
+      failFollowers(job.history, time);
+    }
+  }
+
+  private void advanceWaiting(WaitingJob job, JobRecord record, Identity user, long time) {
+    switch (record.getKindCase()) {
+      case START -> {
+        JobStart start = record.getStart();
+        FileList input = find(start.getAdmitted(), job.history().submitter());
+        waiting.remove(job.history().id());
+        start(job.history(), job.spec(), start.getAdmitted(), input, start.getLeader(), time);
+      }
+      case PRIORITY -> {
+        job.history().setPriority(record.getPriority());
+        waiting.put(job.history().id(), job.withPriority(record.getPriority()));
+      }
+      case ABANDON -> end(job, JobState.FAILED, record.getAbandon(), time);
+      case CANCEL -> end(job, JobState.CANCELLED, "cancelled by " + user.name(), time);
+      default -> {}
+    }
+  }
+
+  private void advanceSuspended(LoggedJob job, JobRecord record, Identity user, long time) {
+    switch (record.getKindCase()) {
+      case RESUME -> {
+        job.resume(record.getResume(), time);
+        running.put(job.id(), job);
+      }
+      case PRIORITY -> setPriority(job, record.getPriority());
+      case ABANDON -> job.abandon(record.getAbandon());
+      case CANCEL -> job.abandon(user.name() + " gave its work up");
+      default -> {}
+    }
+    if (!job.suspended()) {
+      suspended.remove(job.id());
+    }
+  }
+
+  private static void setPriority(LoggedJob job, int priority) {
+    job.spec = job.spec.toBuilder().setPriority(priority).build();
+    job.history.setPriority(priority);
+  }
+
+  private void end(WaitingJob job, JobState state, String failure, long time) {
+    if (waiting.remove(job.history().id()) != null) {
+      storage.unreserve(job.spec().getOutput());
+      LoggedJob.code(job.spec()).forEach(chunk -> storage.unpin(chunk.getObject().getId()));
+      job.history().ended(state, failure, time);
+      failFollowers(job.history(), time);
+    }
+  }
+
+  private void failFollowers(JobHistory ended, long time) {
+    for (WaitingJob job : List.copyOf(waiting.values())) {
+      if (ended.state() != JobState.COMMITTED && job.spec().getAfterList().contains(ended.id())) {
+        String how = ended.state() == JobState.FAILED ? "failed" : "was cancelled";
+        end(job, JobState.FAILED, "job " + ended.id() + ", which it waited for, " + how, time);
+      }
+    }
+  }
+
+  public boolean inUse(long id) {
+    return unfinished(id) || suspended.containsKey(id);
+  }
+
+  private long submit(Submission submission, Identity user, long time) {
+    return switch (submission.getOutcomeCase()) {
+      case ADMITTED -> admitted(submission, user, time);
+      case DEFERRED -> deferred(submission, user, time);
+      case JOINS -> submission.getJoins();
+      case REFUSAL ->
+          throw new Refused(
+              submission.getRefusal().getReason(), submission.getRefusal().getMessage());
+      case OUTCOME_NOT_SET ->
+          LegacyAdmission.joined(submission.getJob(), user, histories.recent())
+              .map(JobHistory::id)
+              .orElseGet(() -> legacy(submission, user, time));
+    };
+  }
+
+  private long admitted(Submission submission, Identity user, long time) {
+    Admitted admitted = submission.getAdmitted();
+    FileList input = find(admitted, user);
+    SubmitJob spec = withCode(submission.getJob()).build();
+    reserve(admitted, user);
+    JobHistory history = create(spec, submission, user, time);
+    start(history, spec, admitted, input, submission.getLeader(), time);
+    return numbered();
+  }
+
+  private long deferred(Submission submission, Identity user, long time) {
+    SubmitJob spec = withCode(submission.getJob()).build();
+    for (long earlier : spec.getAfterList()) {
+      if (!unfinished(earlier) && history(earlier).state() != JobState.COMMITTED) {
+        throw new Refused(Reason.CHANGED, "job " + earlier + " has just ended");
+      }
+    }
+    reserve(submission.getDeferred(), user);
+    waiting.put(lastJob + 1, new WaitingJob(create(spec, submission, user, time), spec));
+    return numbered();
+  }
+
+  private long legacy(Submission submission, Identity user, long time) {
+    LegacyAdmission.check(submission.getJob(), running.size());
+    FileList input = storage.legacyInput(submission.getJob().getInputsList());
+    SubmitJob.Builder spec = withCode(submission.getJob());
+    spec.setOutput(storage.reserve(spec.getOutput(), user, spec.getReplace()));
+    Admitted admitted = LegacyAdmission.size(submission, input);
+    JobHistory history = create(spec.build(), submission, user, time);
+    start(history, spec.build(), admitted, input, submission.getLeader(), time);
+    return numbered();
+  }
+
+  /** Refuses if the log has overtaken the leader's choice of files, or of kept runs. */
+  private FileList find(Admitted admitted, Identity user) {
+    KeptWork.check(admitted.getReuse(), user, storage.states());
+    FileList input = storage.find(admitted.getInput());
+    if (input == null) {
+      throw new Refused(Reason.CHANGED, "the input changed while the job was being submitted");
+    }
+    return input;
+  }
+
+  private void reserve(Admitted admitted, Identity user) {
+    try {
+      storage.reserve(admitted.getOutput().toBuilder().setJob(lastJob + 1).build(), user);
+    } catch (Refused overtaken) {
+      throw new Refused(Reason.CHANGED, overtaken.toMessage().getMessage());
+    }
+  }
+
+  private SubmitJob.Builder withCode(SubmitJob job) {
+    SubmitJob.Builder spec = job.toBuilder();
+    spec.getShippedBuilderList().forEach(file -> file.setManifest(storage.code(file.getPath())));
+    return spec;
+  }
+
+  /** Enters the history of the next job, and pins its code. */
+  private JobHistory create(SubmitJob spec, Submission submission, Identity user, long time) {
+    LoggedJob.code(spec).forEach(chunk -> storage.pin(chunk.getObject().getId()));
+    var status =
+        JobStatus.newBuilder()
+            .setJob(lastJob + 1)
+            .setName(spec.getName())
+            .setUser(user.name())
+            .setOutput(spec.getOutput())
+            .setPriority(spec.getPriority())
+            .setSubmittedMillis(time)
+            .setDeadlineMillis(spec.getDeadlineMillis() == 0 ? 0 : time + spec.getDeadlineMillis())
+            .setCodeDigest(submission.getCodeDigest())
+            .addAllAfter(spec.getAfterList())
+            .setWaiting(submission.hasDeferred());
+    var recipe =
+        JobRecipe.newBuilder()
+            .addAllInputs(spec.getInputsList())
+            .putAllParameters(spec.getProgram().getParametersMap());
+    return histories.add(
+        JobImage.newBuilder()
+            .setStatus(status)
+            .setRecipe(recipe)
+            .setByAdmin(user.role() == Identity.Role.ADMIN)
+            .setToken(spec.getToken())
+            .setFingerprint(submission.getDeferred().getFingerprint())
+            .build());
+  }
+
+  /** Gives out the next job's number, once that job is in place. */
+  private long numbered() {
+    histories.forgetOldest(this::inUse, storage);
+    return ++lastJob;
+  }
+
+  private void start(
+      JobHistory history,
+      SubmitJob spec,
+      Admitted admitted,
+      FileList input,
+      long leader,
+      long time) {
+    storage.freezeInput(
+        history.id(), admitted.getMapEmptyFiles() ? input : input.withoutEmptyFiles());
+    history.started(admitted, input.asReadBy(spec.getProgram()), time);
+    var image =
+        JobImage.newBuilder()
+            .setSpec(spec.toBuilder().setReducers(admitted.getReducers()))
+            .setSliceBytes(admitted.getSliceBytes())
+            .setShuffle(
+                ShuffleImage.newBuilder()
+                    .setWantedRanges(admitted.getWantedRanges())
+                    .setBanded(admitted.getBanded()));
+    var job = new LoggedJob(image.build(), history, storage);
+    running.put(job.id(), job);
+    job.openLease(leader);
+    job.reuse(admitted.getReuse());
+  }
+
+  private void enter(JobImage image) {
+    JobHistory history = histories.add(image);
+    if (image.getStatus().getWaiting()) {
+      waiting.put(history.id(), new WaitingJob(history, image.getSpec()));
+    } else if (image.hasSuspension()) {
+      suspended.put(history.id(), new LoggedJob(image, history, storage));
+    } else if (history.state() == JobState.RUNNING) {
+      running.put(history.id(), new LoggedJob(image, history, storage));
+    }
+  }
+}

@@ -1,0 +1,492 @@
+package org.deskfarm.core.jobs.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.deskfarm.format.Replication.COPIES;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.TaskMemory;
+import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.InputAgreement;
+import org.deskfarm.format.text.JoinedFile;
+import org.deskfarm.format.text.Misfits;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobResumption;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.LeaseRenewal;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Ousting;
+import org.deskfarm.format.wire.PathVersion;
+import org.deskfarm.format.wire.PurityVerdict;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.ReusePlan;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.ShuffleLayout;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.Suspension;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.TaskFailed;
+import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskWon;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
+
+/** What the log knows of a running or suspended job, and how each of its records changes that. */
+public final class LoggedJob {
+  /** Its priority and its memory cap may change. */
+  public SubmitJob spec;
+
+  public final JobInput splits;
+  public final Shuffle shuffle;
+  public final Winners winners;
+  public final JobHistory history;
+  public final KeptWork kept;
+
+  private final JobStorage storage;
+  private final List<Integer> leases;
+  private final RetryBudget retryBudget;
+  private final InputAgreement agreement;
+  private long leaseHolder;
+
+  /** Set from a failure until the retry, or until the job's work is given up. */
+  private @Nullable Suspension suspension;
+
+  LoggedJob(JobImage image, JobHistory history, JobStorage storage) {
+    this.history = history;
+    this.storage = storage;
+    spec = image.getSpec();
+    splits = new JobInput(storage.input(history.id()), spec, image.getSliceBytes());
+    shuffle = new Shuffle(spec.getReducers(), image.getShuffle());
+    winners = new Winners(splits.count(), shuffle, image.getShuffle().getSplitHashesList());
+    agreement = new InputAgreement(spec.getProgram().getRecords());
+    var _ = agreement.add(image.getInputTraits());
+    for (Winner winner : image.getWinnersList()) {
+      winners.add(winner.toBuilder().setOutput(LegacyRanges.withRuns(winner.getOutput())).build());
+    }
+    leases = new ArrayList<>(image.getLeasesList());
+    leaseHolder = image.getLeaseHolder();
+    retryBudget = new RetryBudget(image.getStrikesList());
+    kept = new KeptWork(this, storage, image.getKept());
+    suspension = image.hasSuspension() ? image.getSuspension() : null;
+  }
+
+  JobImage.Builder image() {
+    JobImage.Builder image = history.image();
+    if (suspension != null) {
+      image.setSuspension(suspension);
+    }
+    return image
+        .setSpec(spec)
+        .setKept(kept.image())
+        .setInputTraits(agreement.traits())
+        .setSliceBytes(splits.sliceBytes())
+        .addAllLeases(leases)
+        .setLeaseHolder(leaseHolder)
+        .addAllWinners(winners.maps())
+        .addAllWinners(winners.reduces())
+        .setShuffle(shuffle.image().addAllSplitHashes(winners.splitHashes()))
+        .addAllStrikes(retryBudget.image());
+  }
+
+  public long id() {
+    return history.id();
+  }
+
+  /** What each of its tasks takes of a PC's allowance. */
+  public long taskMemory() {
+    return TaskMemory.need(spec.getProgram());
+  }
+
+  /** The newest lease, if the leader with this mark opened it; otherwise 0. */
+  public int leaseOf(long leader) {
+    return leaseHolder == leader ? leases.getLast() : 0;
+  }
+
+  /** The chunks of code that the job keeps alive. */
+  Stream<Chunk> code() {
+    return code(spec);
+  }
+
+  static Stream<Chunk> code(SubmitJob spec) {
+    return spec.getShippedList().stream()
+        .map(ShippedFile::getManifest)
+        .flatMap(manifest -> manifest.getChunksList().stream());
+  }
+
+  /** Everything that a peer needs to know to make this attempt. */
+  public Task task(long attempt, TaskName name) {
+    var task =
+        Task.newBuilder()
+            .setAttempt(attempt)
+            .setJob(id())
+            .setUser(history.user())
+            .setProgram(ScriptFacts.programOf(spec, splits.count()))
+            .addAllShipped(spec.getShippedList())
+            .setKey(spec.getKey())
+            .setOutputColumns(storage.rules().atLeast(2) ? spec.getOutputColumnsCount() : 0)
+            .setReducers(spec.getReducers());
+    if (name.hasRange()) {
+      task.setReduce(shuffle.reduce(name.getRange()));
+    } else {
+      task.getMapBuilder().setIndex(Tasks.key(name)).setGenerators(splits.generators());
+      shuffle.instruct(task.getMapBuilder(), name);
+      if (splits.generators() == 0) {
+        task.getMapBuilder().addAllSplitNumbers(name.getSplitsList());
+        name.getSplitsList()
+            .forEach(split -> task.getMapBuilder().addSplits(splits.describe(split)));
+      }
+    }
+    kept.instruct(task, name);
+    return task.build();
+  }
+
+  /** Enters the kept runs that the leader has chosen for a new job. */
+  void reuse(ReusePlan plan) {
+    for (Winner winner : kept.begin(plan)) {
+      var _ = agree(winner.getOutput());
+      var _ = winners.add(winner);
+      var _ = kept.entered(winner);
+      history.count(winner, splits.bytes(winner.getTask()), share(winner), 1);
+    }
+    kept.report();
+    history.tasksChanged(winners);
+  }
+
+  void judge(PurityVerdict verdict) {
+    if (!kept.judge(verdict)) {
+      dropKeptRuns();
+    }
+  }
+
+  void openLease(long leader) {
+    leases.add(storage.openLease());
+    leaseHolder = leader;
+  }
+
+  /** What any other attempt wrote, and any winner that is put out later, becomes garbage. */
+  void renewLease(LeaseRenewal renewal) {
+    leases.removeIf(lease -> !storage.narrowLease(lease, renewal.getAttemptsList()));
+    openLease(renewal.getLeader());
+  }
+
+  /** Whether the job's leases leave this attempt a chance. */
+  public boolean mayWin(long attempt) {
+    return leases.contains(ObjectIds.lease(attempt)) && storage.leaseAdmits(attempt);
+  }
+
+  /** Names the attempt its task's winner, unless it is late, stale or short of copies. */
+  void win(TaskWon won, long time) {
+    AttemptDone done = won.getAttempt();
+    Winner winner = kept.forLedger(asWinner(won), done.getResult().getOutput().getInputTraits());
+    if (winner == null || !stored(winner, done) || !winners.admits(winner, won.getReplaces())) {
+      history.discarded(done.getTimes().getRunMillis());
+      return;
+    }
+    String disagreement = agree(done.getResult().getOutput());
+    if (disagreement != null) {
+      end(JobState.FAILED, disagreement, time);
+      return;
+    }
+    Purpose purpose = winner.getOutput().getRunsCount() > 0 ? Purpose.MAP_OUTPUT : Purpose.FILE;
+    done.getStoredList().forEach(object -> storage.add(object, purpose));
+    oust(winners.add(winner), done.getTask());
+    if (done.getResult().getOutput().hasMap()) {
+      shuffle.legacyMapWon(done.getResult().getOutput().getMap(), winners.mapped());
+    }
+    boolean pure = kept.entered(winner);
+    history.count(winner, splits.bytes(winner.getTask()), share(winner), 1);
+    history.won(done, won.getPeer(), input(done.getTask()), winners, time);
+    if (!pure) {
+      dropKeptRuns();
+    }
+  }
+
+  void layOut(ShuffleLayout layout) {
+    shuffle.layOut(layout);
+    history.tasksChanged(winners);
+  }
+
+  void revoke(Ousting ousting) {
+    if (ousting.getMapOnce()) {
+      shuffle.mapOnce();
+      kept.impure("two floors' maps of one split gave different records");
+      dropKeptRuns();
+    }
+    Set<Long> named = Set.copyOf(ousting.getAttemptsList());
+    revoke(
+        winner ->
+            named.contains(winner.getAttempt())
+                || (shuffle.mapsOnce() && winner.getTask().getBands() != 0));
+  }
+
+  /**
+   * Carries on a job of release 0.1.0. What it has written of its output stands if it has no
+   * reducers.
+   */
+  void restart() {
+    revoke(_ -> spec.getReducers() > 0);
+    shuffle.restart();
+    history.tasksChanged(winners);
+  }
+
+  /** Has all that a PC won done again. */
+  void discardWorkOf(String peer) {
+    if (winners.maps().stream()
+        .anyMatch(map -> map.getKeptFrom() != 0 && kept.isWorkOf(map, peer))) {
+      kept.note("PC " + peer + " made kept runs, and was then put in quarantine");
+    }
+    revoke(winner -> kept.isWorkOf(winner, peer));
+  }
+
+  /** Whether every seat knows the records of that feature level. */
+  public boolean atLevelTwo() {
+    return storage.rules().atLeast(2);
+  }
+
+  void fail(TaskFailed setback, long time) {
+    TaskFailure failure = setback.getResult().getFailure();
+
+    history.failed(setback, input(setback.getTask()));
+    if (!setback.getExcused() && retryBudget.add(setback)) {
+      String where = Tasks.label(setback.getTask()) + " on PC " + setback.getPeer();
+      String why = failure.getMessage() + " (" + where + ")";
+      if (setback.getKeepMillis() > 0) {
+        suspend(why, setback.getKeepMillis(), time);
+      } else {
+        end(JobState.FAILED, why, time);
+      }
+    }
+  }
+
+  /** Whether every task has a winner, and every object of the output still has three copies. */
+  public boolean ready() {
+    return winners.complete() && !kept.unchecked() && winners.parts().stream().allMatch(this::safe);
+  }
+
+  /** Only the leader knows whether the parts' holders are present. */
+  boolean awaitsCommitOrder() {
+    return storage.rules().atLeast(2) && !winners.parts().isEmpty();
+  }
+
+  public LongStream outputObjects() {
+    return winners.parts().stream()
+        .flatMap(part -> Tasks.objects(part.getOutput()).stream())
+        .mapToLong(Long::longValue);
+  }
+
+  private boolean safe(Winner part) {
+    return Tasks.objects(part.getOutput()).stream().allMatch(id -> storage.copies(id) >= COPIES);
+  }
+
+  /** Publishes the whole output in this one step. */
+  void commit(long time) {
+    if (!winners.audit() || !kept.audit()) {
+      end(JobState.FAILED, "the winning tasks don't account for each record exactly once", time);
+      return;
+    }
+    String disagreement =
+        agreement.conclude(
+            IntStream.range(0, splits.files().count()).mapToObj(splits.files()::path).iterator());
+    if (disagreement != null) {
+      end(JobState.FAILED, disagreement, time);
+      return;
+    }
+    TextOptions reading =
+        Misfits.reading(
+            spec.getOutputColumnsList(), winners.parts().stream().map(Winner::getOutput).toList());
+    List<NamedFile> files = new ArrayList<>();
+    for (List<Winner> part : winners.files()) {
+      String name = String.format(Locale.ROOT, "part-%05d%s", files.size(), spec.getPartSuffix());
+      files.add(file(name, part, reading));
+    }
+    files.add(file("_SUCCESS", List.of(), reading));
+    storage.publish(spec.getOutput(), history.user(), files);
+    history.published(JobDigests.output(winners.parts()), splits.count());
+    kept.publish();
+    end(JobState.COMMITTED, "", time);
+  }
+
+  void end(JobState state, String failure, long time) {
+    if (state != JobState.COMMITTED) {
+      storage.unreserve(spec.getOutput());
+      kept.unreserve();
+    }
+    release();
+    history.ended(state, failure, time);
+  }
+
+  /**
+   * Fails, but keeps its input, its code and its winners. No attempt under way can win any more.
+   */
+  private void suspend(String failure, long keepMillis, long time) {
+    storage.unreserve(spec.getOutput());
+    kept.unreserve();
+    leases.forEach(storage::closeLease);
+    leases.clear();
+    storage.setInputIdle(id(), true);
+    leaseHolder = 0;
+    var held = Suspension.newBuilder().setExpires(storage.elapsedMillis() + keepMillis);
+    guardedPaths()
+        .forEach(path -> held.addGuardedBuilder().setPath(path).setVersion(storage.version(path)));
+    suspension = held.build();
+    history.ended(JobState.FAILED, failure, time);
+    history.suspended(time + keepMillis);
+  }
+
+  /** What the commit would replace, and so must be as the job left it. */
+  private List<String> guardedPaths() {
+    return kept.active()
+        ? List.of(spec.getOutput(), kept.plan().getPath())
+        : List.of(spec.getOutput());
+  }
+
+  boolean suspended() {
+    return suspension != null;
+  }
+
+  public boolean expired() {
+    return suspension != null && storage.elapsedMillis() >= suspension.getExpires();
+  }
+
+  public void checkUnchanged() {
+    for (PathVersion guarded : requireNonNull(suspension).getGuardedList()) {
+      if (storage.version(guarded.getPath()) != guarded.getVersion()) {
+        throw new Refused(
+            Reason.INVALID,
+            "job %d can't be retried: %s has changed since it failed; submit it again"
+                .formatted(id(), guarded.getPath()));
+      }
+    }
+  }
+
+  /** Changes nothing if it is refused. */
+  void resume(JobResumption resumption, long time) {
+    checkUnchanged();
+    if (kept.active()) {
+      storage.states().check(kept.plan().getPath(), history.submitter());
+    }
+    storage.reserve(resumption.getOutput().toBuilder().setJob(id()).build(), history.submitter());
+    kept.reserve();
+    suspension = null;
+    if (resumption.getMemoryBytes() > 0) {
+      SubmitJob.Builder changed = spec.toBuilder();
+      changed.getProgramBuilder().setMemoryBytes(resumption.getMemoryBytes());
+      spec = changed.build();
+    }
+    retryBudget.clear();
+    storage.setInputIdle(id(), false);
+    openLease(resumption.getLeader());
+    history.resumed(time);
+  }
+
+  /** Gives up the work of a suspended job. */
+  void abandon(String why) {
+    suspension = null;
+    release();
+    history.abandoned(why);
+  }
+
+  private void release() {
+    storage.releaseInput(id());
+    kept.release();
+    code().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
+    var written = new LongArrayList();
+    winners.all().forEach(winner -> written.addAll(Tasks.objects(winner.getOutput())));
+    if (shuffle.legacy()) {
+      written.forEach((long object) -> storage.release(object));
+    } else {
+      storage.releaseSoon(written);
+    }
+    leases.forEach(storage::closeLease);
+  }
+
+  /** Whether the output has its task's shape, and lies in three copies under this job's leases. */
+  private boolean stored(Winner winner, AttemptDone done) {
+    TaskOutput output = winner.getOutput();
+    List<Long> ids = done.getStoredList().stream().map(each -> each.getObject().getId()).toList();
+    return shuffle.fits(winner.getTask(), output)
+        && ids.equals(Tasks.objects(output))
+        && ids.stream().allMatch(id -> leases.contains(ObjectIds.lease(id)))
+        && done.getStoredList().stream().allMatch(storage::acceptable);
+  }
+
+  private static Winner asWinner(TaskWon won) {
+    AttemptDone done = won.getAttempt();
+    return Winner.newBuilder()
+        .setAttempt(done.getAttempt())
+        .setTask(done.getTask())
+        .setOutput(
+            LegacyRanges.withRuns(done.getResult().getOutput()).toBuilder().clearInputTraits())
+        .setMillis(done.getTimes().getRunMillis())
+        .setPeer(won.getPeer())
+        .setLocalInputBytes(won.getLocalInputBytes())
+        .build();
+  }
+
+  private @Nullable String agree(TaskOutput output) {
+    return agreement.add(
+        InputAgreement.judged(output.getInputTraits(), storage.rules().atLeast(2)));
+  }
+
+  private void dropKeptRuns() {
+    revoke(winner -> winner.getKeptFrom() != 0);
+  }
+
+  private void revoke(Predicate<Winner> doubted) {
+    oust(winners.revoke(doubted), TaskName.getDefaultInstance());
+    history.tasksChanged(winners);
+  }
+
+  private void oust(List<Winner> ousted, TaskName replaced) {
+    for (Winner winner : ousted) {
+      Tasks.objects(winner.getOutput()).forEach(storage::release);
+      history.count(winner, splits.bytes(winner.getTask()), share(winner), -1);
+      kept.ousted(winner);
+      if (winner.getKeptFrom() == 0) {
+        history.ousted(winner, !winner.getTask().equals(replaced));
+      }
+    }
+    if (ousted.stream().anyMatch(winner -> winner.getKeptFrom() != 0)) {
+      kept.report();
+    }
+  }
+
+  /** The part of its splits' bands that a map covers. */
+  private double share(Winner winner) {
+    return (double) Integer.bitCount(shuffle.bandsOf(winner.getTask())) / shuffle.bands().size();
+  }
+
+  private NamedFile file(String name, List<Winner> writers, TextOptions reading) {
+    var manifest =
+        JoinedFile.of(writers.stream().map(Winner::getOutput).toList()).setKey(spec.getKey());
+    if (!writers.isEmpty() && spec.getOutputColumnsCount() > 0) {
+      manifest.setReading(reading);
+    }
+    return NamedFile.newBuilder().setPath(name).setManifest(manifest).build();
+  }
+
+  /** A map's input, for people. */
+  private String input(TaskName task) {
+    List<String> paths = task.getSplitsList().stream().map(splits::path).distinct().toList();
+    return switch (paths.size()) {
+      case 0 -> "";
+      case 1 -> paths.getFirst();
+      default -> paths.getFirst() + " and " + (paths.size() - 1) + " more";
+    };
+  }
+}

@@ -1,0 +1,23 @@
+package org.deskfarm.core.quorum.log;
+
+import org.deskfarm.format.wire.ReplyOrBuilder;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StoreRequest;
+
+/** What an answer vouches for, which decides how many disks must have it first. */
+public enum DurabilityLevel {
+  /** The catalogue as it is. With fewer than three PCs at work, all of them will do. */
+  CATALOGUE,
+  /** That a put is stored. Its name must be on three PCs, as its bytes are. */
+  PUT,
+  /** That a job has committed. Likewise, but it may be asked long after that was so. */
+  OUTPUT;
+
+  public static DurabilityLevel of(Request request, ReplyOrBuilder reply) {
+    StoreRequest store = request.getStore();
+    if ((store.hasCommitPut() || store.getOpen().getForPut()) && !reply.hasRefusal()) {
+      return PUT;
+    }
+    return ClientChanges.showsCommit(reply) ? OUTPUT : CATALOGUE;
+  }
+}

@@ -1,0 +1,161 @@
+package org.deskfarm.core.quorum.log;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Checksummed;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Seating;
+
+/** The state machine that a seat keeps, as consensus sees it. Everything runs on the loop. */
+public interface Replica {
+  /** Applies a committed record. Deterministic, and never throws: a refusal is a reply. */
+  Reply apply(LogRecord record);
+
+  /** The whole state, in parts of about a megabyte at most. */
+  List<ByteString> snapshot();
+
+  /** A hash of the whole state, and how many bytes went into it. */
+  record Digest(long value, long bytes) {}
+
+  /** Equal on all seats that have applied the same records. */
+  default Digest digest() {
+    List<ByteString> parts = snapshot();
+    return new Digest(
+        Checksummed.checksum(parts), parts.stream().mapToLong(ByteString::size).sum());
+  }
+
+  /** A hash of running totals, which any deletion changes. It is taken after each entry. */
+  default long summary() {
+    return 0;
+  }
+
+  /** Replaces the whole state. */
+  void restore(List<ByteString> snapshot);
+
+  /** Called after {@link #restore} when an operator starts a new epoch from an old copy. */
+  void recovered();
+
+  /** This seat now leads, and has applied every record of earlier terms. */
+  Leadership lead(Log log);
+
+  /** What a leader may do with the log. Once it is deposed, no callback is called. */
+  interface Log {
+    /**
+     * Records are applied in the order in which they were appended, and none is skipped while this
+     * leadership lasts. {@code applied} runs straight after the record's {@link Replica#apply}.
+     */
+    void append(LogRecord record, Consumer<Reply> applied);
+
+    /**
+     * Runs the decision once every record in the log has been applied. What it appends comes next
+     * in the log, ahead of records that have had to wait for it, and so does a decision that it
+     * asks for. It costs a commit's time.
+     */
+    default void decide(Runnable decision) {
+      decision.run();
+    }
+
+    /** It is asked as each batch of records is proposed. See {@link NewerWork}. */
+    default void markNewerWorkWhile(BooleanSupplier held) {}
+
+    /** Runs {@code read} once the state holds everything that was committed before this call. */
+    void read(Runnable read);
+
+    /** Runs the action once the clients' changes so far are on enough disks to be told of. */
+    default void whenKept(DurabilityLevel stake, Runnable action) {
+      action.run();
+    }
+
+    default void whenKept(Runnable action) {
+      whenKept(DurabilityLevel.CATALOGUE, action);
+    }
+
+    /**
+     * Runs the action once another seat has applied as much, with the same {@link Replica#summary}.
+     * What can't be undone waits for this, so that a flipped bit in the leader can't cause it.
+     */
+    default void whenAgreed(Runnable action) {
+      action.run();
+    }
+
+    /** The time of day that the members agree on, which is {@code own} if no other is known. */
+    default long agreedTime(long own) {
+      return own;
+    }
+
+    /** The size of the applied entries that a seat still has in memory. */
+    default long tailBytes() {
+      return 0;
+    }
+
+    /** Encrypts something so that only the cluster's administrator can read it. */
+    default CopyPiece seal(CopyLabel label, ByteString content) {
+      throw new IllegalStateException("this log has no key to seal with");
+    }
+
+    /** The last record applied. */
+    Position position();
+
+    /** The same instance until the seating changes. */
+    Seating seating();
+
+    /** By the newest membership, which counts before it is committed and published. */
+    default Voters voters() {
+      List<String> seats = seating().getSeatsList().stream().map(Contact::getName).toList();
+      return new Voters(seats, seats, List.of());
+    }
+  }
+
+  /**
+   * The seats, by name.
+   *
+   * @param working those that the leader can reach, and that can vote
+   * @param retiring those that answer, but ask to be replaced, as when a disk takes no writes
+   */
+  record Voters(List<String> all, List<String> working, List<String> retiring) {}
+
+  /** What the coordinator has against a peer's holding a seat. */
+  enum Objection {
+    NONE,
+    /** It may stand by, but must not be given a vote just now. */
+    NO_VOTE,
+    /** Jobs wait for as long as it has its vote, and it has been away for long. */
+    HOLDS_UP_JOBS,
+    /** It is revoked, or about to be, so its vote can't be counted on. */
+    REVOKED
+  }
+
+  /** One spell of leading. */
+  interface Leadership {
+    /** Takes a Request, a Hello or a Report. */
+    void receive(Link from, Message message);
+
+    void broken(Link link);
+
+    /** Present peers that may hold a seat, those that tend to stay first. */
+    List<PeerInfo> candidates();
+
+    /** Present peers of every kind. */
+    List<PeerInfo> present();
+
+    /** How many peers that may hold a seat belong to the cluster, present or away. */
+    int eligible();
+
+    /** How many peers of any kind do. */
+    int members();
+
+    Objection objectionTo(String peer);
+
+    void depose();
+  }
+}

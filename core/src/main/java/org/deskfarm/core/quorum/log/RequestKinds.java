@@ -1,0 +1,30 @@
+package org.deskfarm.core.quorum.log;
+
+import org.deskfarm.format.wire.Request;
+
+/** Tells the requests that change something from those that only ask. */
+public final class RequestKinds {
+  private RequestKinds() {}
+
+  public static boolean isChange(Request request) {
+    return switch (request.getKindCase()) {
+      case STORE ->
+          switch (request.getStore().getKindCase()) {
+            case LIST, OPEN, PLACE, LOCATE, FSCK, CENSUS, NEXT_PAGE, UNNAMED, DOUBT, KIND_NOT_SET ->
+                false;
+            default -> true;
+          };
+      case JOB ->
+          switch (request.getJob().getKindCase()) {
+            case WATCH, LIST, LOGS, MAP_OUTPUTS, TIMELINE, KIND_NOT_SET -> false;
+            default -> true;
+          };
+      case ACCESS ->
+          switch (request.getAccess().getKindCase()) {
+            case RENEW, RELIANCE_ON, LIST_HOLDERS, LIST_CHANGES, SHOW_POLICY, KIND_NOT_SET -> false;
+            default -> true;
+          };
+      case STATUS, KIND_NOT_SET -> false;
+    };
+  }
+}

@@ -1,0 +1,308 @@
+package org.deskfarm.core.quorum.member;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.deskfarm.core.quorum.log.FailureDomains;
+import org.deskfarm.core.quorum.log.Replica.Objection;
+import org.deskfarm.core.quorum.member.FollowerProgress.Health;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Member;
+import org.deskfarm.format.wire.Membership;
+import org.deskfarm.format.wire.PeerInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who should vote, stand by and be invited, given how the members are doing now. It only decides.
+ */
+final class SeatPlan {
+  private static final int STANDBYS = 2;
+
+  /** With five voters, a commit is still on three disks, as a file is. */
+  private static final int FEWEST_IN_A_SHORTAGE = 5;
+
+  /** A PC that computes wrongly is a worse choice than any that doesn't. */
+  private static final int QUARANTINE_CROWDING = 10_000;
+
+  private final Member leader;
+  private final List<Member> voters;
+  private final List<Member> standbys;
+  private final Map<Member, Health> health;
+  private final int wanted;
+  private final Predicate<String> unwilling;
+  private final Function<String, Objection> objections;
+  private final Supplier<List<PeerInfo>> source;
+  private @Nullable Map<String, PeerInfo> candidates;
+
+  /** {@code candidates} is asked only if there is a choice to make, since it lists every peer. */
+  SeatPlan(
+      Member leader,
+      Membership membership,
+      Map<Member, Health> health,
+      int eligiblePeers,
+      Supplier<List<PeerInfo>> candidates,
+      Predicate<String> unwilling,
+      Function<String, Objection> objections) {
+    this.objections = objections;
+    this.unwilling = unwilling;
+    this.leader = leader;
+    this.health = health;
+    voters = membership.getVotersList();
+    standbys = membership.getStandbysList();
+    wanted = votersFor(eligiblePeers);
+    source = candidates;
+  }
+
+  /** More than nine would gain little (journal/mornings.md). */
+  private static int votersFor(int peers) {
+    return peers < 3 ? 1 : peers < 5 ? 3 : peers < 9 ? 5 : peers < 16 ? 7 : 9;
+  }
+
+  /**
+   * The next membership, which may be the present one. Raft allows one voter more or fewer at a
+   * time, and any change of standbys.
+   *
+   * @param accepted peers that have accepted an invitation
+   * @param tidy whether to move a working seat for the sake of a better spread
+   */
+  Membership next(Collection<Member> accepted, boolean tidy) {
+    List<Member> nextVoters = new ArrayList<>(voters);
+    List<Member> nextStandbys = new ArrayList<>(standbys);
+    nextStandbys.removeIf(standby -> is(standby, Health.GONE, Health.LAPSED));
+    List<Member> ready =
+        only(standbys, Health.READY).stream()
+            .filter(standby -> mayVote(standby.getName()))
+            .toList();
+    List<Member> working = only(voters, Health.READY, Health.BEHIND);
+    List<Member> vacant = only(voters, Health.GONE, Health.LAPSED, Health.SILENT);
+    Member promoted = null;
+    if (voters.size() > wanted && !vacant.isEmpty()) {
+      nextVoters.remove(leastHopeful(vacant));
+    } else if (voters.size() > wanted) {
+      // It keeps its log, which may be one of only two.
+      Member spare = mostCrowded(working);
+      nextVoters.remove(spare);
+      nextStandbys.add(spare);
+    } else if (!vacant.isEmpty() && !ready.isEmpty() && vacatesFirst()) {
+      nextVoters.remove(leastHopeful(vacant));
+    } else if (working.size() < wanted && !ready.isEmpty()) {
+      promoted =
+          Collections.min(
+              ready, Comparator.comparingInt(standby -> crowding(standby.getName(), working)));
+    } else if (!vacant.isEmpty()) {
+      vacateWithoutStandby(vacant).ifPresent(nextVoters::remove);
+    } else if (live() > wanted + STANDBYS) {
+      nextStandbys.remove(Collections.max(standbys, Comparator.comparing(this::healthOf)));
+    } else if (tidy
+        && ready.stream().anyMatch(this::quarantined)
+        && outsiders().anyMatch(name -> !quarantined(name))) {
+      nextStandbys.removeIf(this::quarantined);
+    } else if (tidy && voters.size() > 1 && vacatesFirst() && !ready.isEmpty()) {
+      Member worst = mostCrowded(voters);
+      List<Member> rest = voters.stream().filter(voter -> !voter.equals(worst)).toList();
+      int toBeat = crowding(worst.getName(), rest);
+      if (ready.stream().anyMatch(standby -> crowding(standby.getName(), rest) < toBeat)) {
+        // The next step promotes the best standby, which is this one again if the others have gone.
+        nextVoters.remove(worst);
+        nextStandbys.add(worst);
+      } else if (outsiders().anyMatch(name -> crowding(name, voters) < toBeat)) {
+        nextStandbys.remove(ready.getFirst());
+      }
+    }
+    if (promoted != null) {
+      nextStandbys.remove(promoted);
+      nextVoters.add(promoted);
+    }
+    accepted.stream()
+        .filter(newcomer -> !isMember(newcomer.getName()))
+        .limit(Math.max(0, wanted + STANDBYS - live()))
+        .forEach(nextStandbys::add);
+    return Membership.newBuilder().addAllVoters(nextVoters).addAllStandbys(nextStandbys).build();
+  }
+
+  /**
+   * The peers to invite now, best first.
+   *
+   * @param awaited how many invitations may still be accepted
+   * @param skipped peers that were invited lately
+   */
+  List<Contact> invitees(int awaited, Set<String> skipped) {
+    List<Contact> invitees = new ArrayList<>();
+    int needed = wanted + STANDBYS - live() - awaited;
+    if (needed <= 0) {
+      return invitees;
+    }
+    List<Member> seated = only(voters, Health.READY, Health.BEHIND);
+    List<Member> chosen = new ArrayList<>(only(standbys, Health.READY, Health.BEHIND));
+    List<String> left =
+        new ArrayList<>(
+            candidates().keySet().stream()
+                .filter(name -> !isMember(name) && !skipped.contains(name))
+                .toList());
+    while (invitees.size() < needed && !left.isEmpty()) {
+      boolean seatIsEmpty = needed - invitees.size() > STANDBYS;
+      // Of equals the first is taken, and the candidates that tend to stay come first.
+      String best =
+          Collections.min(
+              left,
+              Comparator.comparing((String name) -> !mayVote(name) && !seatIsEmpty)
+                  .thenComparing(unwilling::test)
+                  .thenComparing(name -> !mayVote(name))
+                  .thenComparingInt(name -> 2 * crowding(name, seated) + crowding(name, chosen)));
+      left.remove(best);
+      // Merely to stand by, it isn't worth the jobs' work that its membership would undo.
+      if (!mayVote(best) && !seatIsEmpty) {
+        break;
+      }
+      chosen.add(Member.newBuilder().setName(best).build());
+      invitees.add(requireNonNull(candidates().get(best)).getContact());
+    }
+    return invitees;
+  }
+
+  /**
+   * An eighth voter would raise the quorum to five, and the standby may have gone with the seat,
+   * unnoticed as yet. Six voters need four, as seven do, and likewise for other odd numbers.
+   */
+  private boolean vacatesFirst() {
+    return voters.size() % 2 == 1;
+  }
+
+  /** A seat normally stays vacant until a standby is ready. These are the exceptions. */
+  private Optional<Member> vacateWithoutStandby(List<Member> vacant) {
+    int fewest = Math.min(wanted, FEWEST_IN_A_SHORTAGE);
+    // A peer whose log is of no use is its own standby: it leaves and joins again.
+    Optional<Member> lapsed =
+        only(vacant, Health.LAPSED).stream()
+            .filter(voter -> candidates().containsKey(voter.getName()))
+            .findFirst();
+    if (lapsed.isPresent() && voters.size() >= fewest) {
+      return lapsed;
+    }
+    // Jobs can go on without it, and the others are no worse off while it is away.
+    Optional<Member> awaited =
+        vacant.stream()
+            .filter(voter -> objections.apply(voter.getName()) == Objection.HOLDS_UP_JOBS)
+            .findFirst();
+    if (awaited.isPresent()) {
+      return awaited;
+    }
+    // With nobody left to invite, seven seats would need four of the few peers that remain.
+    boolean shortage = only(standbys, Health.BEHIND).isEmpty() && outsiders().findAny().isEmpty();
+    return shortage && voters.size() > fewest
+        ? Optional.of(leastHopeful(vacant))
+        : Optional.empty();
+  }
+
+  /** Whether a floor with a PC to spare has at least two seats fewer than another. */
+  boolean floorsAreUneven() {
+    Map<String, Long> seats =
+        voters.stream()
+            .map(voter -> candidates().get(voter.getName()))
+            .filter(Objects::nonNull)
+            .collect(
+                Collectors.groupingBy(peer -> peer.getContact().getFloor(), Collectors.counting()));
+    long most = seats.values().stream().max(Long::compare).orElse(0L);
+    return Stream.concat(only(standbys, Health.READY).stream().map(Member::getName), outsiders())
+        .map(candidates()::get)
+        .anyMatch(
+            peer ->
+                peer != null
+                    && !peer.getQuarantined()
+                    && seats.getOrDefault(peer.getContact().getFloor(), 0L) + 2 <= most);
+  }
+
+  /** Whether the leader has been set aside for computing wrongly, and a sound voter could lead. */
+  boolean leaderShouldYield() {
+    return quarantined(leader)
+        && only(voters, Health.READY).stream()
+            .anyMatch(voter -> candidates().containsKey(voter.getName()) && !quarantined(voter));
+  }
+
+  private boolean mayVote(String name) {
+    return objections.apply(name) == Objection.NONE;
+  }
+
+  private boolean quarantined(Member member) {
+    return quarantined(member.getName());
+  }
+
+  private boolean quarantined(String name) {
+    PeerInfo peer = candidates().get(name);
+    return peer != null && peer.getQuarantined();
+  }
+
+  private int live() {
+    return only(health.keySet(), Health.READY, Health.BEHIND).size();
+  }
+
+  /** Those who could be made members. */
+  private Stream<String> outsiders() {
+    return candidates().keySet().stream()
+        .filter(name -> !isMember(name) && !unwilling.test(name) && mayVote(name));
+  }
+
+  private boolean isMember(String name) {
+    return health.keySet().stream().anyMatch(member -> member.getName().equals(name));
+  }
+
+  private Member leastHopeful(List<Member> vacant) {
+    return Collections.max(vacant, Comparator.comparing(this::healthOf));
+  }
+
+  private Member mostCrowded(List<Member> members) {
+    return members.stream()
+        .filter(member -> !member.equals(leader))
+        .max(Comparator.comparingInt(member -> crowding(member.getName(), members)))
+        .orElseThrow();
+  }
+
+  /** How much of its fate a peer shares with these members. */
+  private int crowding(String name, List<Member> members) {
+    PeerInfo peer = candidates().get(name);
+    int crowding = quarantined(name) ? QUARANTINE_CROWDING : 0;
+    for (Member member : members) {
+      PeerInfo other = candidates().get(member.getName());
+      if (peer != null && other != null && !member.getName().equals(name)) {
+        crowding += FailureDomains.overlap(peer, other);
+      }
+    }
+    return crowding;
+  }
+
+  private Map<String, PeerInfo> candidates() {
+    if (candidates == null) {
+      candidates = new LinkedHashMap<>();
+      for (PeerInfo peer : source.get()) {
+        candidates.put(peer.getContact().getName(), peer);
+      }
+    }
+    return candidates;
+  }
+
+  private List<Member> only(Collection<Member> members, Health... states) {
+    return members.stream().filter(member -> is(member, states)).toList();
+  }
+
+  private boolean is(Member member, Health... states) {
+    return List.of(states).contains(healthOf(member));
+  }
+
+  private Health healthOf(Member member) {
+    return requireNonNull(health.get(member));
+  }
+}

@@ -1,0 +1,23 @@
+package org.deskfarm.core.quorum.raft;
+
+import io.microraft.impl.state.RaftState;
+
+/** Where in the log a snapshot may be taken, besides those that the Raft library takes itself. */
+final class SnapshotSpacing {
+  /** The library takes a snapshot at each multiple of this, and keeps a tenth as many entries. */
+  static final int MOST_ENTRIES = 32_768;
+
+  /**
+   * Of two snapshots that are closer than that tenth, the second would corrupt the library's log.
+   */
+  private static final int FEWEST_ENTRIES = 4_096;
+
+  private SnapshotSpacing() {}
+
+  /** Whether the last applied entry is far enough from the last snapshot, and from the next. */
+  static boolean allowsOne(RaftState state) {
+    long applied = state.lastApplied();
+    return applied - state.log().snapshotIndex() >= FEWEST_ENTRIES
+        && Math.floorMod(-applied, MOST_ENTRIES) >= FEWEST_ENTRIES;
+  }
+}

@@ -1,0 +1,231 @@
+package org.deskfarm.core.store.leader;
+
+import static org.deskfarm.format.Replication.COPIES;
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
+
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.core.store.state.NamePattern;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.Put;
+import org.deskfarm.core.store.state.PutNames;
+import org.deskfarm.core.store.state.Salvages;
+import org.deskfarm.core.store.state.Spellings;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.EmptyTrash;
+import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Restore;
+import org.deskfarm.format.wire.StoreRecord;
+
+/**
+ * What the leader decides about a change to files before it logs it: whatever depends on who is
+ * present, on the seats' memory, or on rules that a later release may change.
+ */
+final class Decisions {
+  /** Changes that weigh no more may be decided side by side: the reserve holds many of them. */
+  private static final long LIGHT_BYTES = 50_000;
+
+  /** Leaves room for parsing them, and for the trash's list. */
+  private static final int BYTES_PER_MATCH = 200;
+
+  private final Catalogue catalogue;
+  private final Members members;
+  private final Locator locator;
+  private final MemoryLimit memory;
+
+  Decisions(Catalogue catalogue, Members members, Locator locator, MemoryLimit memory) {
+    this.members = members;
+    this.catalogue = catalogue;
+    this.locator = locator;
+    this.memory = memory;
+  }
+
+  /** Whether records that are still ahead in the log could make the decision wrong. */
+  boolean needsSettledState(StoreRecord.Builder asked) {
+    return switch (asked.getKindCase()) {
+      case BEGIN_PUT -> !Spellings.isPlain(asked.getBeginPut().getPath());
+      case ADD_CHUNKS -> weigh(asked.getAddChunks()) > LIGHT_BYTES;
+      case COMMIT_PUT -> {
+        CommitPut commit = asked.getCommitPut();
+        Put put = catalogue.puts.find(commit.getLease());
+        yield put == null
+            || !put.parts.isEmpty()
+            || !Spellings.isPlain(put.path())
+            || weigh(put, commit) > LIGHT_BYTES;
+      }
+      case MOVE -> !Spellings.isPlain(asked.getMove().getFrom() + asked.getMove().getTo());
+      case RESTORE -> !Spellings.isPlain(asked.getRestore().getPath() + asked.getRestore().getTo());
+      case EMPTY_TRASH -> !Spellings.isPlain(asked.getEmptyTrash().getPath());
+      case SALVAGE -> true;
+      case REMOVE -> !meansItself(asked.getRemove().getPath());
+      default -> false;
+    };
+  }
+
+  /** The record to log for one that a user asked for. */
+  StoreRecord.Builder decide(StoreRecord.Builder asked) {
+    try {
+      switch (asked.getKindCase()) {
+        case BEGIN_PUT -> checkBegin(asked.getBeginPutBuilder());
+        case ADD_CHUNKS -> memory.check("this put", weigh(asked.getAddChunks()));
+        case COMMIT_PUT -> checkCommit(asked.getCommitPut());
+        case SALVAGE ->
+            memory.check("bringing these files back", Salvages.weigh(asked.getSalvage()));
+        case REMOVE -> resolve(asked.getRemoveBuilder());
+        case MOVE -> respell(asked.getMoveBuilder());
+        case RESTORE -> respell(asked.getRestoreBuilder());
+        case EMPTY_TRASH -> respell(asked.getEmptyTrashBuilder());
+        default -> {}
+      }
+      return asked.setOwned(true);
+    } catch (Refused refused) {
+      // The record stays in every seat's memory for a while, so it keeps only what names it.
+      if (asked.hasCommitPut()) {
+        asked.getCommitPutBuilder().clearFiles().clearEmptyFolders().clearReading();
+      } else if (asked.hasRemove()) {
+        asked.getRemoveBuilder().clearMatches();
+      } else if (asked.hasAddChunks()) {
+        asked.getAddChunksBuilder().clearChunks();
+      } else if (asked.hasSalvage()) {
+        asked.getSalvageBuilder().clear();
+      }
+      return asked.setRefusal(refused.toMessage());
+    }
+  }
+
+  private void checkBegin(BeginPut.Builder put) {
+    put.setPath(spelling(put.getPath()));
+    if (put.getCode()) {
+      // The submitter has the code in hand, so its job need not depend on holders that are away.
+      boolean writable = members.reconciledCount() >= COPIES;
+      put.setReplace(
+          writable
+              && catalogue
+                  .puts
+                  .codeAt(Paths.tidy(put.getPath()))
+                  .anyMatch(id -> locator.present(id).size() < 2));
+    }
+    long arrived = put.getResume() ? catalogue.puts.arrivedAt(Paths.tidy(put.getPath())) : 0;
+    long whole =
+        Footprint.ofPut(put.getFiles(), put.getNameBytes(), put.getChunks())
+            + Footprint.ofName(put.getCommitBytes())
+            + Footprint.ofLog(put.getCommitBytes());
+    put.clearCommitBytes();
+    memory.check("this put", whole - arrived * Footprint.ARRIVED_CHUNK);
+  }
+
+  private void checkCommit(CommitPut commit) {
+    Put put = catalogue.puts.find(commit.getLease());
+    if (put == null) {
+      return;
+    }
+    memory.check("this put", weigh(put, commit));
+    if (commit.getPart()) {
+      return;
+    }
+    if (!spelling(put.path()).equals(put.path())) {
+      throw new Refused(
+          EXISTS,
+          "a name in %s was made in the meantime with its accents written another way; put again"
+              .formatted(put.path()));
+    }
+    // Absent holders' copies count, but a put must not be acknowledged on those alone.
+    long stranded = put.chunks.stream().filter(chunk -> !locator.readable(Put.id(chunk))).count();
+    if (stranded > 0) {
+      throw new Refused(
+          UNAVAILABLE,
+          "every holder of %d chunks of %s left during the put; put again with --resume"
+              .formatted(stranded, put.path()));
+    }
+  }
+
+  private static long weigh(AddChunks add) {
+    return Footprint.ofPut(0, 0, add.getChunksCount()) + add.getSerializedSize();
+  }
+
+  private static long weigh(Put put, CommitPut commit) {
+    long own = Footprint.ofMessage(commit.getSerializedSize());
+    if (commit.getPart()) {
+      return own;
+    }
+    var names = new PutNames();
+    put.partsOf(commit).forEach(names::add);
+    BeginPut.Builder counts = names.expectation();
+    long chunks = put.chunks.size();
+    return own
+        + Footprint.ofPut(counts.getFiles(), counts.getNameBytes(), chunks)
+        - chunks * Footprint.ARRIVED_CHUNK;
+  }
+
+  private String spelling(String typed) {
+    return Spellings.inUse(Paths.tidy(typed), catalogue.names);
+  }
+
+  private void respell(Move.Builder move) {
+    String from = spelling(move.getFrom());
+    String to = spelling(move.getTo());
+    // Moving a name to its other spelling leaves only one.
+    if (to.equals(from) && !move.getToFolder()) {
+      to = Paths.join(Paths.parent(to), Paths.name(Paths.tidy(move.getTo())));
+    }
+    move.setFrom(from).setTo(to);
+    if (move.getToFolder()) {
+      requireNoTwin(Paths.join(to, Paths.name(from)));
+    }
+  }
+
+  private void respell(EmptyTrash.Builder empty) {
+    empty.setPath(
+        Spellings.inTrash(Paths.tidy(empty.getPath()), catalogue.names.trash, Paths::within));
+  }
+
+  private void respell(Restore.Builder restore) {
+    restore.setPath(
+        Spellings.inTrash(Paths.tidy(restore.getPath()), catalogue.names.trash, String::equals));
+    String to = spelling(restore.getTo().isEmpty() ? restore.getPath() : restore.getTo());
+    restore.setTo(to);
+    if (restore.getToFolder()) {
+      requireNoTwin(Paths.join(to, Paths.name(Paths.tidy(restore.getPath()))));
+    }
+  }
+
+  private void requireNoTwin(String path) {
+    if (!spelling(path).equals(path)) {
+      throw new Refused(EXISTS, path + " exists already");
+    }
+  }
+
+  /** Any other name may stand for several, or be spelt another way. */
+  private static boolean meansItself(String typed) {
+    return !NamePattern.isPattern(typed) && Spellings.isPlain(typed);
+  }
+
+  private void resolve(Remove.Builder remove) {
+    remove.clearMatches();
+    String typed = Paths.tidy(remove.getPath());
+    if (catalogue.names.find(typed) != null || meansItself(typed)) {
+      return;
+    }
+    catalogue
+        .names
+        .selection()
+        .matches(remove.getPath())
+        .forEach(
+            (path, node) ->
+                remove.addMatchesBuilder().setPath(path).setCreatedMillis(node.createdMillis));
+    long bytes =
+        Footprint.ofMessage(remove.build().getSerializedSize())
+            + (long) remove.getMatchesCount() * BYTES_PER_MATCH;
+    // Removing is how memory is freed, so only the largest removals must wait for some.
+    if (bytes > Footprint.RESERVED_LOG) {
+      memory.check("removing " + remove.getMatchesCount() + " names at once", bytes);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package org.deskfarm.core.store.leader;
+
+import static org.deskfarm.format.Replication.COPIES;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.core.store.placement.Balance;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.FilePages;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.core.store.state.PagedAnswers;
+import org.deskfarm.core.store.state.ParityGroup;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.Selection;
+import org.deskfarm.core.store.state.TreeWalk;
+import org.deskfarm.core.store.tags.UnnamedObjects;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.Fsck;
+import org.deskfarm.format.wire.FsckReport;
+import org.deskfarm.format.wire.StoreReply;
+
+/** Answers {@code fsck}, from the catalogue and from who is present. It reads no object. */
+final class FileChecker {
+  private static final int PROBLEMS_SHOWN = 20;
+
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Members members;
+  private final Locator locator;
+  private final Balance balance;
+
+  FileChecker(Catalogue catalogue, Members members, Locator locator, Balance balance) {
+    this.balance = balance;
+    this.catalogue = catalogue;
+    this.members = members;
+    this.locator = locator;
+    table = catalogue.objects;
+  }
+
+  /** Each page has the totals so far. */
+  PagedAnswers.Answer check(Fsck request) {
+    Selection selection = catalogue.names.selection();
+    FileList files =
+        request.getAsInput()
+            ? selection.input(List.of(request.getPath())).files()
+            : TreeWalk.all(selection.matches(request.getPath()));
+    var check = new Check(files, Set.copyOf(request.getAvoidList()));
+    if (!request.getAsInput() && Paths.names(request.getPath()).isEmpty()) {
+      check.noteUnnamed(UnnamedObjects.count(catalogue, members));
+    }
+    return check;
+  }
+
+  private final class Check extends FilePages {
+    private final FsckReport.Builder report = FsckReport.newBuilder();
+    private final List<String> lesserProblems = new ArrayList<>();
+    private final Map<ParityGroup, Boolean> parityBuilt = new HashMap<>();
+    private final List<Member> takers =
+        members.everyReconciled().stream().filter(member -> !member.failing()).toList();
+    private final Set<String> silent;
+    private final String noCopyLeft = noCopyLeft();
+
+    Check(FileList files, Set<String> silent) {
+      super(files);
+      this.silent = silent;
+    }
+
+    void noteUnnamed(long objects) {
+      report.setUnnamed(objects);
+      if (objects > 0) {
+        lesserProblems.add(
+            "no name refers to %d objects that are from before a recovery, so files may be missing. `deskfarm admin recover` brings back what it can, and its --discard-unnamed frees the rest"
+                .formatted(objects));
+      }
+    }
+
+    @Override
+    protected void add(String path, PackedManifest manifest, int from, int to) {
+      PackedManifest text = manifest.unpacked();
+      if (text != null && from == 0) {
+        add(path + ", unpacked", text, 0, text.chunkCount());
+      }
+      for (Chunk chunk : manifest.chunks().subList(from, to)) {
+        // The file may have been purged since the first page.
+        if (table.contains(chunk.getObject().getId())) {
+          check(path, chunk);
+        }
+      }
+    }
+
+    private void check(String path, Chunk chunk) {
+      long id = chunk.getObject().getId();
+      report.setObjects(report.getObjects() + 1);
+      if (unprotected(id, parityBuilt, takers)) {
+        report.setUnprotected(report.getUnprotected() + 1);
+      }
+      if (table.copies(id) < COPIES) {
+        report.setUnderReplicated(report.getUnderReplicated() + 1);
+        if (lesserProblems.size() < PROBLEMS_SHOWN) {
+          lesserProblems.add(where(path, chunk) + " has " + table.copies(id) + " of 3 copies");
+        }
+      }
+      if (!locator.readableWithout(id, silent)) {
+        unreadable(path, chunk, noCopyLeft, report);
+      }
+    }
+
+    @Override
+    protected StoreReply.Builder page() {
+      parityBuilt.clear();
+      FsckReport.Builder soFar = report.clone();
+      lesserProblems.stream()
+          .limit(PROBLEMS_SHOWN - report.getProblemsCount())
+          .forEach(soFar::addProblems);
+      return StoreReply.newBuilder().setFsck(soFar);
+    }
+  }
+
+  private String noCopyLeft() {
+    return catalogue.peers.all().stream().anyMatch(peer -> peer.lost)
+        ? "no copy is left, unless on a PC that `peer list --state lost` shows"
+        : "no copy is left";
+  }
+
+  private void unreadable(String path, Chunk chunk, String noCopyLeft, FsckReport.Builder report) {
+    long id = chunk.getObject().getId();
+    report.setUnreachable(report.getUnreachable() + 1);
+    report.setCorrupt(report.getCorrupt() + (table.damaged(id) ? 1 : 0));
+    if (report.getProblemsCount() < PROBLEMS_SHOWN) {
+      List<PeerRecord> away = table.holders(id);
+      report.addProblems(
+          where(path, chunk)
+              + " can't be read: "
+              + (table.damaged(id) ? "a copy was damaged, and " : "")
+              + (away.isEmpty() ? noCopyLeft : "it waits for one of the peers " + away));
+    }
+  }
+
+  private boolean unprotected(long id, Map<ParityGroup, Boolean> parityBuilt, List<Member> takers) {
+    ParityGroup group = table.group(id);
+    if (group != null
+        && !parityBuilt.computeIfAbsent(
+            group, _ -> group.parity().allMatch(parity -> table.copies(parity) > 0))) {
+      return true;
+    }
+    // An extra copy or a second floor is awaited only while a peer is present that could take it.
+    List<PeerRecord> holders = table.holders(id);
+    if (table.copies(id) < catalogue.holdings.wantedCopies(id)) {
+      return takers.stream().anyMatch(taker -> !holders.contains(taker.peer));
+    }
+    return balance.shortFloor(id, holders) != null
+        || (members.confined(holders)
+            && takers.stream()
+                .anyMatch(taker -> !taker.floor().equals(holders.getFirst().floor())));
+  }
+
+  private static String where(String path, Chunk chunk) {
+    return path + ": the chunk at byte " + chunk.getOffset();
+  }
+}

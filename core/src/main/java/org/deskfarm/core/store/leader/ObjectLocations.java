@@ -1,0 +1,87 @@
+package org.deskfarm.core.store.leader;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Locations;
+
+/** What the leader's scheduler asks of, and tells, the leader's side of the store. */
+public interface ObjectLocations {
+  /** Holders that are present, and whose disks have been reconciled since they came. */
+  List<Session> presentHolders(long object);
+
+  /** The names of the other holders that aren't lost. */
+  List<String> awayHolders(long object);
+
+  /** Whether a holder is present, or parity can rebuild it from what is. */
+  boolean readable(long object);
+
+  /**
+   * Whether three present holders of each object could keep its tag. The others are copied first,
+   * until this is asked again for the job.
+   */
+  boolean readyToCommit(long job, LongStream output);
+
+  /** For people: why {@link #readyToCommit} last said no. Empty if it didn't. */
+  String obstacleToCommit(long job);
+
+  /** A job that has committed shows as running until its output has its tags. */
+  JobStatus asReported(JobStatus job);
+
+  /** Recipes are made of what is on the reader's floor, as far as they can be. */
+  Locations locate(List<Long> objects, String readerFloor);
+
+  /** The present holders of a run that are depots, or all of them if none is. */
+  List<Session> depotHolders(long run);
+
+  /** Whether parity can give the object from what is on this floor. */
+  boolean rebuildableOn(long object, String floor);
+
+  /** Recipes alone, for those of the objects that this floor lacks and can rebuild. */
+  Locations recipesOn(List<Long> objects, String floor);
+
+  /**
+   * Has a peer rebuild an object that no present peer holds, at full speed, for many readers who
+   * wait. Returns whether that is under way. It may be asked again and again.
+   */
+  boolean restore(long object);
+
+  /** Has its holders try their copies with the key of its file or job, unless that is empty. */
+  void doubt(long object, ByteString key);
+
+  /** Whether this peer's copies count yet. */
+  boolean reconciled(Session peer);
+
+  /** Those of the peers that the log has as present. */
+  int loggedSlots();
+
+  /** The largest memory allowance of a peer that may be given tasks, present or away. */
+  long mostTaskMemory();
+
+  JobMemoryLimit jobMemoryLimit();
+
+  /** What the smallest seat has left for the {@linkplain Footprint#ofWork work of jobs}. */
+  long memoryForJobs();
+
+  /** Puts may not take this much of it. */
+  void reserveMemoryForJobs(long bytes);
+
+  /** Why writes are being refused; empty if none has been lately. */
+  String writeRefusal();
+
+  /** Whether a write was lately refused for want of room, or most disks stay nearly full. */
+  boolean outOfRoom();
+
+  /** Repair's share of the link between floors is a share of this, if it is less than is stated. */
+  void trunkCarries(double bytesPerSecond);
+
+  /** While a job is shuffling, repair keeps to a smaller share of each link. */
+  void shuffling(boolean shuffling);
+
+  /**
+   * Whether the peer is on the leader's machine, in an office that is better off if it only leads.
+   */
+  boolean spared(Session peer);
+}

@@ -1,0 +1,265 @@
+package org.deskfarm.core.store.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.store.placement.Demands;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.placement.Recorder;
+import org.deskfarm.core.store.repair.Reconciler;
+import org.deskfarm.core.store.repair.Repairer;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectLifecycle;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.tags.Tagger;
+import org.deskfarm.core.store.tags.UnnamedRepairer;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.StoreRecord;
+
+/** The leader's dealings with the peers as holders: admits them, hears their events, frees disk. */
+final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.Watcher {
+  private record Discarded(long id, List<PeerRecord> holders, ObjectPurpose kind) {}
+
+  private static final long BARRED_MILLIS = 100;
+  private static final int DELETES_PER_TICK = 20_000;
+
+  private final Catalogue catalogue;
+  private final SessionManager sessionManager;
+  private final Recorder recorder;
+  private final Members members;
+  private final Runnable moreCopiesCount;
+  private final Map<Member, Reconciler> reconcilers = new HashMap<>();
+  private final Deque<Discarded> discarded = new ArrayDeque<>();
+  final Repairer repairer;
+  final Tagger tagger;
+  final UnnamedRepairer unnamedRepairer;
+  private boolean atLevelTwo;
+
+  ReplicaReports(
+      Catalogue catalogue,
+      SessionManager sessionManager,
+      Recorder recorder,
+      Members members,
+      Locator locator,
+      Placer placer,
+      Demands demands,
+      Runnable moreCopiesCount) {
+    this.catalogue = catalogue;
+    this.sessionManager = sessionManager;
+    this.recorder = recorder;
+    this.members = members;
+    atLevelTwo = catalogue.rules.atLeast(2);
+    this.moreCopiesCount = moreCopiesCount;
+    tagger = new Tagger(catalogue, sessionManager, members, recorder, this::suspect);
+    repairer =
+        new Repairer(
+            recorder.loop(),
+            catalogue,
+            members,
+            locator,
+            placer,
+            demands,
+            tagger.shortfalls::awaitsACopyOf,
+            this::reconciler);
+    unnamedRepairer =
+        new UnnamedRepairer(recorder.loop(), catalogue, members, placer, tagger.reader, repairer);
+  }
+
+  @Override
+  public void joined(Session session) {
+    tagger.beginEra();
+    admitIfKnown(session);
+    logIfChanged(session.name());
+  }
+
+  @Override
+  public void reported(Session session, Report report) {
+    Member member = members.named(session.name());
+    if (member == null) {
+      // Whatever happens before it is admitted shows in its digest.
+      return;
+    }
+    member.reportsSinceEviction++;
+    Reconciler reconciler = reconciler(member);
+    for (StoreEvent event : report.getStoreList()) {
+      switch (event.getKindCase()) {
+        case INVENTORY -> reconciler.inventory(event.getInventory());
+        case ACQUIRED -> acquired(member, event.getAcquired());
+        case ACQUIRE_FAILED -> {
+          repairer.underway.failed(member, event.getAcquireFailed());
+          unnamedRepairer.failed(member, event.getAcquireFailed());
+        }
+        case DAMAGED -> reconciler.damaged(event.getDamaged(), event.getFailedSeal());
+        case SOUND -> {
+          repairer.verifier.answered(member, event.getSound(), true, event.getDigest());
+          unnamedRepairer.foundSound(member, event.getSound(), event.getSize());
+        }
+        case UNSOUND -> {
+          repairer.verifier.answered(member, event.getUnsound(), false, 0);
+          unnamedRepairer.failed(member, event.getUnsound());
+        }
+        case SET_ASIDE -> repairer.trimmer.considerSetAside(member, event.getSetAside());
+        case TAGS -> tagger.heard(member, event.getTags());
+        case FAILED_PEER, KIND_NOT_SET -> {}
+      }
+    }
+    reconciler.check();
+  }
+
+  @Override
+  public void left(Session session) {
+    Member member = members.named(session.name());
+    if (member != null) {
+      members.remove(member);
+      reconcilers.remove(member);
+      repairer.left(member.peer);
+      tagger.left(member);
+    }
+  }
+
+  @Override
+  public void changed(long object) {
+    repairer.monitor.suspect(object);
+    tagger.sweep.copiesChanged(object);
+  }
+
+  @Override
+  public void discarded(long object, List<PeerRecord> holders) {
+    repairer.discarded(object);
+    discarded.add(new Discarded(object, holders, catalogue.objects.kind(object)));
+  }
+
+  /** Frees garbage at once on the peers that are here. Reconciling finds all that this misses. */
+  void deleteDiscarded() {
+    var deletes = new LinkedHashMap<Member, LongList>();
+    var uncommitted = new LinkedHashMap<Member, LongList>();
+    var purged = new LongArrayList();
+    for (int i = 0; i < DELETES_PER_TICK && !discarded.isEmpty(); i++) {
+      Discarded object = discarded.remove();
+      if (catalogue.leases.excludes(object.id) && !catalogue.objects.contains(object.id)) {
+        if (object.kind == ObjectPurpose.PUT || object.kind == ObjectPurpose.OUTPUT) {
+          purged.add(object.id);
+        }
+        for (Member holder : members.reconciled(object.holders)) {
+          (object.kind == ObjectPurpose.UNCOMMITTED ? uncommitted : deletes)
+              .computeIfAbsent(holder, _ -> new LongArrayList())
+              .add(object.id);
+        }
+      }
+    }
+    deletes.forEach((holder, objects) -> reconciler(holder).delete(objects));
+    uncommitted.forEach((holder, objects) -> reconciler(holder).deleteUnlessDoubted(objects));
+    if (!purged.isEmpty()) {
+      // The catalogue doesn't list damaged copies, but most of their bytes can still be read.
+      members.everyReconciled().stream()
+          .filter(member -> member.session.disk().getSetAside() > 0)
+          .forEach(member -> reconciler(member).deleteSetAside(purged));
+    }
+  }
+
+  /** Makes the log say what the present peer of this name says of itself. */
+  void logIfChanged(String name) {
+    Session session = sessionManager.session(name);
+    PeerRecord peer = catalogue.peers.named(name);
+    if (session == null
+        || (peer != null && !peer.away && !peer.lost && peer.info.equals(session.info()))) {
+      return;
+    }
+    if (sessionManager.isBarred(name)) {
+      // Its return would undo its dismissal. If that is refused, its session goes on.
+      recorder.loop().after(BARRED_MILLIS, () -> logIfChanged(name));
+      return;
+    }
+    if (peer != null && peer.info.getDraining() != session.info().getDraining()) {
+      // It was screened before its drain was applied.
+      recorder.loop().execute(() -> screenAgain(session));
+      return;
+    }
+    recorder.append(
+        StoreRecord.newBuilder().setJoined(session.info()),
+        () -> {
+          Session current = sessionManager.session(name);
+          if (current != null && catalogue.peers.named(name) != null) {
+            admitIfKnown(current);
+            logIfChanged(name);
+          }
+        });
+  }
+
+  /** What was reconciled by the rules of a lower feature level is looked at again. */
+  void followLevel() {
+    if (!atLevelTwo && catalogue.rules.atLeast(2)) {
+      atLevelTwo = true;
+      members.everyReconciled().stream()
+          .filter(member -> member.session.disk().getTagsDigest() != 0)
+          .forEach(member -> reconciler(member).lookAgain());
+    }
+  }
+
+  private void suspect(long object) {
+    repairer.monitor.suspect(object);
+  }
+
+  private void screenAgain(Session session) {
+    if (session.equals(sessionManager.session(session.name()))) {
+      sessionManager.evict(session, "an administrator drained or revoked it");
+    }
+  }
+
+  private void admitIfKnown(Session session) {
+    PeerRecord peer =
+        catalogue.peers.holding(
+            Copy.newBuilder().setPeer(session.name()).setDisk(session.info().getDisk()).build());
+    if (peer != null && members.named(session.name()) == null) {
+      var member = new Member(session, peer);
+      var reconciler =
+          new Reconciler(member, catalogue, recorder, tagger.reader, () -> agreed(member));
+      members.add(member);
+      reconcilers.put(member, reconciler);
+      reconciler.check();
+    }
+  }
+
+  private void agreed(Member member) {
+    if (!member.reconciled && reconcilers.containsKey(member)) {
+      members.markReconciled(member);
+      repairer.monitor.suspect(member.peer);
+      moreCopiesCount.run();
+    }
+  }
+
+  private void acquired(Member member, ObjectRef object) {
+    unnamedRepairer.acquired(member, object.getId());
+    long repairBytes = repairer.underway.isRepair(object.getId()) ? object.getSize() : 0;
+    reconciler(member)
+        .acquired(
+            object.getId(),
+            repairBytes,
+            () -> {
+              repairer.underway.acquired(member, object.getId());
+              if (member.acquiring == 0 && sessionManager.settled()) {
+                repairer.passEarly();
+              }
+            });
+  }
+
+  private Reconciler reconciler(Member member) {
+    return requireNonNull(reconcilers.get(member));
+  }
+}

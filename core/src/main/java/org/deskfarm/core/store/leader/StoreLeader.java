@@ -1,0 +1,468 @@
+package org.deskfarm.core.store.leader;
+
+import static org.deskfarm.format.Replication.COPIES;
+import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.TaskMemory;
+import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.roster.Call;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.store.placement.Demands;
+import org.deskfarm.core.store.placement.Depots;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.placement.Recorder;
+import org.deskfarm.core.store.repair.DecommissionCheck;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.tags.PendingReply;
+import org.deskfarm.core.store.tags.Shortfalls;
+import org.deskfarm.core.store.tags.UnnamedObjects;
+import org.deskfarm.format.wire.AbortPut;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.Reliance;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.ReplyOrBuilder;
+import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.TimePassed;
+
+/** The leader's half of the store, for one spell of leading. All of it runs on the loop. */
+public final class StoreLeader implements ObjectLocations, SessionManager.Listener {
+  /** How often the passing of time is logged, and so how late anything expires. */
+  public static final long CLOCK_STEP_MILLIS = 10_000;
+
+  /** A running client renews its put every 10 s. */
+  private static final long SILENT_PUT_MILLIS = 30_000;
+
+  /** The leader's machine only leads, if that costs no more than one peer in this many. */
+  private static final int SPARED_AT_MOST_ONE_IN = 64;
+
+  private final Loop loop;
+  private final Catalogue catalogue;
+  private final SessionManager sessionManager;
+  private final Replica.Log log;
+  private final Recorder recorder;
+  private final Members members;
+  private final Locator locator;
+  private final Placer placer;
+  private final StoreQueries queries;
+  private final ReplicaReports replicaReports;
+  private final Decisions decisions;
+  private final MemoryLimit memory;
+  private final Demands demands;
+  private long tickedAt;
+  private long unloggedMillis;
+  private boolean everSettled;
+
+  public StoreLeader(
+      Loop loop, Catalogue catalogue, SessionManager sessionManager, Replica.Log log) {
+    this.loop = loop;
+    this.catalogue = catalogue;
+    this.sessionManager = sessionManager;
+    this.log = log;
+    recorder = new Recorder(loop, log);
+    members = new Members(loop, sessionManager);
+    locator = new Locator(loop, catalogue.objects, members);
+    var depots = new Depots(loop, catalogue.objects, members, peer -> spared(peer.session));
+    placer = new Placer(loop, catalogue, members, depots);
+    demands = new Demands(catalogue);
+    queries = new StoreQueries(loop, catalogue, sessionManager, members, locator, placer);
+    replicaReports =
+        new ReplicaReports(
+            catalogue,
+            sessionManager,
+            recorder,
+            members,
+            locator,
+            placer,
+            demands,
+            () -> loop.execute(queries::retryHeld));
+    memory = new MemoryLimit(catalogue, log);
+    decisions = new Decisions(catalogue, members, locator, memory);
+    catalogue.holdings.watch(replicaReports);
+    tickedAt = loop.now();
+  }
+
+  /** Ends this spell of leading. */
+  public void close() {
+    catalogue.holdings.watch(null);
+    queries.close();
+    replicaReports.tagger.confirmations.close();
+  }
+
+  /** Answers the call, now or later, or throws {@link Refused}. */
+  public void handle(StoreRequest request, Call call) {
+    if (call.caller().role() == Identity.Role.PEER && !request.hasPlace() && !request.hasLocate()) {
+      throw new Refused(FORBIDDEN, "a peer's credentials can't read or change files");
+    }
+    if (request.hasUnnamed() || request.hasSalvage() || request.hasDiscardUnnamed()) {
+      if (call.caller().role() != Identity.Role.ADMIN) {
+        throw new Refused(FORBIDDEN, "only an administrator may do that");
+      } else if (!catalogue.rules.atLeast(2)) {
+        throw new Refused(INVALID, "that needs feature level 2; first upgrade every PC");
+      }
+    }
+    replicaReports.tagger.beginEra();
+    var record = StoreRecord.newBuilder();
+    switch (request.getKindCase()) {
+      case BEGIN_PUT -> change(call, record.setBeginPut(request.getBeginPut()));
+      case ADD_CHUNKS -> change(call, record.setAddChunks(request.getAddChunks()));
+      case COMMIT_PUT -> change(call, record.setCommitPut(request.getCommitPut()));
+      case ABORT_PUT -> change(call, record.setAbortPut(request.getAbortPut()));
+      case MOVE -> change(call, record.setMove(request.getMove()));
+      case REMOVE -> change(call, record.setRemove(request.getRemove()));
+      case RESTORE -> change(call, record.setRestore(request.getRestore()));
+      case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
+      case SALVAGE -> change(call, record.setSalvage(request.getSalvage()));
+      case DISCARD_UNNAMED -> {
+        replicaReports.tagger.unnamed.requireSearched(Set.copyOf(request.getSearchedList()));
+        change(call, record.setDiscardUnnamed(true));
+      }
+      case UNNAMED -> replicaReports.tagger.unnamed.list(request.getUnnamed(), call);
+      case ARRIVED -> queries.arrived(request.getArrived(), call);
+      case LIST -> queries.list(request.getList(), call);
+      case OPEN -> queries.open(request.getOpen(), call);
+      case NEXT_PAGE -> queries.nextPage(request.getNextPage(), call);
+      case PLACE -> queries.place(request.getPlace(), call);
+      case LOCATE -> {
+        if (call.caller().role() != Identity.Role.PEER) {
+          demands.readByClient(request.getLocate().getObjectsList());
+        }
+        queries.locate(request.getLocate(), call);
+      }
+      case DOUBT -> {
+        replicaReports.repairer.seals.order(request.getDoubt());
+        call.answer(Reply.newBuilder());
+      }
+      case FSCK -> queries.fsck(request.getFsck(), call);
+      case CENSUS -> queries.census(request.getCensus(), call);
+      case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that request");
+    }
+  }
+
+  /** Answers once the holders have the tags of any put or output that the reply tells of. */
+  public void whenTagged(Request request, ReplyOrBuilder reply, PendingReply waiter) {
+    replicaReports.tagger.confirmations.whenTagged(request, reply, waiter);
+  }
+
+  /** To be called every 100 ms. */
+  public void tick() {
+    long now = loop.now();
+    long passed = now - tickedAt;
+    tickedAt = now;
+    queries.retryHeld();
+    replicaReports.deleteDiscarded();
+    replicaReports.followLevel();
+    replicaReports.tagger.tick();
+    if (!sessionManager.settled()) {
+      return;
+    }
+    if (!everSettled) {
+      everSettled = true;
+      absent(catalogue.peers.all().stream()).forEach(replicaReports.repairer.monitor::suspect);
+    }
+    placer.balance.tick(now);
+    if (catalogue.rules.atLeast(2)) {
+      // It goes first, or a long queue of extra copies would leave it no share of the links.
+      replicaReports.unnamedRepairer.tick();
+    }
+    replicaReports.repairer.tick();
+    unloggedMillis += passed;
+    // Deferred work advances by one batch with each record of time.
+    if (unloggedMillis >= CLOCK_STEP_MILLIS || catalogue.holdings.deferred.pending()) {
+      logTime();
+      abortSilentPutsIfFull();
+      replicaReports.repairer.regrouper.look();
+    } else if (replicaReports.repairer.regrouper.hasBatch()) {
+      logTime();
+    }
+  }
+
+  /** Fills in the peers, and the figures on objects and repair. */
+  public void describe(ClusterStatus.Builder status) {
+    for (PeerRecord peer : catalogue.peers.all()) {
+      var described = status.addPeersBuilder().setInfo(peer.info).setSeenMillis(peer.seenMillis);
+      Member member = members.reconciled(peer);
+      if (member != null) {
+        described.setPresence(Presence.PRESENT).setDisk(member.session.disk());
+      } else {
+        described.setPresence(peer.lost ? Presence.LOST : Presence.AWAY);
+      }
+    }
+    status
+        .setObjects(catalogue.objects.count())
+        .setRepairBytes(catalogue.holdings.repairBytes())
+        .setRepairBacklog(replicaReports.repairer.backlog());
+  }
+
+  /**
+   * Present peers that may hold a seat: those that were least away first, then the longest here.
+   */
+  public List<PeerInfo> candidates() {
+    // Read once: a sort throws if its order changes under it.
+    long now = loop.now();
+    long needed = catalogue.footprint();
+    return sessionManager.present().stream()
+        .filter(session -> session.info().getMayHoldSeat())
+        .sorted(
+            Comparator.comparing((Session session) -> !MemoryLimit.holds(session.info(), needed))
+                .thenComparing(session -> session.quiet(now))
+                .thenComparingDouble(this::absence))
+        .map(Session::info)
+        .toList();
+  }
+
+  public Reliance reliance(AccessRequest request) {
+    DecommissionCheck decommissions = replicaReports.repairer.decommissions;
+    UnnamedObjects unnamed = replicaReports.tagger.unnamed;
+    if (request.getToRevokeCount() > 0) {
+      unnamed.requireSpare(request.getToRevokeList(), 1);
+      return decommissions.ofRevoked(request.getToRevokeList());
+    }
+    unnamed.requireSpare(List.of(request.getRelianceOn()), COPIES);
+    return decommissions.ofDraining(request.getRelianceOn(), replicaReports.tagger.reader);
+  }
+
+  /** How many peers that may hold a seat are present or away. */
+  public int eligible() {
+    return catalogue.peers.seatable();
+  }
+
+  public int members() {
+    return catalogue.peers.members();
+  }
+
+  @Override
+  public void joined(Session peer) {
+    replicaReports.joined(peer);
+  }
+
+  @Override
+  public void reported(Session peer, Report report) {
+    replicaReports.reported(peer, report);
+  }
+
+  @Override
+  public void left(Session peer) {
+    replicaReports.left(peer);
+  }
+
+  @Override
+  public List<Session> presentHolders(long object) {
+    List<Session> holders = new ArrayList<>(ObjectTable.MAX_HOLDERS);
+    locator.present(object).forEach(member -> holders.add(member.session));
+    return holders;
+  }
+
+  @Override
+  public List<String> awayHolders(long object) {
+    if (!catalogue.objects.contains(object)) {
+      return List.of();
+    }
+    return catalogue.objects.holders(object).stream()
+        .filter(peer -> members.reconciled(peer) == null)
+        .map(PeerRecord::name)
+        .toList();
+  }
+
+  @Override
+  public boolean readyToCommit(long job, LongStream output) {
+    return replicaReports.tagger.readyToCommit(job, output);
+  }
+
+  @Override
+  public String obstacleToCommit(long job) {
+    Shortfalls shortfalls = replicaReports.tagger.shortfalls;
+    return shortfalls.of(job).isEmpty() ? "" : shortfalls.explain(shortfalls.of(job));
+  }
+
+  @Override
+  public JobStatus asReported(JobStatus job) {
+    return replicaReports.tagger.confirmations.asReported(job);
+  }
+
+  @Override
+  public boolean readable(long object) {
+    return locator.readable(object);
+  }
+
+  @Override
+  public Locations locate(List<Long> objects, String readerFloor) {
+    return locator.locate(objects, new Locator.Reader("", readerFloor, Set.of()));
+  }
+
+  @Override
+  public List<Session> depotHolders(long run) {
+    List<Member> holders = locator.present(run);
+    boolean anyDepot = holders.stream().anyMatch(placer.depots::includes);
+    return holders.stream()
+        .filter(holder -> !anyDepot || placer.depots.includes(holder))
+        .map(holder -> holder.session)
+        .toList();
+  }
+
+  @Override
+  public boolean rebuildableOn(long object, String floor) {
+    return locator.rebuildableOn(object, floor);
+  }
+
+  @Override
+  public Locations recipesOn(List<Long> objects, String floor) {
+    return locator.recipesOn(objects, floor);
+  }
+
+  @Override
+  public boolean restore(long object) {
+    return replicaReports.repairer.restore(object);
+  }
+
+  @Override
+  public void doubt(long object, ByteString key) {
+    replicaReports.repairer.seals.order(object, key);
+  }
+
+  @Override
+  public boolean reconciled(Session peer) {
+    Member member = members.named(peer.name());
+    return member != null && member.reconciled && member.session.equals(peer);
+  }
+
+  @Override
+  public boolean spared(Session peer) {
+    PeerRecord leader = catalogue.peers.named(log.seating().getLeader().getName());
+    String machine = peer.info().getMachine();
+    int office = catalogue.peers.members();
+    return leader != null
+        && leader.info.getMachine().equals(machine)
+        && catalogue.peers.all().stream()
+                .filter(any -> any.info.getMachine().equals(machine))
+                .count()
+            <= office / SPARED_AT_MOST_ONE_IN;
+  }
+
+  @Override
+  public void shuffling(boolean shuffling) {
+    replicaReports.repairer.shuffling(shuffling);
+    if (!shuffling) {
+      placer.depots.emptied();
+    }
+  }
+
+  @Override
+  public int loggedSlots() {
+    return catalogue.peers.all().stream()
+        .filter(peer -> !peer.away && !peer.lost)
+        .mapToInt(peer -> peer.info.getSlots())
+        .sum();
+  }
+
+  @Override
+  public long mostTaskMemory() {
+    long most = 0;
+    for (PeerRecord peer : catalogue.peers.all()) {
+      Session session = sessionManager.session(peer.name());
+      if (peer.stays() && (session == null ? !peer.lost : !spared(session))) {
+        most = Math.max(most, TaskMemory.allowance(session == null ? peer.info : session.info()));
+      }
+    }
+    return most;
+  }
+
+  @Override
+  public JobMemoryLimit jobMemoryLimit() {
+    return memory;
+  }
+
+  @Override
+  public long memoryForJobs() {
+    return memory.forJobs();
+  }
+
+  @Override
+  public void reserveMemoryForJobs(long bytes) {
+    memory.reserveForJobs(bytes);
+  }
+
+  @Override
+  public String writeRefusal() {
+    return placer.writeRefusal();
+  }
+
+  @Override
+  public boolean outOfRoom() {
+    return placer.headroom.exhausted(members.everyReconciled());
+  }
+
+  @Override
+  public void trunkCarries(double bytesPerSecond) {
+    replicaReports.repairer.trunkCarries(bytesPerSecond);
+  }
+
+  /** The chance to resume a put gives way to writes that need its room now. */
+  private void abortSilentPutsIfFull() {
+    if (outOfRoom()) {
+      for (int lease : catalogue.puts.silentFor(SILENT_PUT_MILLIS)) {
+        recorder.append(
+            StoreRecord.newBuilder().setAbortPut(AbortPut.newBuilder().setLease(lease)), () -> {});
+      }
+    }
+  }
+
+  private void logTime() {
+    var unsure = catalogue.peers.all().stream().filter(peer -> !peer.away && !members.here(peer));
+    var away = absent(unsure).map(PeerRecord::name).toList();
+    var passed =
+        TimePassed.newBuilder()
+            .setMillis(unloggedMillis)
+            .addAllAway(away)
+            .addAllSoundGroups(replicaReports.repairer.regrouper.takeBatch())
+            .addAllRead(demands.takeUnloggedReads());
+    unloggedMillis = 0;
+    // One of them may be back before the record is applied.
+    recorder.append(
+        StoreRecord.newBuilder().setTimePassed(passed),
+        () -> away.forEach(replicaReports::logIfChanged));
+  }
+
+  private Stream<PeerRecord> absent(Stream<PeerRecord> peers) {
+    return peers.filter(peer -> sessionManager.session(peer.name()) == null);
+  }
+
+  private double absence(Session session) {
+    PeerRecord peer = catalogue.peers.named(session.name());
+    return peer == null ? 0 : peer.absence(catalogue.clock.elapsed);
+  }
+
+  private void change(Call call, StoreRecord.Builder record) {
+    Runnable change = () -> call.change(LogRecord.newBuilder().setStore(decisions.decide(record)));
+    if (decisions.needsSettledState(record)) {
+      call.decide(change);
+    } else {
+      change.run();
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package org.deskfarm.core.store.leader;
+
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.roster.Call;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.PagedAnswers;
+import org.deskfarm.core.store.state.Reads;
+import org.deskfarm.format.wire.Fsck;
+import org.deskfarm.format.wire.ListArrived;
+import org.deskfarm.format.wire.ListFiles;
+import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.NextPage;
+import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.StoreReply;
+
+/**
+ * Answers the store's requests that log nothing. One that depends on who is present is held while
+ * peers are still finding a new leader, so that a failover doesn't look like a loss.
+ */
+final class StoreQueries {
+  /** The longest that a request waits for peers that may be about to be counted. */
+  private static final long HOLD_MILLIS = 3_000;
+
+  /** A request that is tried until it is answered. Its last try has to answer. */
+  private record Held(Predicate<Boolean> tryToAnswer, long until) {}
+
+  private final Loop loop;
+  private final Catalogue catalogue;
+  private final SessionManager sessionManager;
+  private final Members members;
+  private final Locator locator;
+  private final Placer placer;
+  private final FileChecker checker;
+  private final PagedAnswers pages;
+  private final List<Held> held = new ArrayList<>();
+
+  StoreQueries(
+      Loop loop,
+      Catalogue catalogue,
+      SessionManager sessionManager,
+      Members members,
+      Locator locator,
+      Placer placer) {
+    this.loop = loop;
+    this.catalogue = catalogue;
+    this.sessionManager = sessionManager;
+    this.members = members;
+    this.locator = locator;
+    this.placer = placer;
+    pages = new PagedAnswers(loop);
+    checker = new FileChecker(catalogue, members, locator, placer.balance);
+  }
+
+  void list(ListFiles request, Call call) {
+    call.read(() -> pages.first(Reads.list(request, catalogue.names), call.caller()));
+  }
+
+  void open(OpenFiles request, Call call) {
+    call.read(() -> pages.first(Reads.open(request, catalogue.names), call.caller()));
+  }
+
+  void arrived(ListArrived request, Call call) {
+    call.read(
+        () ->
+            reply(
+                StoreReply.newBuilder()
+                    .setArrived(catalogue.puts.arrived(request, call.caller()))));
+  }
+
+  void nextPage(NextPage request, Call call) {
+    call.answer(pages.next(request, call.caller()));
+  }
+
+  void place(Place request, Call call) {
+    hold(last -> tryPlace(request, call, last));
+  }
+
+  void locate(Locate request, Call call) {
+    hold(last -> tryLocate(request, call, last));
+  }
+
+  void fsck(Fsck request, Call call) {
+    hold(last -> tryFsck(request, call, last));
+  }
+
+  void census(int from, Call call) {
+    hold(last -> tryCensus(from, call, last));
+  }
+
+  void retryHeld() {
+    pages.expire();
+    var waiting = List.copyOf(held);
+    held.clear();
+    for (Held request : waiting) {
+      if (!request.tryToAnswer.test(
+          members.complete() || (loop.now() >= request.until && !sessionManager.crowdArriving()))) {
+        held.add(request);
+      }
+    }
+  }
+
+  void close() {
+    held.clear();
+  }
+
+  private boolean tryPlace(Place request, Call call, boolean last) {
+    boolean moreToCome = !sessionManager.settled() && !everyoneCounts();
+    if (moreToCome && !last && call.caller().role() != Identity.Role.PEER) {
+      // A put would pile up on the first few peers to have found this leader.
+      return false;
+    }
+    try {
+      call.answer(
+          reply(StoreReply.newBuilder().setPlacements(placer.place(request, floorOf(call)))));
+    } catch (Refused refused) {
+      if (!last && refused.reason() == UNAVAILABLE) {
+        return false;
+      }
+      call.answer(Reply.newBuilder().setRefusal(refused.toMessage()));
+    }
+    return true;
+  }
+
+  private boolean tryLocate(Locate request, Call call, boolean last) {
+    if (!last
+        && request.getObjectsList().stream()
+            .anyMatch(id -> catalogue.objects.contains(id) && !locator.readable(id))) {
+      return false;
+    }
+    String name = call.caller().role() == Identity.Role.PEER ? call.caller().name() : "";
+    var reader = new Locator.Reader(name, floorOf(call), new HashSet<>(request.getAvoidList()));
+    call.answer(
+        reply(
+            StoreReply.newBuilder()
+                .setLocations(locator.locate(request.getObjectsList(), reader))));
+    return true;
+  }
+
+  private boolean tryFsck(Fsck request, Call call, boolean last) {
+    boolean informed = last || everyoneCounts();
+    if (informed) {
+      call.read(() -> pages.first(checker.check(request), call.caller()));
+    }
+    return informed;
+  }
+
+  private boolean tryCensus(int from, Call call, boolean last) {
+    // Under a new leader, chunks would seem lost whose holders have yet to find it.
+    boolean informed = last || sessionManager.settled();
+    if (informed) {
+      call.answer(
+          reply(
+              StoreReply.newBuilder()
+                  .setCensus(RedundancyCensus.page(from, catalogue.objects, locator))));
+    }
+    return informed;
+  }
+
+  private void hold(Predicate<Boolean> tryToAnswer) {
+    if (!tryToAnswer.test(members.complete())) {
+      held.add(new Held(tryToAnswer, loop.now() + HOLD_MILLIS));
+    }
+  }
+
+  private boolean everyoneCounts() {
+    return members.reconciledCount()
+        >= Math.max(catalogue.peers.members(), sessionManager.present().size());
+  }
+
+  private String floorOf(Call call) {
+    Session session =
+        call.caller().role() == Identity.Role.PEER
+            ? sessionManager.session(call.caller().name())
+            : null;
+    return session == null ? "" : session.floor();
+  }
+
+  private static Reply.Builder reply(StoreReply.Builder reply) {
+    return Reply.newBuilder().setStore(reply);
+  }
+}

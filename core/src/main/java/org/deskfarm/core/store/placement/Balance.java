@@ -1,0 +1,211 @@
+package org.deskfarm.core.store.placement;
+
+import static java.util.Objects.requireNonNull;
+import static org.deskfarm.core.store.state.RedundancyPolicy.COPIES_PER_FLOOR;
+
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.deskfarm.core.store.state.AvailabilityHistory;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.ParityGroup;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.Peers;
+import org.deskfarm.core.store.state.RedundancyPolicy;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.DiskState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which peers should have less: those that miss the jobs, those with crowded disks, and those
+ * that were given much of one group's parity while few others were present.
+ */
+public final class Balance {
+  /** A disk is crowded if it is half again as full as the mean, by a margin within these. */
+  private static final double LEAST_CROWDING = 0.01;
+
+  private static final double CROWDING = 0.15;
+
+  private static final long SURVEY_MILLIS = Duration.ofMinutes(2).toMillis();
+
+  /** The part that a crowded disk gives up is drawn afresh this often. */
+  private static final long DRAW_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final ObjectTable table;
+  private final Peers peers;
+  private final Members members;
+  private final BitSet shunned = new BitSet();
+  private final BitSet crowded = new BitSet();
+  private final Map<String, Integer> welcomingByFloor = new TreeMap<>();
+  private double meanFill = 1;
+  private long surveyAt = Long.MIN_VALUE;
+  private long draw;
+  private int unwelcoming;
+
+  Balance(Catalogue catalogue, Members members) {
+    table = catalogue.objects;
+    peers = catalogue.peers;
+    this.members = members;
+  }
+
+  public void tick(long now) {
+    List<Member> present = members.everyReconciled();
+    if (now >= surveyAt) {
+      survey(now, present);
+    } else {
+      updateMeanFill(present);
+    }
+    welcomingByFloor.clear();
+    for (Member member : present) {
+      if (welcomes(member) && member.peer.stays() && !member.failing()) {
+        welcomingByFloor.merge(member.floor(), 1, Integer::sum);
+      }
+    }
+  }
+
+  /**
+   * A floor that has less than its share of these copies while another has more, if it has a peer
+   * where one could stay. One that has a copy comes first, since nothing need cross to it.
+   */
+  public @Nullable String shortFloor(long id, List<PeerRecord> holders) {
+    // Two on each floor serve the maps. An output is seldom mapped, and one keeps it in reach.
+    if (table.kind(id) == ObjectPurpose.OUTPUT
+        || holders.stream().noneMatch(peer -> on(peer.floor(), holders) > COPIES_PER_FLOOR)) {
+      return null;
+    }
+    long floorsWithAShare =
+        holders.stream()
+            .map(PeerRecord::floor)
+            .distinct()
+            .filter(floor -> on(floor, holders) >= COPIES_PER_FLOOR)
+            .count();
+    if (floorsWithAShare > 1) {
+      // A trim evens these out, with no copy sent to a third floor.
+      return null;
+    }
+    return welcomingByFloor.entrySet().stream()
+        .filter(floor -> on(floor.getKey(), holders) < Math.min(COPIES_PER_FLOOR, floor.getValue()))
+        .map(Map.Entry::getKey)
+        .max(Comparator.comparingInt(floor -> on(floor, holders)))
+        .orElse(null);
+  }
+
+  private static int on(String floor, List<PeerRecord> holders) {
+    int count = 0;
+    for (PeerRecord holder : holders) {
+      count += holder.floor().equals(floor) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private void survey(long now, List<Member> present) {
+    surveyAt = now + SURVEY_MILLIS;
+    draw = now / DRAW_MILLIS;
+    shunned.clear();
+    peers
+        .all()
+        .forEach(
+            peer -> shunned.set(peer.number, !peer.lost && AvailabilityHistory.usuallyAway(peer)));
+    int staying = peers.members() - shunned.cardinality();
+    if (staying < Math.max(shunned.cardinality(), RedundancyPolicy.DISK_LIMIT)) {
+      // The store would pile up on a few PCs, and lose more in spread than it gained.
+      shunned.clear();
+    }
+    updateMeanFill(present);
+    unwelcoming = (int) present.stream().filter(member -> !welcomes(member)).count();
+    crowded.clear();
+    present.forEach(member -> crowded.set(member.peer.number, fill(member) > meanFill + margin()));
+  }
+
+  private void updateMeanFill(List<Member> present) {
+    double used = 0;
+    double room = 0;
+    for (Member member : present) {
+      if (!shunned(member.peer)) {
+        used += (double) member.session.disk().getUsedBytes();
+        room += room(member.session.disk());
+      }
+    }
+    meanFill = room == 0 ? 1 : used / room;
+  }
+
+  /** Whether new copies should go elsewhere, if they can. */
+  public boolean avoided(Member member) {
+    return shunned(member.peer) || fill(member) > meanFill + CROWDING;
+  }
+
+  /** Whether a copy that is moved here could stay. */
+  public boolean welcomes(Member member) {
+    return !shunned(member.peer) && fill(member) <= meanFill + margin() / 2;
+  }
+
+  /** Whether this object is parity, and the peer has its share of that group's without it. */
+  public boolean hasItsShare(long id, PeerRecord peer) {
+    return shareFilledBefore(id, Long.MAX_VALUE, peer);
+  }
+
+  /** The holders but for those whose copy should move. */
+  public List<PeerRecord> staying(long id, List<PeerRecord> holders) {
+    for (PeerRecord holder : holders) {
+      if (misplaced(id, holder)) {
+        return holders.stream().filter(peer -> !misplaced(id, peer)).toList();
+      }
+    }
+    return holders;
+  }
+
+  /** A crowded disk gives up a random part of what it has: enough to bring it to the mean. */
+  public boolean misplaced(long id, PeerRecord holder) {
+    if (shareFilledBefore(id, id, holder)) {
+      return true;
+    }
+    Member member = crowded.get(holder.number) ? members.reconciled(holder) : null;
+    double fill = member == null ? 0 : fill(member);
+    if (fill <= meanFill + margin()) {
+      return shunned(holder);
+    }
+    double dice = (ObjectIds.hash(ObjectIds.hash(id + draw) + holder.number) >>> 32) / 0x1p32;
+    // Parity on a peer that stays by day is what keeps its group in reach then.
+    boolean leaves =
+        table.kind(id) != ObjectPurpose.PARITY || !AvailabilityHistory.staysByDay(holder);
+    return shunned(holder) || (leaves && dice * fill > meanFill);
+  }
+
+  /**
+   * Whether the parity objects with ids below {@code end} make up the peer's share of the group's.
+   */
+  private boolean shareFilledBefore(long id, long end, PeerRecord peer) {
+    if (table.kind(id) != ObjectPurpose.PARITY) {
+      return false;
+    }
+    ParityGroup group = requireNonNull(table.group(id));
+    int takers = Math.max(1, members.reconciledCount() - unwelcoming);
+    int share = Math.ceilDiv(group.parityCount(), takers);
+    for (int block = group.width(); block < group.blocks() && group.id(block) < end; block++) {
+      share -= table.heldBy(group.id(block), peer) ? 1 : 0;
+    }
+    return share <= 0;
+  }
+
+  private double margin() {
+    return Math.clamp(meanFill / 2, LEAST_CROWDING, CROWDING);
+  }
+
+  private boolean shunned(PeerRecord peer) {
+    return shunned.get(peer.number);
+  }
+
+  private static double fill(Member member) {
+    DiskState disk = member.session.disk();
+    return disk.getUsedBytes() / Math.max(1, room(disk));
+  }
+
+  private static double room(DiskState disk) {
+    return (double) disk.getUsedBytes() + disk.getFreeBytes();
+  }
+}

@@ -1,0 +1,149 @@
+package org.deskfarm.core.store.placement;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.ParityGroup;
+
+/**
+ * The leader's estimate of each object's {@link Demand}. It is derived from the catalogue, so a new
+ * leader has the same one. A parity group is judged as a whole, and ids rise with time, so the
+ * newest data is what lies above one id.
+ */
+public final class Demands {
+  /** What is kept readable by day, in stored bytes for each peer (journal/mornings.md). */
+  static final long OUTPUT_BYTES_PER_PEER = 600_000_000;
+
+  public static final long PUT_BYTES_PER_PEER = 100_000_000;
+  static final long READ_BYTES_PER_PEER = 100_000_000;
+
+  private static final long SURVEY_MILLIS = 30_000;
+
+  /** A request for more objects than a download makes is a check of the store, and not a read. */
+  private static final int MOST_OBJECTS_OF_A_READ = 256;
+
+  private static final int MOST_UNLOGGED_READS = 512;
+
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final TrashedData trashed;
+  private final LongSet read = new LongOpenHashSet();
+  private final LongSet unloggedReads = new LongLinkedOpenHashSet();
+
+  private long outputsFrom;
+  private long putsFrom;
+  private long resultBytes;
+  private long surveyAt = Long.MIN_VALUE;
+
+  public Demands(Catalogue catalogue) {
+    this.catalogue = catalogue;
+    table = catalogue.objects;
+    trashed = new TrashedData(catalogue.names.trash, table);
+  }
+
+  public Demand of(long id) {
+    ObjectPurpose kind = table.kind(id);
+    return kind == ObjectPurpose.MAP_OUTPUT || (table.pinned(id) && kind != ObjectPurpose.CODE)
+        ? Demand.RUNNING_JOB
+        : apartFromJobs(id);
+  }
+
+  public Demand apartFromJobs(long id) {
+    ParityGroup group = table.group(id);
+    long unit = group == null ? id : group.key();
+    if (trashed.contains(unit)) {
+      return Demand.TRASH;
+    }
+    ObjectPurpose kind = table.kind(group == null ? id : group.id(0));
+    if (kind == ObjectPurpose.CODE
+        || (kind == ObjectPurpose.OUTPUT && unit >= outputsFrom)
+        || read.contains(unit)) {
+      return Demand.RESULT;
+    }
+    return kind == ObjectPurpose.PUT && unit >= putsFrom ? Demand.RECENT_PUT : Demand.STORED;
+  }
+
+  /** About how much has {@link Demand#RESULT}. */
+  public long resultBytes() {
+    return resultBytes;
+  }
+
+  /** A new output counts towards {@link #resultBytes} at the next tick. */
+  public void jobEnded() {
+    surveyAt = Long.MIN_VALUE;
+  }
+
+  public void readByClient(List<Long> objects) {
+    if (objects.size() > MOST_OBJECTS_OF_A_READ) {
+      return;
+    }
+    for (long id : objects) {
+      if (table.contains(id) && unloggedReads.size() < MOST_UNLOGGED_READS) {
+        ParityGroup group = table.group(id);
+        long unit = group == null ? id : group.key();
+        unloggedReads.add(unit);
+        read.add(unit);
+      }
+    }
+  }
+
+  public LongList takeUnloggedReads() {
+    var reads = new LongArrayList(unloggedReads);
+    unloggedReads.clear();
+    return reads;
+  }
+
+  public void tick(long now) {
+    trashed.tick();
+    if (now >= surveyAt) {
+      surveyAt = now + SURVEY_MILLIS;
+      resultBytes = 0;
+      surveyNewest();
+      surveyReads();
+    }
+  }
+
+  private void surveyNewest() {
+    long outputsLeft = OUTPUT_BYTES_PER_PEER * catalogue.peers.members();
+    long putsLeft = PUT_BYTES_PER_PEER * catalogue.peers.members();
+    outputsFrom = 0;
+    putsFrom = 0;
+    for (ParityGroup group : catalogue.holdings.groups.newestFirst()) {
+      boolean output = table.kind(group.id(0)) == ObjectPurpose.OUTPUT;
+      if ((output ? outputsLeft : putsLeft) <= 0 || trashed.contains(group.key())) {
+        continue;
+      }
+      long bytes = group.length * group.width();
+      if (output) {
+        resultBytes += bytes;
+        outputsLeft -= bytes;
+        outputsFrom = outputsLeft > 0 ? 0 : group.key();
+      } else {
+        putsLeft -= bytes;
+        putsFrom = putsLeft > 0 ? 0 : group.key();
+      }
+    }
+  }
+
+  private void surveyReads() {
+    long left = READ_BYTES_PER_PEER * catalogue.peers.members();
+    read.clear();
+    read.addAll(unloggedReads);
+    for (var units = catalogue.habits.latestReads(); units.hasNext() && left > 0; ) {
+      long unit = units.nextLong();
+      if (table.contains(unit)) {
+        ParityGroup group = table.group(unit);
+        long bytes = group == null ? table.size(unit) : group.length * group.width();
+        left -= bytes;
+        resultBytes += bytes;
+        read.add(unit);
+      }
+    }
+  }
+}

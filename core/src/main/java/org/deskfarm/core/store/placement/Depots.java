@@ -1,0 +1,253 @@
+package org.deskfarm.core.store.placement;
+
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pairs of peers that take the copies of a large floor's map outputs. Every reducer reads a
+ * piece of every output, so outputs that lay everywhere would have every PC connect to every other.
+ * As it is, a mapper keeps to one pair, and a reducer needs only one peer of each.
+ */
+public final class Depots {
+  /** Fewer pairs would each have more to do than their PCs' share. More would mean more readers. */
+  private static final int PEERS_PER_PAIR = 10;
+
+  private static final int FEWEST_PAIRS = Members.SMALL_FLOOR / 2;
+
+  /** So many 1 Gb/s ports carry more than the link between floors does. */
+  private static final int MOST_PAIRS = 64;
+
+  /** A pair then makes way for another, so a large shuffle still spreads over the whole floor. */
+  private static final long FULL_BYTES = 1_000_000_000;
+
+  /** A writer changes pairs if its own has been given this many times the lightest one's bytes. */
+  private static final double LOPSIDED = 1.5;
+
+  /** Until then, outputs are too few to be even. */
+  private static final int OUTPUTS_OF_LEEWAY = 16;
+
+  private static final int OUTPUTS_OF_VETERAN = 24;
+
+  private static final int NOMINEES = 12;
+
+  private static final long STOCK_MILLIS = 10_000;
+
+  /** A slow pair has been given least, so it would otherwise be everybody's next choice. */
+  private static final long SHUNNED_MILLIS = 15_000;
+
+  private record Stock(int outputs, long bytes, long countedAt) {}
+
+  private static final class Pair {
+    final List<Member> members = new ArrayList<>();
+    long bytes;
+    long shunnedUntil = Long.MIN_VALUE;
+  }
+
+  private final Loop loop;
+  private final ObjectTable table;
+  private final Members members;
+  private final Predicate<Member> spared;
+  private final Map<String, List<Pair>> byFloor = new HashMap<>();
+  private final Map<String, Pair> byWriter = new HashMap<>();
+  private final Set<String> recruited = new HashSet<>();
+  private final Map<String, Stock> stocks = new HashMap<>();
+
+  /** The bytes that each peer has been given as a depot. */
+  private final Object2LongOpenHashMap<String> given = new Object2LongOpenHashMap<>();
+
+  public Depots(Loop loop, ObjectTable table, Members members, Predicate<Member> spared) {
+    this.loop = loop;
+    this.table = table;
+    this.members = members;
+    this.spared = spared;
+  }
+
+  /**
+   * The depots that complete a map output's copies. There are none on a small floor, where any peer
+   * will do, or if no pair is fit.
+   *
+   * @param holders the writer, and any peer that has a copy already
+   */
+  List<Member> complete(List<PeerRecord> holders, String floor, long size, Predicate<Member> fit) {
+    PeerRecord writer = holders.getFirst();
+    var taken = new Spread(holders);
+    Predicate<Pair> usable =
+        pair ->
+            pair.members.size() == 2
+                && pair.members.stream()
+                    .allMatch(
+                        each ->
+                            each.reconciled && fit.test(each) && taken.onMachine(each.peer) == 0);
+    if (members.reconciledOn(floor) <= Members.SMALL_FLOOR) {
+      return List.of();
+    }
+    List<Pair> pairs = byFloor.computeIfAbsent(floor, _ -> new ArrayList<>());
+    long now = loop.now();
+    long least =
+        pairs.stream()
+            .filter(each -> each.shunnedUntil <= now)
+            .mapToLong(each -> each.bytes)
+            .min()
+            .orElse(0);
+    Pair pair = byWriter.get(writer.name());
+    if (pair != null && !pair.members.stream().allMatch(fit)) {
+      pair.shunnedUntil = now + SHUNNED_MILLIS;
+    }
+    if (pair == null
+        || !pairs.contains(pair)
+        || !usable.test(pair)
+        || lopsided(pair, least, size)) {
+      mend(floor, pairs);
+      pair = choose(floor, pairs, usable, holders, size);
+    }
+    if (pair == null) {
+      return List.of();
+    }
+    byWriter.put(writer.name(), pair);
+    pair.bytes += size;
+    pair.members.forEach(member -> given.addTo(member.name(), size));
+    return List.copyOf(pair.members.subList(0, holders.size() == 1 ? 2 : 1));
+  }
+
+  private static boolean lopsided(Pair pair, long leastBytes, long size) {
+    return pair.bytes > Math.min(FULL_BYTES, LOPSIDED * leastBytes + OUTPUTS_OF_LEEWAY * size);
+  }
+
+  /** A few of the floor's depots, so that an output which is copied again is sure to find one. */
+  public List<Member> some(String floor) {
+    List<Pair> pairs = byFloor.getOrDefault(floor, List.of());
+    if (pairs.isEmpty()) {
+      return List.of();
+    }
+    mend(floor, pairs);
+    List<Member> all = new ArrayList<>();
+    pairs.forEach(pair -> all.addAll(pair.members));
+    Collections.shuffle(all, loop.random());
+    return all.subList(0, Math.min(all.size(), NOMINEES));
+  }
+
+  /** Whether the peer is a depot, or holds enough map output to repay a connection anyway. */
+  public boolean includes(Member member) {
+    if (members.reconciledOn(member.floor()) <= Members.SMALL_FLOOR
+        || recruited.contains(member.name())) {
+      return true;
+    }
+    Stock stock = stock(member);
+    return stock.outputs > OUTPUTS_OF_VETERAN || stock.bytes > FULL_BYTES / 10;
+  }
+
+  /** The peer is about to hold enough to repay a connection. */
+  void include(String peer) {
+    recruited.add(peer);
+  }
+
+  /** No job has map output any more. The pairs stay, since their connections are still open. */
+  public void emptied() {
+    byFloor.values().forEach(pairs -> pairs.forEach(pair -> pair.bytes = 0));
+    stocks.clear();
+    given.clear();
+    recruited.clear();
+    byFloor.values().stream()
+        .flatMap(List::stream)
+        .forEach(pair -> pair.members.forEach(member -> recruited.add(member.name())));
+  }
+
+  /** A pair that has lost one peer gets another, since readers may be connected to the first. */
+  private void mend(String floor, List<Pair> pairs) {
+    pairs.forEach(pair -> pair.members.removeIf(member -> !member.reconciled));
+    pairs.removeIf(pair -> pair.bytes > FULL_BYTES || pair.members.isEmpty());
+    pairs.forEach(pair -> fill(floor, pair, pairs, List.of()));
+  }
+
+  /** Every reader connects to each new pair, so one is opened only when the others have work. */
+  private @Nullable Pair choose(
+      String floor, List<Pair> pairs, Predicate<Pair> usable, List<PeerRecord> holders, long size) {
+    var taken = new Spread(holders);
+    Comparator<Pair> exposure =
+        Comparator.comparingInt(
+            pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
+    long now = loop.now();
+    long least = pairs.stream().filter(usable).mapToLong(each -> each.bytes).min().orElse(0);
+    Comparator<Pair> order =
+        Comparator.comparing((Pair each) -> lopsided(each, least, size))
+            .thenComparing(exposure)
+            .thenComparingLong(each -> Math.max(each.shunnedUntil, now))
+            .thenComparingLong(each -> each.bytes);
+    int most = Math.clamp(members.reconciledOn(floor) / PEERS_PER_PAIR, FEWEST_PAIRS, MOST_PAIRS);
+    Pair best = pairs.stream().filter(usable).min(order).orElse(null);
+    if (pairs.size() < most && (best == null || best.bytes >= PEERS_PER_PAIR * size)) {
+      var opened = new Pair();
+      pairs.add(opened);
+      fill(floor, opened, pairs, holders);
+      return pairs.stream().filter(usable).min(order).orElse(null);
+    }
+    return best;
+  }
+
+  private void fill(String floor, Pair pair, List<Pair> pairs, List<PeerRecord> holders) {
+    for (int vacant = 2 - pair.members.size(); vacant > 0; vacant--) {
+      Member recruit = recruit(floor, pair, pairs, holders);
+      if (recruit != null) {
+        pair.members.add(recruit);
+        recruited.add(recruit.name());
+      }
+    }
+  }
+
+  /** Whether readers know it already, as an earlier leader's depot that still has room. */
+  private boolean veteran(Member member) {
+    Stock stock = stock(member);
+    return stock.outputs > OUTPUTS_OF_VETERAN && stock.bytes < FULL_BYTES / 2;
+  }
+
+  private Stock stock(Member member) {
+    Stock stock = stocks.get(member.name());
+    if (stock == null || loop.now() - stock.countedAt > STOCK_MILLIS) {
+      long[] sizes =
+          table.objectsOf(member.peer, ObjectPurpose.MAP_OUTPUT).map(table::size).toArray();
+      stock = new Stock(sizes.length, Arrays.stream(sizes).sum(), loop.now());
+      stocks.put(member.name(), stock);
+    }
+    return stock;
+  }
+
+  /**
+   * A peer that has had few turns, apart from its partner and from these holders, and on a machine
+   * and a switch with few depots.
+   */
+  private @Nullable Member recruit(
+      String floor, Pair pair, List<Pair> pairs, List<PeerRecord> holders) {
+    var partner = new Spread(pair.members.stream().map(each -> each.peer).toList());
+    holders.forEach(partner::add);
+    var all =
+        new Spread(
+            pairs.stream().flatMap(each -> each.members.stream()).map(each -> each.peer).toList());
+    return members.sample().stream()
+        .filter(each -> each.floor().equals(floor) && all.onPeer(each.peer) == 0)
+        .filter(each -> partner.onMachine(each.peer) == 0 && !spared.test(each))
+        .min(
+            Comparator.comparingLong((Member each) -> given.getLong(each.name()) / FULL_BYTES)
+                .thenComparingInt(each -> partner.onSwitch(each.peer))
+                .thenComparingLong(
+                    each ->
+                        Spread.rank(
+                            veteran(each) ? 0 : 1,
+                            all.onMachine(each.peer),
+                            all.onSwitch(each.peer))))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,182 @@
+package org.deskfarm.core.store.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The peers that are here, arranged so that no question needs a scan of all of them. */
+public final class Members {
+  /** A peer that has only lost its connection is back within this time, so repair waits as long. */
+  public static final long GRACE_MILLIS = 1_000;
+
+  /** On a floor of up to this many, all peers compete for each copy; on a larger, a sample does. */
+  static final int SMALL_FLOOR = 32;
+
+  private static final int SAMPLE = 12;
+
+  private final Loop loop;
+  private final SessionManager sessionManager;
+  private final Map<String, Member> byName = new HashMap<>();
+  private final Map<String, List<Member>> reconciledByFloor = new TreeMap<>();
+
+  private final Map<List<String>, List<Member>> reconciledBySwitch = new HashMap<>();
+
+  /** By peer's number, since every look at an object asks these of each of its holders. */
+  private final List<@Nullable Member> byNumber = new ArrayList<>();
+
+  private final BitSet here = new BitSet();
+  private final BitSet counting = new BitSet();
+  private final LongArrayList graceUntil = new LongArrayList();
+
+  private int reconciledCount;
+
+  public Members(Loop loop, SessionManager sessionManager) {
+    this.loop = loop;
+    this.sessionManager = sessionManager;
+  }
+
+  public @Nullable Member named(String name) {
+    return byName.get(name);
+  }
+
+  public @Nullable Member reconciled(PeerRecord peer) {
+    return counts(peer) ? byNumber.get(peer.number) : null;
+  }
+
+  /** Whether the peer is here and reconciled. */
+  public boolean counts(PeerRecord peer) {
+    return counting.get(peer.number);
+  }
+
+  /** Those of these peers that are here and reconciled. */
+  public List<Member> reconciled(List<PeerRecord> peers) {
+    var found = new ArrayList<Member>(peers.size());
+    for (PeerRecord peer : peers) {
+      Member member = reconciled(peer);
+      if (member != null) {
+        found.add(member);
+      }
+    }
+    return found;
+  }
+
+  public int reconciledCount() {
+    return reconciledCount;
+  }
+
+  int reconciledOn(String floor) {
+    return reconciledByFloor.getOrDefault(floor, List.of()).size();
+  }
+
+  public boolean here(PeerRecord peer) {
+    return here.get(peer.number);
+  }
+
+  /** Whether the peer is here, or left only a moment ago. */
+  public boolean around(PeerRecord peer) {
+    return here(peer)
+        || (peer.number < graceUntil.size() && loop.now() < graceUntil.getLong(peer.number));
+  }
+
+  /** Whether the peer doesn't count yet, but may only be slow to find this leader. */
+  public boolean mayBeArriving(PeerRecord peer) {
+    return !counts(peer) && (here(peer) || !sessionManager.settled());
+  }
+
+  /** Whether there is no reason to think that more copies are about to count. */
+  public boolean complete() {
+    return sessionManager.settled() && reconciledCount == sessionManager.present().size();
+  }
+
+  /** Whether these peers are all on one floor, although another floor has a peer present. */
+  public boolean confined(List<PeerRecord> peers) {
+    if (peers.isEmpty()) {
+      return false;
+    }
+    String floor = peers.getFirst().floor();
+    for (PeerRecord peer : peers) {
+      if (!peer.floor().equals(floor)) {
+        return false;
+      }
+    }
+    return reconciledOn(floor) < reconciledCount;
+  }
+
+  /** Every reconciled peer of a small floor, and a random few of a large one. */
+  List<Member> sample() {
+    var sample = new ArrayList<Member>();
+    reconciledByFloor.values().forEach(floor -> sample.addAll(sample(floor)));
+    return sample;
+  }
+
+  List<Member> sample(String floor) {
+    return sample(reconciledByFloor.getOrDefault(floor, List.of()));
+  }
+
+  /** The same for the switch of this peer. */
+  List<Member> sampleBeside(PeerRecord peer) {
+    return sample(reconciledBySwitch.getOrDefault(Spread.switchOf(peer), List.of()));
+  }
+
+  /** For when a sample has failed. */
+  public List<Member> everyReconciled() {
+    return reconciledByFloor.values().stream().flatMap(List::stream).toList();
+  }
+
+  public void add(Member member) {
+    byName.put(member.name(), member);
+    while (byNumber.size() <= member.peer.number) {
+      byNumber.add(null);
+      graceUntil.add(Long.MIN_VALUE);
+    }
+    byNumber.set(member.peer.number, member);
+    here.set(member.peer.number);
+  }
+
+  public void markReconciled(Member member) {
+    List<Member> floor = reconciledByFloor.computeIfAbsent(member.floor(), _ -> new ArrayList<>());
+    if (!floor.isEmpty()) {
+      // Level with the others, or it would get every new object until it had caught up.
+      member.loads.putAll(any(floor).loads);
+    }
+    floor.add(member);
+    member.switchName = Spread.switchOf(member.peer);
+    reconciledBySwitch.computeIfAbsent(member.switchName, _ -> new ArrayList<>()).add(member);
+    member.reconciled = true;
+    counting.set(member.peer.number);
+    reconciledCount++;
+  }
+
+  public void remove(Member member) {
+    byName.remove(member.name());
+    byNumber.set(member.peer.number, null);
+    here.clear(member.peer.number);
+    counting.clear(member.peer.number);
+    graceUntil.set(member.peer.number, loop.now() + GRACE_MILLIS);
+    if (member.reconciled) {
+      requireNonNull(reconciledByFloor.get(member.floor())).remove(member);
+      requireNonNull(reconciledBySwitch.get(member.switchName)).remove(member);
+      member.reconciled = false;
+      reconciledCount--;
+    }
+  }
+
+  private List<Member> sample(List<Member> all) {
+    return all.size() <= SMALL_FLOOR ? all : Stream.generate(() -> any(all)).limit(SAMPLE).toList();
+  }
+
+  private Member any(List<Member> floor) {
+    return floor.get(loop.random().nextInt(floor.size()));
+  }
+}

@@ -1,0 +1,273 @@
+package org.deskfarm.core.store.placement;
+
+import static org.deskfarm.format.Replication.COPIES;
+import static org.deskfarm.format.wire.Refusal.Reason.FULL;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.Peers;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Placement;
+import org.deskfarm.format.wire.Placements;
+import org.deskfarm.format.wire.Purpose;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the peers that get new copies. */
+public final class Placer {
+  static final int COUNT_LIMIT = 10_000;
+
+  /** A nearly full disk still gets this share of what the emptiest one gets. */
+  private static final double LEAST_WEIGHT = 0.05;
+
+  /** A writer that is refused asks again well within this time. */
+  private static final long REFUSING_MILLIS = 3_000;
+
+  /**
+   * A reader's piece of so large a run repays a connection of its own, so it needs no depots. Such
+   * runs fill the uplinks, so two of the three copies lie on one switch.
+   */
+  private static final long LARGE_RUN_BYTES = 60_000_000;
+
+  /**
+   * A peer may be this far ahead of its floor for the sake of its switch. Beyond that, a switch
+   * with few PCs would take a copy of everything that the others write, and set every job's pace.
+   */
+  private static final long LEAD_BYTES = 500_000_000;
+
+  /** A writer that has failed with so many peers of one floor would fail with the rest too. */
+  private static final int FAILURES_PER_FLOOR = 8;
+
+  private static final int LEAST_LEAD = 2;
+  private static final int MOST_LEAD = 100;
+
+  private final Loop loop;
+  private final Peers peers;
+  private final Members members;
+  public final Depots depots;
+  public final Balance balance;
+  public final Headroom headroom;
+  private String lastRefusal = "";
+  private long refusingUntil = Long.MIN_VALUE;
+
+  public Placer(Loop loop, Catalogue catalogue, Members members, Depots depots) {
+    this.depots = depots;
+    this.loop = loop;
+    peers = catalogue.peers;
+    this.members = members;
+    balance = new Balance(catalogue, members);
+    headroom = new Headroom(loop);
+  }
+
+  public Placements place(Place request, String writerFloor) {
+    if (request.getCount() < 0 || request.getCount() > COUNT_LIMIT) {
+      throw new Refused(INVALID, "one request can place " + COUNT_LIMIT + " objects at most");
+    }
+    List<PeerRecord> holders =
+        request.getHoldersList().stream()
+            .map(peers::named)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    String floor = holders.isEmpty() ? writerFloor : holders.getFirst().floor();
+    var placements = Placements.newBuilder();
+    for (int i = 0; i < request.getCount(); i++) {
+      placements.addPlacements(inPassingOrder(targets(request, holders), floor));
+    }
+    return placements.build();
+  }
+
+  /** Why writes are being refused; empty if none has been lately. */
+  public String writeRefusal() {
+    return loop.now() < refusingUntil ? lastRefusal : "";
+  }
+
+  /**
+   * The eligible peer of the lowest rank, and of those the one that has been given least. Peers
+   * that seem asleep, or take no data, come last.
+   */
+  public @Nullable Member choose(
+      long size, Predicate<Member> eligible, ToLongFunction<Member> rank, Member.Load load) {
+    return choose(size, List.of(), eligible, rank, load);
+  }
+
+  /** The same, with some peers that are sure to be among those that compete. */
+  public @Nullable Member choose(
+      long size,
+      List<Member> nominees,
+      Predicate<Member> eligible,
+      ToLongFunction<Member> rank,
+      Member.Load load) {
+    Predicate<Member> fits = fits(size, eligible);
+    List<Member> candidates = members.sample();
+    candidates.addAll(nominees);
+    Member best = best(candidates, fits, rank, load);
+    return best != null ? best : best(members.everyReconciled(), fits, rank, load);
+  }
+
+  /** Notes that the peer got an object. The less room it has, the longer it waits for the next. */
+  public void charge(Member member, Member.Load load) {
+    long mostFree = members.sample().stream().mapToLong(Member::freeBytes).max().orElse(0);
+    double weight =
+        Math.clamp((double) member.freeBytes() / Math.max(1, mostFree), LEAST_WEIGHT, 1);
+    member.loads.merge(load, 1 / weight, Double::sum);
+  }
+
+  private static Predicate<Member> fits(long size, Predicate<Member> eligible) {
+    return member -> member.freeBytes() > size && member.peer.stays() && eligible.test(member);
+  }
+
+  private List<Member> targets(Place request, List<PeerRecord> holders) {
+    Member.Load load =
+        request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
+    Set<String> avoid = Set.copyOf(request.getAvoidList());
+    Set<String> failing = failingFloors(avoid);
+    var spread = new Spread(holders);
+    var targets = new ArrayList<Member>();
+    boolean largeRun = load == Member.Load.MAP_OUTPUT && request.getSize() >= LARGE_RUN_BYTES;
+    int lead = Math.clamp(LEAD_BYTES / Math.max(1, request.getSize()), LEAST_LEAD, MOST_LEAD);
+    Map<String, Double> usual = new HashMap<>();
+    Predicate<Member> ahead =
+        member ->
+            member.given(load)
+                > lead + usual.computeIfAbsent(member.floor(), floor -> usualLoad(floor, load));
+    boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun || !failing.isEmpty();
+    while (holders.size() + targets.size() < COPIES) {
+      // A run for another floor has no copy yet. Its first holder then stands in for its writer.
+      if (!depotsTried && holders.size() + targets.size() > 0) {
+        depotsTried = true;
+        targets.addAll(
+            depotsFor(
+                request, holders.isEmpty() ? List.of(targets.getFirst().peer) : holders, avoid));
+        continue;
+      }
+      // A file's second copy goes to another floor. Every other copy stays where one is already.
+      boolean wantsNewFloor = load == Member.Load.CHUNKS && spread.floors() < 2;
+      Predicate<Member> rightFloor =
+          request.hasFloor()
+              ? member -> member.floor().equals(request.getFloor())
+              : member -> (spread.onFloor(member.peer) == 0) == wantsNewFloor;
+      Predicate<Member> eligible =
+          member -> spread.onPeer(member.peer) == 0 && !avoid.contains(member.name());
+      boolean beside = largeRun && holders.size() + targets.size() == 1;
+      ToLongFunction<Member> rank =
+          member ->
+              Spread.rank(
+                  spread.onMachine(member.peer),
+                  failing.contains(member.floor()) ? 2 : rightFloor.test(member) ? 0 : 1,
+                  ahead.test(member) ? 1 : 0,
+                  Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
+                  load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
+      List<Member> nominees =
+          beside
+              ? members.sampleBeside(
+                  holders.isEmpty() ? targets.getFirst().peer : holders.getFirst())
+              : List.of();
+      Member target = choose(request.getSize(), nominees, eligible, rank, load);
+      if (target == null) {
+        Refused refusal = refusal(request, avoid);
+        lastRefusal = refusal.toMessage().getMessage();
+        refusingUntil = loop.now() + REFUSING_MILLIS;
+        throw refusal;
+      }
+      charge(target, load);
+      spread.add(target.peer);
+      targets.add(target);
+    }
+    if (largeRun) {
+      holders.forEach(holder -> depots.include(holder.name()));
+      targets.forEach(target -> depots.include(target.name()));
+    }
+    return targets;
+  }
+
+  private Set<String> failingFloors(Set<String> avoid) {
+    Map<String, Integer> failures = new HashMap<>();
+    avoid.stream()
+        .map(peers::named)
+        .filter(Objects::nonNull)
+        .forEach(peer -> failures.merge(peer.floor(), 1, Integer::sum));
+    failures.values().removeIf(count -> count < FAILURES_PER_FLOOR);
+    return failures.keySet();
+  }
+
+  private double usualLoad(String floor, Member.Load load) {
+    double[] loads =
+        members.sample(floor).stream().mapToDouble(each -> each.given(load)).sorted().toArray();
+    return loads[loads.length / 2];
+  }
+
+  private List<Member> depotsFor(Place request, List<PeerRecord> holders, Set<String> avoid) {
+    long now = loop.now();
+    Predicate<Member> willing = member -> !avoid.contains(member.name()) && !member.doubtful(now);
+    String floor = request.hasFloor() ? request.getFloor() : holders.getFirst().floor();
+    return depots.complete(holders, floor, request.getSize(), fits(request.getSize(), willing));
+  }
+
+  private @Nullable Member best(
+      List<Member> candidates,
+      Predicate<Member> fits,
+      ToLongFunction<Member> rank,
+      Member.Load load) {
+    long now = loop.now();
+    Member best = null;
+    long bestRank = Long.MAX_VALUE;
+    double bestLoad = 0;
+    for (Member member : candidates) {
+      if (fits.test(member)) {
+        long memberRank = rank.applyAsLong(member) + (member.doubtful(now) ? 1L << 60 : 0);
+        // The dice keep the same three peers from being chosen together again and again.
+        double given = member.given(load) + loop.random().nextDouble();
+        if (memberRank < bestRank || (memberRank == bestRank && given < bestLoad)) {
+          best = member;
+          bestRank = memberRank;
+          bestLoad = given;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** The writer's floor first, then floor by floor, so that no link is crossed twice. */
+  private static Placement inPassingOrder(List<Member> targets, String writerFloor) {
+    var floors = new ArrayList<>(List.of(writerFloor));
+    targets.forEach(target -> floors.add(target.floor()));
+    targets.sort(Comparator.comparingInt(target -> floors.indexOf(target.floor())));
+    return Placement.newBuilder()
+        .addAllTargets(targets.stream().map(Member::contact).toList())
+        .build();
+  }
+
+  private Refused refusal(Place request, Set<String> avoid) {
+    List<Member> present = members.everyReconciled();
+    long full = present.stream().filter(member -> member.freeBytes() <= request.getSize()).count();
+    long avoided = present.stream().filter(member -> avoid.contains(member.name())).count();
+    boolean forRoom = full > 0 && present.size() >= COPIES;
+    if (forRoom) {
+      headroom.refused(request.getSize(), peers.members() - full < COPIES);
+    }
+    return new Refused(
+        forRoom ? FULL : UNAVAILABLE,
+        "three copies need three peers, but "
+            + present.size()
+            + " of "
+            + peers.members()
+            + " are present"
+            + (full > 0
+                ? "; " + full + " of those have no room for " + request.getSize() + " more bytes"
+                : "")
+            + (avoided > 0 ? "; " + avoided + " of those could not be written to" : ""));
+  }
+}

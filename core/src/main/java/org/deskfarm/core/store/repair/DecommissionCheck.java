@@ -1,0 +1,213 @@
+package org.deskfarm.core.store.repair;
+
+import static org.deskfarm.format.Replication.COPIES;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.format.wire.Reliance;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells an administrator what the store would miss without some peers, going by the other copies
+ * that have been read since the asking began. Each asking has more of them read.
+ */
+public final class DecommissionCheck {
+  /** After this long without an asking, what was read is old news. */
+  private static final long FORGOTTEN_MILLIS = 10_000;
+
+  /** A count takes a look at every object. */
+  private static final long RECOUNT_MILLIS = 5_000;
+
+  /** The other holders of one object, by what has become of their reading. */
+  private static final class Readers {
+    final List<PeerRecord> asked = new ArrayList<>();
+    final List<PeerRecord> sound = new ArrayList<>();
+    final List<PeerRecord> failed = new ArrayList<>();
+  }
+
+  private record Question(boolean drain, List<String> peers) {}
+
+  private static final class Handover {
+    final Long2ObjectMap<Readers> objects = new Long2ObjectOpenHashMap<>();
+    @Nullable TagHandover tags;
+    long askedAt;
+    long lacking;
+    long recountAt = Long.MIN_VALUE;
+  }
+
+  private final Loop loop;
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Members members;
+  private final Locator locator;
+  private final ReplicaVerifier verifier;
+  private final Map<Question, Handover> decommissions = new HashMap<>();
+
+  DecommissionCheck(
+      Loop loop, Catalogue catalogue, Members members, Locator locator, ReplicaVerifier verifier) {
+    this.loop = loop;
+    this.catalogue = catalogue;
+    this.members = members;
+    this.locator = locator;
+    this.verifier = verifier;
+    table = catalogue.objects;
+  }
+
+  void tick() {
+    decommissions.values().removeIf(each -> loop.now() - each.askedAt > FORGOTTEN_MILLIS);
+  }
+
+  /**
+   * For a drain, which needs three sound copies of everything on peers that stay, with any tags.
+   */
+  public Reliance ofDraining(String name, TagReader reader) {
+    PeerRecord peer = catalogue.peers.named(name);
+    Handover handover = handover(true, List.of(name));
+    if (peer == null) {
+      return Reliance.getDefaultInstance();
+    }
+    long wanting = 0;
+    for (long id : table.objectsOf(peer)) {
+      if (table.kind(id) == ObjectPurpose.PARITY) {
+        wanting += servesARebuild(id) ? 1 : 0;
+      } else if (table.holds(id) > 0) {
+        Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
+        List<PeerRecord> staying =
+            table.holders(id).stream()
+                .filter(other -> other.stays() && !other.equals(peer))
+                .toList();
+        if (!read(id, readers, staying, COPIES)) {
+          readers.failed.clear();
+        }
+        wanting += readers.sound.size() < COPIES ? 1 : 0;
+      }
+    }
+    if (wanting == 0 && mayHaveUnlisted(peer)) {
+      wanting = withFewerCopies(COPIES, handover);
+    }
+    if (wanting == 0 && catalogue.rules.atLeast(2)) {
+      if (handover.tags == null) {
+        handover.tags = new TagHandover(table, members, reader, peer);
+      }
+      wanting = handover.tags.left();
+    }
+    return Reliance.newBuilder().setShortOfCopies(wanting).build();
+  }
+
+  /**
+   * For a revocation, which is refused if the peers have every copy of something. Another copy of
+   * each is read first, so that the catalogue no longer lists those that have rotted. A peer that
+   * is absent may have been stolen, and is not kept waiting for that, once it is known to be
+   * absent.
+   */
+  public Reliance ofRevoked(List<String> names) {
+    List<PeerRecord> leaving =
+        names.stream().map(catalogue.peers::named).filter(Objects::nonNull).toList();
+    Handover handover = handover(false, names);
+    Set<String> without = Set.copyOf(names);
+    long unread = leaving.stream().filter(members::mayBeArriving).count();
+    long only = 0;
+    for (Member member : members.reconciled(leaving)) {
+      for (long id : table.objectsOf(member.peer)) {
+        if (table.kind(id) != ObjectPurpose.PARITY && table.holds(id) > 0) {
+          List<PeerRecord> others = table.holders(id);
+          others.removeAll(leaving);
+          Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
+          if (read(id, readers, others, 1)) {
+            unread++;
+          } else if (readers.sound.isEmpty() && restsOnAbsentHolders(id, others, without)) {
+            only++;
+          }
+        }
+      }
+    }
+    if (leaving.stream().anyMatch(this::mayHaveUnlisted)) {
+      only += withFewerCopies(1, handover);
+    }
+    return Reliance.newBuilder().setUnread(unread).setShortOfCopies(only).build();
+  }
+
+  /** Their disks may be gone, so they are no reason to shut out a copy that can be read. */
+  private boolean restsOnAbsentHolders(long id, List<PeerRecord> others, Set<String> without) {
+    return !others.isEmpty()
+        && table.kind(id) != ObjectPurpose.MAP_OUTPUT
+        && !locator.readableWithout(id, without);
+  }
+
+  /**
+   * The catalogue lists neither a lost peer's copies nor those that a peer has set aside, and only
+   * a peer that is present can say that it has none. Any other may have whatever is short of
+   * copies.
+   */
+  private boolean mayHaveUnlisted(PeerRecord peer) {
+    Member present = members.reconciled(peer);
+    return present == null || present.session.disk().getSetAside() > 0;
+  }
+
+  private long withFewerCopies(int copies, Handover handover) {
+    if (loop.now() >= handover.recountAt || handover.lacking == 0) {
+      handover.recountAt = loop.now() + RECOUNT_MILLIS;
+      handover.lacking =
+          IntStream.range(0, table.rows())
+              .mapToLong(table::idAt)
+              .filter(id -> id != 0 && table.copies(id) < copies && table.holds(id) > 0)
+              .filter(
+                  id ->
+                      table.kind(id) != ObjectPurpose.PARITY
+                          && table.kind(id) != ObjectPurpose.MAP_OUTPUT)
+              .count();
+    }
+    return handover.lacking;
+  }
+
+  private Handover handover(boolean drain, List<String> names) {
+    Handover handover =
+        decommissions.computeIfAbsent(new Question(drain, List.copyOf(names)), _ -> new Handover());
+    handover.askedAt = loop.now();
+    return handover;
+  }
+
+  /** Otherwise it is simply built again once its peer has gone. */
+  private boolean servesARebuild(long parity) {
+    return Objects.requireNonNull(table.group(parity))
+        .data()
+        .anyMatch(id -> table.holds(id) > 0 && table.copies(id) == 0 && locator.rebuildable(id));
+  }
+
+  /** Has more of these holders read, if need be. False if there is nothing more to wait for. */
+  private boolean read(long id, Readers readers, List<PeerRecord> holders, int needed) {
+    readers.sound.retainAll(holders);
+    List<PeerRecord> untried = new ArrayList<>(holders);
+    List.of(readers.asked, readers.sound, readers.failed).forEach(untried::removeAll);
+    int more = Math.max(0, needed - readers.sound.size() - readers.asked.size());
+    List<Member> next = verifier.among(untried, more);
+    if (!next.isEmpty() && verifier.haveTime(next)) {
+      for (Member reader : next) {
+        readers.asked.add(reader.peer);
+        verifier.read(
+            id,
+            List.of(reader),
+            sound -> {
+              readers.asked.remove(reader.peer);
+              (sound ? readers.sound : readers.failed).add(reader.peer);
+            });
+      }
+    }
+    return !next.isEmpty() || !readers.asked.isEmpty();
+  }
+}

@@ -1,0 +1,140 @@
+package org.deskfarm.core.store.repair;
+
+import static java.util.Objects.requireNonNull;
+import static org.deskfarm.format.Replication.COPIES;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.deskfarm.core.store.placement.Headroom;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.ParityGroup;
+import org.deskfarm.core.store.state.PeerRecord;
+
+/** Restores a disk's {@link Headroom}, by giving up its extra copies and then its parity. */
+final class Evictor {
+  private static final int PEERS_PER_TICK = 4;
+  private static final int OBJECTS_PER_PEER = 256;
+
+  /** The first report after a deletion was ordered may have been sent before the order came. */
+  private static final int REPORTS_AWAITED = 2;
+
+  private final ObjectTable table;
+  private final Members members;
+  private final Headroom headroom;
+  private final PendingRepairs underway;
+  private final Trimmer trimmer;
+  private final GroupChecks groupChecks;
+  private final Function<Member, Reconciler> reconcilers;
+
+  Evictor(
+      ObjectTable table,
+      Members members,
+      Headroom headroom,
+      PendingRepairs underway,
+      Trimmer trimmer,
+      GroupChecks groupChecks,
+      Function<Member, Reconciler> reconcilers) {
+    this.table = table;
+    this.members = members;
+    this.headroom = headroom;
+    this.underway = underway;
+    this.trimmer = trimmer;
+    this.groupChecks = groupChecks;
+    this.reconcilers = reconcilers;
+  }
+
+  void tick(long now) {
+    members.everyReconciled().stream()
+        .filter(member -> headroom.shortfall(member) > 0 && isKnown(member))
+        .sorted(Comparator.comparingLong(member -> member.evictedAt))
+        .limit(PEERS_PER_TICK)
+        .forEach(member -> evict(member, now));
+  }
+
+  /** Whether its free space reflects what it was last told to give up. */
+  private boolean isKnown(Member member) {
+    return member.evicting == 0
+        && member.reportsSinceEviction >= REPORTS_AWAITED
+        && reconcilers.apply(member).canTrim();
+  }
+
+  private void evict(Member member, long now) {
+    member.evictedAt = now;
+    member.reportsSinceEviction = 0;
+    long shortfall = headroom.shortfall(member);
+    long[] held = table.objectsOf(member.peer);
+    Map<ParityGroup, Boolean> needless = new HashMap<>();
+    for (boolean parity : new boolean[] {false, true}) {
+      for (long id : held) {
+        if (shortfall <= 0 || member.evicting == OBJECTS_PER_PEER) {
+          return;
+        }
+        if (underway.busy(id) || parity != (table.kind(id) == ObjectPurpose.PARITY)) {
+          continue;
+        }
+        List<PeerRecord> keepers =
+            table.holders(id).stream()
+                .filter(peer -> peer.stays() && !peer.equals(member.peer))
+                .toList();
+        if (!parity && suffice(keepers)) {
+          shortfall -= table.size(id);
+          trimmer.trim(member, id, keepers, begin(member, id));
+        } else if (parity
+            && needless.computeIfAbsent(
+                requireNonNull(table.group(id)),
+                group -> needsNoParity(group) && groupChecks.haveRoom(group))) {
+          shortfall -= table.size(id);
+          dropParity(member, id, begin(member, id));
+        }
+      }
+    }
+  }
+
+  private void dropParity(Member member, long id, Runnable done) {
+    ParityGroup group = requireNonNull(table.group(id));
+    groupChecks.check(
+        group,
+        sound -> {
+          if (sound
+              && needsNoParity(group)
+              && member.reconciled
+              && reconcilers.apply(member).canTrim()) {
+            reconcilers.apply(member).dropParity(id, done);
+          } else {
+            done.run();
+          }
+        });
+  }
+
+  /** Whether these copies are enough for the promise, and leave nothing to rescue. */
+  private boolean suffice(List<PeerRecord> keepers) {
+    return keepers.size() >= COPIES && members.reconciled(keepers).size() > 1;
+  }
+
+  /** Parity stays while it is what keeps a chunk safe, or in reach. */
+  private boolean needsNoParity(ParityGroup group) {
+    return group
+        .data()
+        .allMatch(
+            id ->
+                table.holds(id) == 0
+                    || (table.copies(id) >= COPIES && table.anyHolder(id, members::counts)));
+  }
+
+  /** Returns what to run once the eviction is in the log. */
+  private Runnable begin(Member member, long id) {
+    Runnable rested = underway.rest(id);
+    member.evicting++;
+    return () -> {
+      member.evicting--;
+      member.reportsSinceEviction = 0;
+      rested.run();
+    };
+  }
+}

@@ -1,0 +1,277 @@
+package org.deskfarm.core.store.repair;
+
+import static org.deskfarm.format.Replication.COPIES;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.deskfarm.core.store.placement.Balance;
+import org.deskfarm.core.store.placement.Demand;
+import org.deskfarm.core.store.placement.Demands;
+import org.deskfarm.core.store.placement.Health;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Need;
+import org.deskfarm.core.store.state.AvailabilityHistory;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.ParityGroup;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the objects that need something, a bounded number at a time, and queues them. */
+public final class RedundancyMonitor {
+  private static final int LOOKS_PER_TICK = 5_000;
+
+  /** Asking whether parity covers a chunk takes about as long as this many looks. */
+  private static final int LOOKS_PER_GROUP = 8;
+
+  /** The sweep finds what no event points to, such as a repair for which there now is room. */
+  private static final int SWEEP_ROWS_PER_TICK = 1_000;
+
+  /** A large job needs the leader, and leaves repair little of the links anyway. */
+  private static final int SHUFFLING_SLOWDOWN = 5;
+
+  private static final long SWEEP_REST_MILLIS = 1_000;
+
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Members members;
+  private final Locator locator;
+  private final Balance balance;
+  private final RepairQueue queue;
+  private final Demands demands;
+
+  /** The objects of which a client's answer awaits another present copy. */
+  private final LongPredicate awaited;
+
+  private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
+  private final LinkedHashSet<PeerRecord> suspectPeers = new LinkedHashSet<>();
+  private final LinkedHashSet<PeerRecord> justLeft = new LinkedHashSet<>();
+  private final LinkedHashSet<ParityGroup> weakened = new LinkedHashSet<>();
+  private int hour = -1;
+  private double workBeforeThisHour;
+  private boolean jobsDue;
+  private int looks;
+  private int sweepRow;
+  private long sweepAt = Long.MIN_VALUE;
+
+  RedundancyMonitor(
+      Catalogue catalogue,
+      Members members,
+      Locator locator,
+      Balance balance,
+      Demands demands,
+      LongPredicate awaited,
+      RepairQueue queue) {
+    this.awaited = awaited;
+    this.demands = demands;
+    this.catalogue = catalogue;
+    this.members = members;
+    this.locator = locator;
+    this.balance = balance;
+    this.queue = queue;
+    table = catalogue.objects;
+  }
+
+  public void suspect(long id) {
+    suspects.add(id);
+  }
+
+  public void suspect(PeerRecord peer) {
+    suspectPeers.add(peer);
+  }
+
+  /** What is read by day is looked at before the grace is over, and before other suspects. */
+  void left(PeerRecord peer) {
+    justLeft.add(peer);
+  }
+
+  /** These go ahead of all other suspects, of which an exodus brings millions. */
+  void suspectRuns(PeerRecord peer) {
+    table.objectsOf(peer, ObjectPurpose.MAP_OUTPUT).sorted().forEach(suspects::addAndMoveToFirst);
+  }
+
+  void tick(long now, long date, boolean shuffling) {
+    int slowdown = shuffling ? SHUFFLING_SLOWDOWN : 1;
+    jobsDue = jobsDue(date);
+    looks = 0;
+    inspectWhatIsReadByDay(LOOKS_PER_TICK / slowdown / 2);
+    while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
+      suspects.addAll(LongArrayList.wrap(table.objectsOf(suspectPeers.removeFirst())));
+    }
+    for (; looks < LOOKS_PER_TICK / slowdown && !suspects.isEmpty(); looks++) {
+      inspect(suspects.removeFirstLong());
+    }
+    for (int i = 0; i < SWEEP_ROWS_PER_TICK / slowdown && now >= sweepAt; i++) {
+      if (sweepRow < table.rows()) {
+        inspect(table.idAt(sweepRow++));
+      } else {
+        sweepRow = 0;
+        sweepAt = now + SWEEP_REST_MILLIS;
+      }
+    }
+  }
+
+  private void inspectWhatIsReadByDay(int mostLooks) {
+    while (looks < mostLooks && !(weakened.isEmpty() && justLeft.isEmpty())) {
+      if (weakened.isEmpty()) {
+        findWeakened(justLeft.removeFirst());
+      } else {
+        ParityGroup group = weakened.removeFirst();
+        looks += LOOKS_PER_GROUP;
+        // A chunk's own block doesn't count towards its cover.
+        if (table.contains(group.key())
+            && Health.Cover.of(locator.spare(group, 0) - 1, group.width()) != Health.Cover.AMPLE) {
+          group.data().forEach(this::inspect);
+        }
+      }
+    }
+  }
+
+  private void findWeakened(PeerRecord peer) {
+    long[] held = table.objectsOf(peer);
+    looks += 1 + held.length / LOOKS_PER_GROUP;
+    for (long id : held) {
+      if (demands.apartFromJobs(id).byDay()) {
+        ParityGroup group = table.group(id);
+        if (group == null) {
+          inspect(id);
+        } else {
+          weakened.add(group);
+        }
+      }
+    }
+  }
+
+  /** From the hour before a busy one, until half of that hour's usual work has been done. */
+  private boolean jobsDue(long date) {
+    AvailabilityHistory habits = catalogue.habits;
+    double work = habits.work(habits.hourAt(date));
+    if (hour != habits.hourAt(date) || work < workBeforeThisHour) {
+      hour = habits.hourAt(date);
+      workBeforeThisHour = work;
+    }
+    double usual = AvailabilityHistory.oneDayOf(workBeforeThisHour);
+    return habits.busyHour(hour + 1)
+        || (habits.busyHour(hour) && work - workBeforeThisHour <= usual / 2);
+  }
+
+  void inspect(long id) {
+    RepairQueue.Line line = line(id);
+    if (line == null) {
+      queue.remove(id);
+    } else {
+      queue.put(id, line);
+    }
+  }
+
+  /** Where the object belongs in the queue now. Null if it needs nothing. */
+  RepairQueue.@Nullable Line line(long id) {
+    Need need = table.contains(id) ? need(id, demands.of(id)) : null;
+    // A job gains nothing from the protection of its input, so that is not hastened by one.
+    return need == null
+        ? null
+        : queue.line(need, need.protection() ? demands.apartFromJobs(id) : demands.of(id));
+  }
+
+  private @Nullable Need need(long id, Demand demand) {
+    List<PeerRecord> holders = table.holders(id);
+    ObjectPurpose kind = table.kind(id);
+    int present = 0;
+    for (PeerRecord holder : holders) {
+      // In an exodus, a map output's last holder may go within the grace of the one before.
+      present +=
+          (kind == ObjectPurpose.MAP_OUTPUT ? members.here(holder) : members.around(holder))
+              ? 1
+              : 0;
+    }
+    if (kind == ObjectPurpose.PARITY) {
+      if (holders.isEmpty()) {
+        return demand == Demand.TRASH ? null : Need.PARITY;
+      }
+      return present > 1 ? Need.SURPLUS : misplacement(id, demand, holders, present);
+    }
+    if (table.holds(id) == 0) {
+      return null;
+    }
+    if (!holders.stream().allMatch(PeerRecord::stays)) {
+      // A draining peer's copy is a source, and otherwise as good as gone.
+      holders = holders.stream().filter(PeerRecord::stays).toList();
+      present =
+          Math.max(Math.min(present, 1), (int) holders.stream().filter(members::around).count());
+    }
+    boolean committed = kind == ObjectPurpose.PUT || kind == ObjectPurpose.OUTPUT;
+    int wanted = catalogue.holdings.wantedCopies(id);
+    // A surplus is trimmed first, or there might be no room for the copy that a floor lacks.
+    if (committed
+        && present <= wanted + 1
+        && (members.confined(holders) || balance.shortFloor(id, holders) != null)) {
+      wanted = holders.size() + 1;
+    }
+    Health.Cover cover = Health.Cover.AMPLE;
+    if (present == 1
+        || (present == 0 && holders.size() < COPIES)
+        || (present < COPIES && demand.byDay())) {
+      looks += LOOKS_PER_GROUP;
+      cover = locator.cover(id);
+    }
+    if (demand.byDay()
+        && cover != Health.Cover.AMPLE
+        && present == counted(holders, members::around)) {
+      // With so little to fall back on, it can't wait to see whether a holder comes straight back.
+      present = counted(holders, members::here);
+    }
+    Need need = new Health(kind, demand, present, holders.size(), wanted, cover).need(jobsDue);
+    if (need != Need.LAST_COPY && awaited.test(id) && (present > 0 || locator.rebuildable(id))) {
+      return Need.AWAITED_COPY;
+    }
+    if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
+      return Need.LOST_COPY;
+    }
+    if (committed && (need == null || need == Need.EXTRA_COPY) && overdrawn(id, present)) {
+      // Chunks that had each borrowed room, and waited for more, would wait for ever.
+      return Need.SURPLUS;
+    }
+    return need != null || !committed ? need : misplacement(id, demand, holders, present);
+  }
+
+  /** A drain or a purge waits for copies that can be read, and absent holders may take days. */
+  private boolean holdsUpARemoval(long id, int present) {
+    ParityGroup group = table.group(id);
+    boolean needed =
+        (present < COPIES && table.anyHolder(id, holder -> !holder.stays()))
+            || (present == 0 && group != null && catalogue.holdings.groups.isBroken(group));
+    return needed && (present > 0 || locator.rebuildable(id));
+  }
+
+  private static int counted(List<PeerRecord> holders, Predicate<PeerRecord> test) {
+    return (int) holders.stream().filter(test).count();
+  }
+
+  /** Whether the disks are over their limit, and this chunk can give a copy back. */
+  boolean overdrawn(long id, int present) {
+    return present > COPIES
+        && table.copies(id) > catalogue.holdings.wantedCopies(id)
+        && DiskLimit.room(table, id) < 0;
+  }
+
+  /** A copy moves in two steps: another is made, and then it is the surplus. */
+  private @Nullable Need misplacement(
+      long id, Demand demand, List<PeerRecord> holders, int present) {
+    List<PeerRecord> staying = balance.staying(id, holders);
+    if (staying.size() == holders.size() || present == 0) {
+      return null;
+    }
+    int wanted = catalogue.holdings.wantedCopies(id);
+    if (staying.size() < wanted) {
+      return demand == Demand.TRASH ? null : Need.MOVE;
+    }
+    long presentAndStaying = staying.stream().filter(members::around).count();
+    return present > presentAndStaying && present > wanted ? Need.SURPLUS : null;
+  }
+}

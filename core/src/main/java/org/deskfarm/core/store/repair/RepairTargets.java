@@ -1,0 +1,150 @@
+package org.deskfarm.core.store.repair;
+
+import static org.deskfarm.core.store.state.AvailabilityHistory.staysByDay;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.deskfarm.core.store.placement.Balance;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.placement.Spread;
+import org.deskfarm.core.store.state.AvailabilityHistory;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.ParityGroup;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses where a repaired copy or a parity object goes, and which surplus copy is given up. */
+final class RepairTargets {
+  /** Where a group's blocks are, and where those that have been chosen will be. */
+  private final class ParityPlan {
+    private final long length;
+    private final Spread parity;
+    private final Spread all;
+
+    ParityPlan(ParityGroup group, List<PeerRecord> building) {
+      length = group.length;
+      parity = new Spread(building);
+      all = new Spread(building);
+      group.parity().forEach(id -> table.holders(id).forEach(parity::add));
+      group.all().forEach(id -> table.holders(id).forEach(all::add));
+    }
+
+    @Nullable Member next(Predicate<Member> eligible, Predicate<Member> ready) {
+      ToLongFunction<Member> rank =
+          member ->
+              Spread.rank(
+                  parity.onPeer(member.peer),
+                  parity.onFloor(member.peer),
+                  all.onPeer(member.peer),
+                  all.onMachine(member.peer),
+                  staysByDay(member.peer) && !balance.avoided(member) ? 0 : 1,
+                  all.onSwitch(member.peer),
+                  balance.avoided(member) ? 1 : 0,
+                  ready.test(member) ? 0 : 1);
+      Member chosen = placer.choose(length, eligible, rank, Member.Load.PARITY);
+      if (chosen != null) {
+        parity.add(chosen.peer);
+        all.add(chosen.peer);
+      }
+      return chosen;
+    }
+  }
+
+  private final ObjectTable table;
+  private final Locator locator;
+  private final Placer placer;
+  private final Balance balance;
+
+  RepairTargets(ObjectTable table, Locator locator, Placer placer) {
+    this.table = table;
+    this.locator = locator;
+    this.placer = placer;
+    balance = placer.balance;
+  }
+
+  /**
+   * A copy that is wanted {@code nearby}, and any map output, stays on a floor that has a source.
+   * Other copies even out two floors, or those that have one already, and one of them lies on a
+   * peer that stays by day. Of peers that are equally good, one that is ready is taken.
+   */
+  @Nullable Member forCopy(
+      long id, boolean nearby, Predicate<Member> eligible, Predicate<Member> ready) {
+    boolean mapOutput = table.kind(id) == ObjectPurpose.MAP_OUTPUT;
+    var holders = new Spread(table.holders(id));
+    var staying = new Spread(balance.staying(id, table.holders(id)));
+    List<Member> present = locator.present(id);
+    var sources = new Spread(present.stream().map(member -> member.peer).toList());
+    boolean coveredByDay = table.anyHolder(id, AvailabilityHistory::staysByDay);
+    boolean enoughFloors = staying.floors() > 1 && table.kind(id) != ObjectPurpose.CODE;
+    ToIntFunction<PeerRecord> floorCost =
+        nearby || mapOutput
+            ? peer -> sources.onFloor(peer) > 0 ? 0 : 1
+            : peer ->
+                enoughFloors && staying.onFloor(peer) == 0
+                    ? ObjectTable.MAX_HOLDERS
+                    : staying.onFloor(peer);
+    return placer.choose(
+        table.size(id),
+        mapOutput && !present.isEmpty()
+            ? placer.depots.some(present.getFirst().floor())
+            : List.of(),
+        member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
+        member ->
+            Spread.rank(
+                holders.onMachine(member.peer),
+                floorCost.applyAsInt(member.peer),
+                holders.onSwitch(member.peer),
+                mapOutput && !placer.depots.includes(member) ? 1 : 0,
+                mapOutput
+                    ? 0
+                    : balance.avoided(member) ? 2 : coveredByDay || staysByDay(member.peer) ? 0 : 1,
+                ready.test(member) ? 0 : 1),
+        Member.Load.of(table.kind(id)));
+  }
+
+  /**
+   * A group's parity goes to different peers, half on each floor so that either can rebuild alone,
+   * away from its chunks so that they don't fail together, and if it can to peers that stay by day.
+   */
+  @Nullable Member forParity(
+      ParityGroup group,
+      List<PeerRecord> building,
+      Predicate<Member> eligible,
+      Predicate<Member> ready) {
+    return new ParityPlan(group, building).next(eligible, ready);
+  }
+
+  /** Peers for up to this many more parity objects of a group, chosen in the same way. */
+  List<Member> forParity(
+      ParityGroup group, List<PeerRecord> building, int count, Predicate<Member> eligible) {
+    var plan = new ParityPlan(group, building);
+    return Stream.generate(() -> plan.next(eligible, _ -> true))
+        .limit(count)
+        .takeWhile(Objects::nonNull)
+        .toList();
+  }
+
+  /** A misplaced copy; or else the one with most in common with the others, on the fullest disk. */
+  Member toTrim(long id, List<Member> present) {
+    var spread = new Spread(present.stream().map(member -> member.peer).toList());
+    Comparator<Member> crowding =
+        Comparator.comparingLong(
+            member ->
+                Spread.rank(
+                    balance.misplaced(id, member.peer) ? 1 : 0,
+                    spread.onFloor(member.peer),
+                    spread.onMachine(member.peer),
+                    spread.onSwitch(member.peer),
+                    staysByDay(member.peer) ? 0 : 1));
+    return Collections.max(present, crowding.thenComparingLong(member -> -member.freeBytes()));
+  }
+}

@@ -1,0 +1,489 @@
+package org.deskfarm.core.store.repair;
+
+import static java.util.Objects.requireNonNull;
+import static org.deskfarm.format.Replication.COPIES;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.store.placement.Demand;
+import org.deskfarm.core.store.placement.Demands;
+import org.deskfarm.core.store.placement.Health;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Need;
+import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.ParityGroup;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Works through the repair queue: orders copies, rebuilds and parity, and trims the surplus. */
+public final class Repairer {
+  /** Last copies have a share of each link to themselves, so nothing else can hold them up. */
+  private static final double URGENT_SHARE = 0.3;
+
+  private static final double SHUFFLING_SHARE = 0.2;
+  private static final double IDLE_SHARE = 0.5;
+
+  /** Of what the trunk carries, if that is less than is stated. */
+  private static final double MOST_OF_TRUNK = 0.9;
+
+  /** One more for a last copy. */
+  private static final int ACQUIRES_PER_PEER = 3;
+
+  /** Copies are moved once no job has run for this long. */
+  private static final long LULL_MILLIS = 5_000;
+
+  /** A put's protection waits for jobs this long at most, and only if there is much of it to do. */
+  static final long YIELD_MILLIS = 30_000;
+
+  private static final int QUICKLY_PROTECTED_PER_PEER = 4;
+
+  /**
+   * While most peers are away, as on a working morning, nearly everything is down to a last copy.
+   * Then only this much for each present peer is rescued, of what is not in demand.
+   */
+  static final long MOSTLY_AWAY_BYTES_PER_PEER = 1_000_000_000;
+
+  /** For each line in one pass: how many objects are tried, and how many may have to wait. */
+  private static final int TRIES = 256;
+
+  private static final int WAITS = 24;
+
+  private static final int EARLY_PASSES_PER_TICK = 8;
+
+  private enum Outcome {
+    STARTED,
+    MUST_WAIT,
+    NOT_POSSIBLE
+  }
+
+  private final Loop loop;
+  private final Catalogue catalogue;
+  private final ObjectTable table;
+  private final Members members;
+  private final Locator locator;
+  private final Placer placer;
+  private final RepairTargets targets;
+  private final Function<Member, Reconciler> reconcilers;
+  private final RepairQueue queue = new RepairQueue();
+  public final RedundancyMonitor monitor;
+  private final Budget urgentBudget = new Budget();
+  private final Budget routineBudget = new Budget();
+  public final PendingRepairs underway;
+  public final ReplicaVerifier verifier;
+  public final SealChecks seals;
+  private final CopyAudit audit;
+  public final Trimmer trimmer;
+  public final Regrouper regrouper;
+  public final DecommissionCheck decommissions;
+  private final Evictor evictor;
+  private final Demands demands;
+  private final DiskLimit diskLimit;
+  private boolean anySpareRoom;
+  private int earlyPasses;
+  private long rescuedWhileMostlyAway;
+  private boolean shuffling;
+  private long shuffledAt;
+  private long lullAt;
+
+  public Repairer(
+      Loop loop,
+      Catalogue catalogue,
+      Members members,
+      Locator locator,
+      Placer placer,
+      Demands demands,
+      LongPredicate awaited,
+      Function<Member, Reconciler> reconcilers) {
+    this.demands = demands;
+    this.loop = loop;
+    this.catalogue = catalogue;
+    this.members = members;
+    this.locator = locator;
+    this.placer = placer;
+    this.reconcilers = reconcilers;
+    table = catalogue.objects;
+    targets = new RepairTargets(table, locator, placer);
+    monitor =
+        new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, awaited, queue);
+    underway = new PendingRepairs(loop, table, monitor);
+    diskLimit = new DiskLimit(catalogue, members, demands, underway);
+    seals = new SealChecks(catalogue, locator);
+    verifier = new ReplicaVerifier(loop, table, members, seals::orderOnceFound);
+    audit = new CopyAudit(loop, table, members, verifier);
+    trimmer = new Trimmer(catalogue, verifier, reconcilers);
+    var groupChecks = new GroupChecks(table, verifier);
+    regrouper = new Regrouper(catalogue, groupChecks);
+    decommissions = new DecommissionCheck(loop, catalogue, members, locator, verifier);
+    evictor =
+        new Evictor(table, members, placer.headroom, underway, trimmer, groupChecks, reconcilers);
+    shuffledAt = loop.now();
+    lullAt = shuffledAt;
+  }
+
+  public void shuffling(boolean value) {
+    if (shuffling) {
+      shuffledAt = loop.now();
+    }
+    if (shuffling && !value) {
+      demands.jobEnded();
+    }
+    shuffling = value;
+    verifier.shuffling = value;
+  }
+
+  public void trunkCarries(double bytesPerSecond) {
+    urgentBudget.trunkBitsPerSecond = Byte.SIZE * bytesPerSecond;
+    routineBudget.trunkBitsPerSecond = Byte.SIZE * bytesPerSecond;
+  }
+
+  public void left(PeerRecord peer) {
+    if (shuffling) {
+      monitor.suspectRuns(peer);
+    }
+    monitor.left(peer);
+    loop.after(Members.GRACE_MILLIS, () -> monitor.suspect(peer));
+  }
+
+  public int backlog() {
+    return queue.size() + underway.size();
+  }
+
+  public void tick() {
+    long now = loop.now();
+    if (!shuffling && now - shuffledAt >= LULL_MILLIS) {
+      lullAt = now;
+    }
+    if (!mostlyAway()) {
+      rescuedWhileMostlyAway = 0;
+    }
+    underway.giveUpOnHopeless();
+    verifier.giveUpOnHopeless();
+    evictor.tick(now);
+    regrouper.tick();
+    decommissions.tick();
+    anySpareRoom =
+        members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
+    demands.tick(now);
+    monitor.tick(now, loop.wallClock(), shuffling);
+    earlyPasses = 0;
+    pass();
+    seals.tick();
+    if (!shuffling) {
+      audit.tick();
+    }
+  }
+
+  /** For a peer that has finished its orders before the next tick. */
+  public void passEarly() {
+    if (earlyPasses++ < EARLY_PASSES_PER_TICK) {
+      pass();
+    }
+  }
+
+  /** Starts whatever can be started. */
+  private void pass() {
+    for (RepairQueue.Line line : queue.lines()) {
+      if (line.size() == 0 || yields(line) || (line.need.optional() && !anySpareRoom)) {
+        continue;
+      }
+      int waits = 0;
+      for (int tries = Math.min(TRIES, line.size()); tries > 0 && waits < WAITS; tries--) {
+        long id = queue.take(line);
+        if (underway.busy(id)) {
+          continue;
+        }
+        if (!line.equals(monitor.line(id))) {
+          monitor.inspect(id);
+        } else if ((line.need == Need.SURPLUS ? trim(id) : acquire(id, line.need, line.demand))
+            == Outcome.MUST_WAIT) {
+          queue.put(id, line);
+          waits++;
+        }
+      }
+    }
+  }
+
+  /** That is a job's own work, so it is neither queued nor held to repair's share of the links. */
+  public boolean restore(long id) {
+    if (!table.contains(id) || !locator.rebuildable(id)) {
+      return false;
+    } else if (underway.busy(id)) {
+      return true;
+    }
+    Member target =
+        targets.forCopy(
+            id,
+            true,
+            member -> mayTake(member, id, Need.LAST_COPY),
+            member -> member.acquiring == 0);
+    if (target != null) {
+      var repairTask = new RepairTask(table, locator, id, target);
+      repairTask.order(1);
+      underway.started(repairTask, true, 0);
+    }
+    return target != null;
+  }
+
+  /** Whether more of what is not in demand may be rescued now. */
+  public boolean mayRescueUnwanted() {
+    return !mostlyAway()
+        || rescuedWhileMostlyAway < MOSTLY_AWAY_BYTES_PER_PEER * members.reconciledCount();
+  }
+
+  /** For an object outside the catalogue. Gives the time that it must take, unless it must wait. */
+  public OptionalDouble bookRescue(Budget.Flow flow) {
+    if (!routineBudget.allows(List.of(flow), loop.now())) {
+      return OptionalDouble.empty();
+    }
+    rescuedWhileMostlyAway += mostlyAway() ? flow.bytes() : 0;
+    return OptionalDouble.of(routineBudget.book(List.of(flow), true, routineShare(), loop.now()));
+  }
+
+  public void discarded(long id) {
+    queue.remove(id);
+    underway.forgetFailures(id);
+  }
+
+  private Outcome acquire(long id, Need need, Demand demand) {
+    boolean parity = table.kind(id) == ObjectPurpose.PARITY;
+    boolean required =
+        !parity && table.holders(id).stream().filter(PeerRecord::stays).count() < COPIES;
+    boolean rescue = !required && need.repair();
+    boolean unwanted = demand == Demand.STORED || demand == Demand.TRASH;
+    boolean rationed = rescue && mostlyAway() && (unwanted || need == Need.COVERED_LAST_COPY);
+    if ((!required && !diskLimit.allowsCopy(id, need, demand))
+        || (need == Need.THIN_COVER && rebuildsSuffice(id))
+        || (rationed && !mayRescueUnwanted())) {
+      return Outcome.NOT_POSSIBLE;
+    }
+    // The trash needs no second floor, and its third copies would take the trunk from what does.
+    Member target = target(id, need, rescue || demand == Demand.TRASH);
+    if (target == null) {
+      underway.forgetFailures(id);
+      return Outcome.NOT_POSSIBLE;
+    }
+    if (!ready(target, need)) {
+      return Outcome.MUST_WAIT;
+    }
+    Outcome outcome = order(id, need, target);
+    if (outcome == Outcome.STARTED && rationed) {
+      rescuedWhileMostlyAway += table.size(id);
+    }
+    return outcome;
+  }
+
+  /** A rebuild reads a whole group, so no more are made than it takes to firm up its cover. */
+  private boolean rebuildsSuffice(long id) {
+    ParityGroup group = table.group(id);
+    if (group == null || !locator.present(id).isEmpty()) {
+      return false;
+    }
+    long coming =
+        group.data().filter(each -> underway.busy(each) && locator.present(each).isEmpty()).count();
+    return Health.Cover.of(locator.spare(group, id) + (int) coming, group.width())
+        != Health.Cover.BARE;
+  }
+
+  private @Nullable Member target(long id, Need need, boolean nearby) {
+    Predicate<Member> eligible = member -> mayTake(member, id, need);
+    if (need == Need.MOVE) {
+      eligible =
+          eligible
+              .and(placer.balance::welcomes)
+              .and(
+                  other ->
+                      !table.heldBy(id, other.peer) && !placer.balance.hasItsShare(id, other.peer));
+    }
+    Predicate<Member> ready = member -> ready(member, need);
+    if (table.kind(id) != ObjectPurpose.PARITY) {
+      if (need.protection() && table.copies(id) >= catalogue.holdings.wantedCopies(id)) {
+        // It has enough copies, but too many of them are on one floor.
+        eligible = eligible.and(onAFloorThatLacks(id, table.holders(id)));
+      }
+      List<PeerRecord> staying = placer.balance.staying(id, table.holders(id));
+      if (need == Need.MOVE && members.confined(staying)) {
+        // Or its floor would be given another copy as soon as this one had left.
+        eligible = eligible.and(onAFloorThatLacks(id, staying));
+      }
+      if (need.protection()) {
+        // An extra copy waits for the peer whose turn it is: even counts matter more than haste.
+        // But of the floors that lack it alike, it goes to one whose link is free.
+        ready = members.confined(staying) ? this::linkIsFree : _ -> true;
+      }
+      return targets.forCopy(id, nearby, eligible, ready);
+    }
+    ParityGroup group = requireNonNull(table.group(id));
+    return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
+  }
+
+  private boolean linkIsFree(Member member) {
+    return routineBudget.canEnter(member.floor(), loop.now())
+        || urgentBudget.canEnter(member.floor(), loop.now());
+  }
+
+  private Predicate<Member> onAFloorThatLacks(long id, List<PeerRecord> holders) {
+    if (members.confined(holders)) {
+      return member -> !member.floor().equals(holders.getFirst().floor());
+    }
+    String floor = placer.balance.shortFloor(id, holders);
+    // One at a time, or a disk could go from welcome to crowded, and have them moved back.
+    return member ->
+        member.floor().equals(floor) && member.acquiring == 0 && placer.balance.welcomes(member);
+  }
+
+  /** Only repair is worth trying on a peer that keeps failing, and then as the last choice. */
+  private boolean mayTake(Member member, long id, Need need) {
+    return (need.repair() || !member.doubtful(loop.now()))
+        && (!need.optional() || placer.headroom.hasSpare(member, table.size(id)))
+        && !underway.failedAt(id, member)
+        && reconcilers.apply(member).canAcquire(id);
+  }
+
+  private Outcome order(long id, Need need, Member target) {
+    var repairTask = new RepairTask(table, locator, id, target);
+    List<Budget.Flow> reads = repairTask.flows();
+    // Its last holder has just gone, and a reader can rebuild it at the same cost if need be.
+    boolean tooLate = need == Need.COVERED_LAST_COPY && !repairTask.terms.isEmpty();
+    if (reads.isEmpty() || tooLate) {
+      return Outcome.NOT_POSSIBLE;
+    }
+    long now = loop.now();
+    if (awaitsNearerCopies(repairTask, need)) {
+      return Outcome.MUST_WAIT;
+    }
+    boolean urgent =
+        need.urgent() || (mayBorrowUrgentShare(need, reads) && !routineBudget.allows(reads, now));
+    Budget budget = urgent ? urgentBudget : routineBudget;
+    if (!budget.allows(reads, now)) {
+      return Outcome.MUST_WAIT;
+    }
+    if (repairTask.buildsParity()) {
+      addDeliveries(repairTask, need);
+    }
+    double share = !urgent ? routineShare() : need.urgent() ? URGENT_SHARE : borrowedShare(target);
+    double millis = budget.book(repairTask.flows(), repairTask.deliveries.isEmpty(), share, now);
+    repairTask.order(millis);
+    underway.started(repairTask, need.repair(), (long) millis);
+    placer.charge(target, Member.Load.of(table.kind(id)));
+    return Outcome.STARTED;
+  }
+
+  private double routineShare() {
+    return shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
+  }
+
+  /** While that share is idle, and one order at a time, for protection that has to cross floors. */
+  private boolean mayBorrowUrgentShare(Need need, List<Budget.Flow> reads) {
+    return !shuffling
+        && need.protection()
+        && reads.stream().anyMatch(read -> !read.from().floor().equals(read.to().floor()))
+        && queue.lines().stream().noneMatch(line -> line.need.urgent() && line.size() > 0);
+  }
+
+  /** With the idle share, it makes up both shares of the trunk's stated speed. */
+  private double borrowedShare(Member target) {
+    double both = (IDLE_SHARE + URGENT_SHARE) * urgentBudget.statedOverBooked(target);
+    return Math.min(both, MOST_OF_TRUNK) - IDLE_SHARE;
+  }
+
+  /** A peer that reads a whole group builds all the parity that its floor is to have of it. */
+  private void addDeliveries(RepairTask repairTask, Need need) {
+    ParityGroup group = requireNonNull(table.group(repairTask.id));
+    long[] unbuilt =
+        group
+            .parity()
+            .filter(id -> id != repairTask.id && table.copies(id) == 0 && !underway.busy(id))
+            .toArray();
+    var building = new ArrayList<>(underway.targets(group.parity()));
+    building.add(repairTask.target.peer);
+    List<Member> chosen =
+        targets.forParity(
+            group,
+            building,
+            unbuilt.length,
+            member ->
+                !member.doubtful(loop.now()) && placer.headroom.hasSpare(member, group.length));
+    long sharing =
+        1 + chosen.stream().filter(to -> to.floor().equals(repairTask.target.floor())).count();
+    if (routineBudget.quickerApart(repairTask.flows(), sharing)) {
+      return;
+    }
+    for (int i = 0; i < chosen.size(); i++) {
+      Member to = chosen.get(i);
+      if (to.floor().equals(repairTask.target.floor())
+          && !to.equals(repairTask.target)
+          && mayTake(to, unbuilt[i], need)) {
+        repairTask.deliveries.put(unbuilt[i], to);
+        placer.charge(to, Member.Load.PARITY);
+      }
+    }
+  }
+
+  /** Parity doesn't read across floors what is about to be copied to its own floor anyway. */
+  private boolean awaitsNearerCopies(RepairTask repairTask, Need need) {
+    return need.protection()
+        && repairTask.terms.stream()
+            .filter(term -> !term.holders().getFirst().floor().equals(repairTask.target.floor()))
+            .anyMatch(
+                term -> queue.contains(term.id(), Need.EXTRA_COPY) || underway.busy(term.id()));
+  }
+
+  private Outcome trim(long id) {
+    var keepers = new ArrayList<>(locator.present(id));
+    keepers.removeIf(keeper -> !keeper.peer.stays());
+    if (keepers.size() <= catalogue.holdings.wantedCopies(id)
+        && !monitor.overdrawn(id, keepers.size())) {
+      return Outcome.NOT_POSSIBLE;
+    }
+    Member surplus = targets.toTrim(id, keepers);
+    keepers.remove(surplus);
+    List<PeerRecord> others = keepers.stream().map(keeper -> keeper.peer).toList();
+    if (!reconcilers.apply(surplus).canTrim() || !trimmer.hasTime(others)) {
+      return Outcome.MUST_WAIT;
+    }
+    trimmer.trim(surplus, id, others, underway.rest(id));
+    return Outcome.STARTED;
+  }
+
+  private boolean ready(Member target, Need need) {
+    return target.acquiring < ACQUIRES_PER_PEER + (need.urgent() ? 1 : 0)
+        && (need.urgent() ? urgentBudget : routineBudget).canReceive(target, loop.now());
+  }
+
+  private boolean mostlyAway() {
+    return members.reconciledCount() * 2 < catalogue.peers.members();
+  }
+
+  /** Whether this line has to wait for the running jobs. */
+  private boolean yields(RepairQueue.Line line) {
+    long sinceLull = loop.now() - lullAt;
+    return switch (line.need) {
+      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, AWAITED_COPY, LOST_COPY, SURPLUS -> false;
+      case COVERED_LAST_COPY -> shuffling;
+      case EXTRA_COPY, PARITY ->
+          line.demand != Demand.RESULT
+              && shuffling
+              && sinceLull < YIELD_MILLIS
+              && protectionCanWait();
+      case MOVE -> sinceLull > 0 || mostlyAway();
+    };
+  }
+
+  /** A job that follows a large put has the disks to itself, until an absence shows a risk. */
+  private boolean protectionCanWait() {
+    int peers = catalogue.peers.members();
+    return members.reconciledCount() >= peers
+        && queue.size(Need.EXTRA_COPY) + queue.size(Need.PARITY)
+            > QUICKLY_PROTECTED_PER_PEER * peers;
+  }
+}

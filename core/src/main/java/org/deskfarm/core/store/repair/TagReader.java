@@ -1,0 +1,112 @@
+package org.deskfarm.core.store.repair;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Recorder;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.format.wire.ObjectList;
+import org.deskfarm.format.wire.SealedTag;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.TagOrder;
+import org.deskfarm.format.wire.TagPage;
+
+/** Fetches tags from a holder. The leader can't open them, but can tell which history made them. */
+public final class TagReader {
+  /** As for a keeper: a disk that takes longer than this over one batch of tags is failing. */
+  public static final long STUCK_MILLIS = 10_000;
+
+  static final int OBJECTS_PER_PAGE = 5_000;
+
+  private record Question(
+      Member holder, LongList objects, long askedAt, Consumer<TagPage> answered, Runnable failed) {}
+
+  private final Catalogue catalogue;
+  private final Recorder recorder;
+  private final List<Question> questions = new ArrayList<>();
+
+  public TagReader(Catalogue catalogue, Recorder recorder) {
+    this.catalogue = catalogue;
+    this.recorder = recorder;
+  }
+
+  /** The page covers at least the first of the objects. */
+  public void read(Member holder, LongList objects, Consumer<TagPage> answered, Runnable failed) {
+    LongList asked = objects.subList(0, Math.min(objects.size(), OBJECTS_PER_PAGE));
+    questions.add(new Question(holder, asked, recorder.loop().now(), answered, failed));
+    var read = ObjectList.newBuilder().addAllObjects(asked);
+    holder.order(TagOrder.newBuilder().setRead(read));
+  }
+
+  /**
+   * For objects that no name refers to. Seats that were put back to a backup go on to close leases
+   * under which files had been committed, so a tag of a lost history outweighs a closed lease. Such
+   * objects are logged as doubted, and {@code own} is given the others, if the holder answers. A
+   * catalogue from before the office had tags must first rise to their feature level.
+   */
+  public void screen(Member holder, LongList objects, Consumer<LongList> own, Runnable doubted) {
+    boolean levelLags = !catalogue.rules.atLeast(2) && holder.session.disk().getTagsDigest() != 0;
+    if (objects.isEmpty() || levelLags) {
+      return;
+    } else if (!catalogue.rules.atLeast(2) || !holder.session.disk().hasTagsDigest()) {
+      own.accept(objects);
+      return;
+    }
+    read(
+        holder,
+        objects,
+        page -> {
+          var foreign = LongOpenHashSet.toSet(foreignIn(page));
+          if (!foreign.isEmpty()) {
+            var list = ObjectList.newBuilder();
+            foreign.longStream().sorted().forEach(list::addObjects);
+            recorder.append(StoreRecord.newBuilder().setDoubted(list), doubted);
+          }
+          var rest = new LongArrayList(page.getObjectsList());
+          rest.removeAll(foreign);
+          if (page.getUnsure()) {
+            rest.retainAll(LongOpenHashSet.toSet(tagsIn(page).mapToLong(SealedTag::getObject)));
+          }
+          own.accept(rest);
+          screen(holder, objects.subList(page.getObjectsCount(), objects.size()), own, doubted);
+        },
+        () -> {});
+  }
+
+  public void heard(Member holder, TagPage page) {
+    int count = page.getObjectsCount();
+    questions.stream()
+        .filter(asked -> asked.holder.equals(holder) && count > 0 && count <= asked.objects.size())
+        .filter(asked -> page.getObjectsList().equals(asked.objects.subList(0, count)))
+        .findFirst()
+        .ifPresent(
+            asked -> {
+              questions.remove(asked);
+              asked.answered.accept(page);
+            });
+  }
+
+  public void tick() {
+    while (!questions.isEmpty()
+        && recorder.loop().now() - questions.getFirst().askedAt > STUCK_MILLIS) {
+      questions.removeFirst().failed.run();
+    }
+  }
+
+  static Stream<SealedTag> tagsIn(TagPage page) {
+    return page.getBatchesList().stream().flatMap(batch -> batch.getTagsList().stream());
+  }
+
+  private LongStream foreignIn(TagPage page) {
+    return tagsIn(page)
+        .filter(tag -> catalogue.holdings.eras.isForeign(tag.getEra()))
+        .mapToLong(SealedTag::getObject)
+        .filter(id -> !catalogue.leases.isSettled(id) && !catalogue.holdings.isCommitted(id));
+  }
+}

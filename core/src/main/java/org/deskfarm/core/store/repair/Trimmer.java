@@ -1,0 +1,66 @@
+package org.deskfarm.core.store.repair;
+
+import static org.deskfarm.format.Replication.COPIES;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.function.Function;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.PeerRecord;
+
+/** Gives up a copy, once other holders have read theirs through and found them sound. */
+public final class Trimmer {
+  private final Catalogue catalogue;
+  private final ReplicaVerifier verifier;
+  private final Function<Member, Reconciler> reconcilers;
+
+  Trimmer(Catalogue catalogue, ReplicaVerifier verifier, Function<Member, Reconciler> reconcilers) {
+    this.catalogue = catalogue;
+    this.verifier = verifier;
+    this.reconcilers = reconcilers;
+  }
+
+  /** Whether the leader and these keepers' disks have time for a trim that can wait. */
+  boolean hasTime(List<PeerRecord> keepers) {
+    return verifier.haveTime(verifier.among(keepers, COPIES));
+  }
+
+  /**
+   * Three keepers read, or all that are present. {@code done} runs once the copy is trimmed, or is
+   * not to be.
+   */
+  void trim(Member holder, long id, List<PeerRecord> keepers, Runnable done) {
+    verifier.read(
+        id,
+        verifier.among(keepers, COPIES),
+        sound -> {
+          if (sound && holder.reconciled && reconcilers.apply(holder).canTrim()) {
+            reconcilers.apply(holder).trim(id, keepers, done);
+          } else {
+            done.run();
+          }
+        });
+  }
+
+  /** A copy that failed its check may yet be the only one that can be read, so it goes last. */
+  public void considerSetAside(Member holder, long id) {
+    Reconciler reconciler = reconcilers.apply(holder);
+    if (!catalogue.objects.contains(id) && catalogue.leases.excludes(id)) {
+      reconciler.deleteSetAsideUnlessDoubted(id);
+    } else if (catalogue.objects.contains(id)) {
+      int needed = catalogue.holdings.fewestCopies(id);
+      List<Member> readers = verifier.among(catalogue.objects.holders(id), needed);
+      if (readers.size() == needed && verifier.haveTime(readers)) {
+        verifier.read(
+            id,
+            readers,
+            sound -> {
+              if (sound && holder.reconciled) {
+                reconciler.deleteSetAside(LongList.of(id));
+              }
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,425 @@
+package org.deskfarm.core.store.state;
+
+import static org.deskfarm.format.Replication.COPIES;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.quorum.log.Rules;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.ClockFact;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Reservation;
+import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.format.wire.TimePassed;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated half of the store: peers, objects and their holders, names, puts and trash. */
+public final class Catalogue implements JobStorage {
+  public final Rules rules = new Rules();
+  public final StoreClock clock = new StoreClock();
+  public final Leases leases = new Leases();
+  public final Peers peers = new Peers(clock);
+  public final AvailabilityHistory habits = new AvailabilityHistory(clock, peers);
+  public final ObjectTable objects = new ObjectTable(peers);
+  public final ObjectLifecycle holdings = new ObjectLifecycle(objects, peers, leases, rules);
+  private final FrozenInputs inputs = new FrozenInputs(holdings);
+  private final Trash trash = new Trash(rules, clock, holdings, inputs);
+  public final Namespace names = new Namespace(rules, clock, trash);
+  private final Outputs outputs = new Outputs(clock, objects, holdings, names);
+  private final KeptStates states = new KeptStates(clock, objects, holdings, names);
+  private final CodeShelf code = new CodeShelf(clock, objects, holdings);
+  public final Puts puts = new Puts(rules, clock, leases, objects, holdings, names, code);
+
+  private LongSupplier footprintBesides = () -> 0;
+
+  public static Catalogue restore(List<ByteString> snapshot) {
+    var in = new Snapshot.Reader(snapshot);
+    var catalogue = new Catalogue();
+    ClockFact clock = in.next().getClock();
+    catalogue.clock.elapsed = clock.getElapsed();
+    catalogue.clock.date = clock.getDate();
+    catalogue.leases.load(in);
+    catalogue.peers.load(in);
+    catalogue.habits.load(in);
+    catalogue.holdings.load(in);
+    catalogue.names.load(in);
+    catalogue.states.index();
+    catalogue.inputs.load(in);
+    catalogue.code.load(in);
+    catalogue.puts.load(in);
+    return catalogue;
+  }
+
+  /** Catalogues that have applied the same records give equal bytes. */
+  public List<ByteString> snapshot() {
+    var out = new Snapshot.Writer();
+    var times = ClockFact.newBuilder().setElapsed(clock.elapsed).setDate(clock.date);
+    out.add(StoreFact.newBuilder().setClock(times));
+    leases.save(out);
+    peers.save(out);
+    habits.save(out);
+    holdings.save(out);
+    names.save(out);
+    inputs.save(out);
+    code.save(out);
+    puts.save(out);
+    return out.finish();
+  }
+
+  /**
+   * Starts a new history from an old copy. Every lease ends, and objects that the lost history may
+   * have committed are never taken for garbage.
+   */
+  public void recovered(RandomGenerator random) {
+    leases.recovered(random);
+    holdings.recovered();
+    trash.hold();
+    holdings.eras.newEdition(random.nextLong());
+  }
+
+  public Departures departures() {
+    return new Departures(this);
+  }
+
+  /** The stored size of one copy of everything but parity. */
+  public long dataBytes() {
+    return objects.dataBytes();
+  }
+
+  /** Changes whenever an object or a copy comes or goes. */
+  public long summary() {
+    // Earlier releases leave the ids out, and their summaries are compared with this one.
+    long ids = rules.atLeast(2) ? objects.totalDigest() : 0;
+    return ObjectIds.hash(objects.dataBytes()) + 31 * objects.storedBytes() + objects.count() + ids;
+  }
+
+  /** About how much memory a seat needs for all this. */
+  public long footprint() {
+    return Footprint.RESERVE
+        + (long) objects.rows() * Footprint.OBJECT
+        + names.footprint()
+        + puts.footprint()
+        + inputs.footprint()
+        + footprintBesides.getAsLong();
+  }
+
+  /** Has the footprint count what else a seat keeps. */
+  public void sharesMemoryWith(LongSupplier bytes) {
+    footprintBesides = bytes;
+  }
+
+  @Override
+  public boolean stillOpensAs(String typed, long version) {
+    try {
+      return OpenedVersion.of(typed, names) == version;
+    } catch (Refused gone) {
+      return false;
+    }
+  }
+
+  @Override
+  public boolean exists(String path) {
+    return names.find(path) != null;
+  }
+
+  @Override
+  public boolean isReserved(String path) {
+    return names.reservations.jobAt(path) != 0;
+  }
+
+  @Override
+  public boolean hasLostChunks(String path) {
+    return outputs.hasLostChunks(path);
+  }
+
+  @Override
+  public String spelling(String path) {
+    return Spellings.inUse(path, names);
+  }
+
+  /** Sets the date that new files get. {@link #apply} does so itself. */
+  public void setDate(long timeMillis) {
+    clock.date = timeMillis;
+  }
+
+  /**
+   * Applies a committed record, with the same result on every seat.
+   *
+   * @throws Refused if the record has no effect on any file
+   */
+  public Reply.Builder apply(StoreRecord record, Identity user, long timeMillis) {
+    setDate(timeMillis);
+    if (record.hasRefusal()) {
+      throw new Refused(record.getRefusal().getReason(), record.getRefusal().getMessage());
+    }
+    var reply = Reply.newBuilder();
+    switch (record.getKindCase()) {
+      case BEGIN_PUT -> reply.getStoreBuilder().setPutBegun(puts.begin(record.getBeginPut(), user));
+      case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
+      case COMMIT_PUT -> {
+        long number = puts.commit(record.getCommitPut(), user, record.getOwned());
+        if (number != 0) {
+          reply.getStoreBuilder().setCommitted(number);
+        }
+      }
+      case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
+      case MOVE -> names.move(record.getMove(), user, record.getOwned());
+      case REMOVE -> names.remove(record.getRemove(), user);
+      case RESTORE -> names.restore(record.getRestore(), user, record.getOwned());
+      case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash().getPath(), user);
+      case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
+      case DISCARD_UNNAMED -> {
+        leases.discardUnknown();
+        trash.release();
+      }
+      case ERA -> beginEra(record.getEra());
+      case TAGGED -> holdings.untagged.remove(record.getTagged());
+      case LOST_UNTAGGED -> holdings.untagged.lose(record.getLostUntagged());
+      case DOUBTED -> {
+        record.getDoubted().getObjectsList().forEach(leases::doubt);
+        trash.hold();
+        holdings.eras.newEdition(holdings.eras.now().getMark());
+      }
+      case JOINED -> join(record.getJoined());
+      case COPIES -> holdings.apply(record.getCopies());
+      case TRIM -> holdings.apply(record.getTrim());
+      case TIME_PASSED -> timePassed(record.getTimePassed());
+      case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
+    }
+    return reply;
+  }
+
+  @Override
+  public Rules rules() {
+    return rules;
+  }
+
+  @Override
+  public KeptStates states() {
+    return states;
+  }
+
+  @Override
+  public Selection.Input select(List<String> typed) {
+    return names.selection().input(typed);
+  }
+
+  @Override
+  public @Nullable FileList find(ChosenFiles chosen) {
+    return names.find(chosen);
+  }
+
+  @Override
+  public FileList legacyInput(List<String> paths) {
+    var named = new TreeMap<String, Inode>();
+    paths.stream().map(Paths::tidy).forEach(path -> named.put(path, names.get(path)));
+    return TreeWalk.files(named, (_, name) -> !name.startsWith("_") && !name.startsWith("."));
+  }
+
+  @Override
+  public void freezeInput(long job, FileList files) {
+    // Protocol 1, whose reservations name no job, pinned all at once.
+    inputs.freeze(job, files, names.reservations.anyOf(job));
+  }
+
+  @Override
+  public FileList input(long job) {
+    return inputs.of(job);
+  }
+
+  @Override
+  public void setInputIdle(long job, boolean idle) {
+    inputs.setIdle(job, idle);
+  }
+
+  @Override
+  public void releaseInput(long job) {
+    inputs.release(job);
+  }
+
+  @Override
+  public void adoptInputs(Map<Long, List<NamedFile>> byJob) {
+    inputs.adopt(byJob, names.files().toList());
+  }
+
+  @Override
+  public Manifest code(String path) {
+    return code.use(Paths.tidy(path));
+  }
+
+  @Override
+  public void pin(long object) {
+    holdings.pin(object);
+  }
+
+  @Override
+  public void unpin(long object) {
+    holdings.unpin(object);
+  }
+
+  @Override
+  public void releaseSoon(LongList held) {
+    holdings.deferred.release(held);
+  }
+
+  @Override
+  public void release(long object) {
+    holdings.release(object);
+  }
+
+  @Override
+  public String reserve(String path, Identity user, boolean replace) {
+    return outputs.reserveAnything(Paths.tidy(path), user, replace);
+  }
+
+  @Override
+  public Reservation planOutput(String path, Identity user, boolean replace) {
+    return outputs.plan(path, user, replace);
+  }
+
+  @Override
+  public void reserve(Reservation reservation, Identity user) {
+    outputs.reserve(reservation, user);
+  }
+
+  @Override
+  public boolean holdsOutput(String path, long job) {
+    return outputs.holds(path, job);
+  }
+
+  @Override
+  public long writerOf(String path) {
+    return outputs.writerOf(path);
+  }
+
+  @Override
+  public LongSet storedOutputs() {
+    return outputs.stored(trash.within(Paths.ROOT));
+  }
+
+  @Override
+  public long version(String path) {
+    return outputs.version(path);
+  }
+
+  @Override
+  public long elapsedMillis() {
+    return clock.elapsed;
+  }
+
+  @Override
+  public void unreserve(String path) {
+    names.reservations.remove(path);
+  }
+
+  @Override
+  public int openLease() {
+    return leases.open();
+  }
+
+  @Override
+  public void closeLease(int lease) {
+    leases.close(lease);
+  }
+
+  @Override
+  public boolean narrowLease(int lease, List<Long> attempts) {
+    leases.narrow(lease, attempts);
+    return leases.isOpen(lease);
+  }
+
+  @Override
+  public boolean leaseAdmits(long object) {
+    return leases.admits(object);
+  }
+
+  @Override
+  public boolean acceptable(StoredObject object) {
+    long id = object.getObject().getId();
+    return leases.admits(id)
+        && !objects.contains(id)
+        && holdings.holders(object.getCopiesList()).size() >= COPIES;
+  }
+
+  @Override
+  public void add(StoredObject object, Purpose purpose) {
+    ObjectPurpose kind =
+        switch (purpose) {
+          case MAP_OUTPUT -> ObjectPurpose.MAP_OUTPUT;
+          case CODE -> ObjectPurpose.CODE;
+          case FILE, UNRECOGNIZED -> ObjectPurpose.UNCOMMITTED;
+        };
+    holdings.add(object.getObject(), kind, object.getCopiesList());
+  }
+
+  @Override
+  public int copies(long object) {
+    return objects.contains(object) ? objects.copies(object) : 0;
+  }
+
+  @Override
+  public void publish(String path, String owner, List<NamedFile> files) {
+    outputs.publish(path, owner, files);
+  }
+
+  private void beginEra(long mark) {
+    // A recovery at feature level 1 could not hold the trash.
+    if (!holdings.eras.anyBegun() && leases.anyUndecided()) {
+      trash.hold();
+    }
+    holdings.eras.begin(mark);
+  }
+
+  private void join(PeerInfo info) {
+    PeerRecord known = peers.named(info.getContact().getName());
+    if (known != null && known.info.getDisk() != info.getDisk()) {
+      holdings.lose(known);
+    }
+    boolean tooFew = peers.members() < RedundancyPolicy.FEWEST_PEERS_FOR_PARITY;
+    // The record may have been logged before a drain was applied.
+    peers.join(
+        known != null && rules.atLeast(2)
+            ? info.toBuilder().setDraining(!known.stays()).build()
+            : info);
+    if (tooFew && peers.members() == RedundancyPolicy.FEWEST_PEERS_FOR_PARITY) {
+      holdings.groups.groupLoneChunks();
+    }
+  }
+
+  private void timePassed(TimePassed passed) {
+    clock.elapsed += passed.getMillis();
+    peers.timePassed(passed).forEach(holdings::lose);
+    habits.timePassed(passed.getMillis(), objects.pinnedBytes());
+    habits.read(passed.getReadList());
+    if (holdings.deferred.pending()) {
+      holdings.deferred.step();
+    } else {
+      inputs.step();
+    }
+    trash.expire();
+    code.expire();
+    puts.expire();
+    Set<Long> read = Set.copyOf(passed.getSoundGroupsList());
+    Predicate<ParityGroup> sound = group -> !rules.atLeast(2) || read.contains(group.key());
+    holdings.groups.regroup(sound);
+    holdings.groups.widen(sound);
+  }
+}

@@ -1,0 +1,184 @@
+package org.deskfarm.core.store.state;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.FolderFiles;
+import org.deskfarm.format.wire.Program;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files under the paths that they had at one moment. It shares the tree's names and manifests, so a
+ * file costs it two references, however many chunks the file has.
+ */
+public final class FileList {
+  private static final long FNV_PRIME = 0x100000001b3L;
+
+  private final String[] names;
+  private final Inode[] files;
+
+  /** Neighbours in one folder make a run. These are each run's folder, and its first file. */
+  private final String[] folders;
+
+  private final int[] runStarts;
+
+  private final boolean unpacked;
+
+  private FileList(FileList stored) {
+    names = stored.names;
+    files = stored.files;
+    folders = stored.folders;
+    runStarts = stored.runStarts;
+    unpacked = true;
+  }
+
+  private FileList(Builder builder) {
+    unpacked = false;
+    names = builder.names.toArray(new String[0]);
+    files = builder.files.toArray(new Inode[0]);
+    folders = builder.folders.toArray(new String[0]);
+    runStarts = builder.runStarts.toIntArray();
+  }
+
+  public int count() {
+    return files.length;
+  }
+
+  public String path(int file) {
+    int found = Arrays.binarySearch(runStarts, file);
+    return Paths.join(folders[found >= 0 ? found : -found - 2], names[file]);
+  }
+
+  public PackedManifest manifest(int file) {
+    PackedManifest own = files[file].packed();
+    PackedManifest text = unpacked ? own.unpacked() : null;
+    return text != null ? text : own;
+  }
+
+  /**
+   * With the unpacked copies of compressed files, for a Java job. A script may count on getting
+   * such a file whole, as it would from Hadoop.
+   */
+  public FileList asReadBy(Program program) {
+    return program.hasJava() ? new FileList(this) : this;
+  }
+
+  /** When its put, or the job that wrote it, committed. */
+  public long createdMillis(int file) {
+    return files[file].createdMillis;
+  }
+
+  public long bytes() {
+    return IntStream.range(0, count()).mapToLong(file -> manifest(file).size()).sum();
+  }
+
+  public long chunks() {
+    return IntStream.range(0, count()).mapToLong(file -> manifest(file).chunkCount()).sum();
+  }
+
+  public FileList withoutEmptyFiles() {
+    var kept = new Builder();
+    for (int run = 0; run < runs(); run++) {
+      for (int file = start(run); file < start(run + 1); file++) {
+        if (manifest(file).chunkCount() > 0) {
+          kept.add(folders[run], names[file], files[file]);
+        }
+      }
+    }
+    return kept.build();
+  }
+
+  /** The files by their ids, for the log. {@link #find} is the inverse. */
+  public ChosenFiles ids() {
+    var chosen = ChosenFiles.newBuilder();
+    for (int run = 0; run < runs(); run++) {
+      var folder = FolderFiles.newBuilder().setFolder(folders[run]).setFirst(names[start(run)]);
+      for (int file = start(run); file < start(run + 1); file++) {
+        folder.addIds(id(names[file], files[file]));
+      }
+      chosen.addFolders(folder);
+    }
+    return chosen.build();
+  }
+
+  /** The files with these ids, or null unless each still has its path. */
+  static @Nullable FileList find(ChosenFiles chosen, Inode root) {
+    var files = new Builder();
+    for (FolderFiles run : chosen.getFoldersList()) {
+      Inode folder = root.find(Paths.names(run.getFolder()));
+      if (folder == null) {
+        return null;
+      }
+      var children = folder.children().tailMap(run.getFirst(), true).entrySet().iterator();
+      for (int found = 0; found < run.getIdsCount(); ) {
+        if (!children.hasNext()) {
+          return null;
+        }
+        Map.Entry<String, Inode> child = children.next();
+        Inode node = child.getValue();
+        if (!node.isFolder() && id(child.getKey(), node) == run.getIds(found)) {
+          files.add(run.getFolder(), child.getKey(), node);
+          found++;
+        }
+      }
+    }
+    return files.build();
+  }
+
+  /**
+   * Tells a file from any other that its folder has ever had, since objects' ids are not reused.
+   */
+  private static long id(String name, Inode file) {
+    PackedManifest manifest = file.packed();
+    long id = ObjectIds.hash(manifest.chunkCount() == 0 ? file.createdMillis : manifest.start());
+    for (int i = 0; i < name.length(); i++) {
+      id = (id ^ name.charAt(i)) * FNV_PRIME;
+    }
+    return id;
+  }
+
+  int runs() {
+    return folders.length;
+  }
+
+  String folder(int run) {
+    return folders[run];
+  }
+
+  /** The first file of a run; past the last run, the number of files. */
+  int start(int run) {
+    return run < runStarts.length ? runStarts[run] : files.length;
+  }
+
+  String name(int file) {
+    return names[file];
+  }
+
+  Inode node(int file) {
+    return files[file];
+  }
+
+  static final class Builder {
+    private final ObjectArrayList<String> names = new ObjectArrayList<>();
+    private final ObjectArrayList<Inode> files = new ObjectArrayList<>();
+    private final ObjectArrayList<String> folders = new ObjectArrayList<>();
+    private final IntArrayList runStarts = new IntArrayList();
+
+    void add(String folder, String name, Inode file) {
+      if (folders.isEmpty() || !folders.top().equals(folder)) {
+        folders.add(folder);
+        runStarts.add(files.size());
+      }
+      names.add(name);
+      files.add(file);
+    }
+
+    FileList build() {
+      return new FileList(this);
+    }
+  }
+}

@@ -1,0 +1,331 @@
+package org.deskfarm.core.store.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Naming;
+import org.deskfarm.format.wire.NodeFact;
+import org.deskfarm.format.wire.StoreFact;
+import org.jspecify.annotations.Nullable;
+
+/** A file, or a folder and all that is under it. */
+public final class Inode {
+  /**
+   * The owner of the top, and of folders that protocol 1 made as parents. Anyone may add to them.
+   */
+  public static final String SHARED = "";
+
+  /** The job whose output a folder is, and whether its files have changed since. */
+  record Origin(long job, boolean altered) {}
+
+  public final String owner;
+
+  /** When it was made or, for a folder, last moved. */
+  public long createdMillis;
+
+  public @Nullable Origin origin;
+
+  /**
+   * Of a file, the number that {@link Eras} gave its commit. Of a folder, its {@link #folderId} if
+   * it has ever been moved or removed. Otherwise 0, as it always is before feature level 2.
+   */
+  public long birth;
+
+  /** How many jobs have pinned this file. */
+  int readers;
+
+  /** Only means something while a snapshot is written. */
+  int numberInSnapshot;
+
+  private @Nullable Naming naming;
+  private @Nullable PackedManifest manifest;
+  private @Nullable ByteString keptState;
+  private final NavigableMap<String, Inode> children;
+  private long size;
+  private long footprint;
+
+  private Inode(String owner, long createdMillis, @Nullable PackedManifest manifest) {
+    this.owner = owner;
+    this.createdMillis = createdMillis;
+    this.manifest = manifest;
+    size = manifest == null ? 0 : manifest.size();
+    footprint = Footprint.ofNode(manifest);
+    children = manifest == null ? new TreeMap<>() : Collections.emptyNavigableMap();
+  }
+
+  public static Inode folder(String owner, long createdMillis) {
+    return new Inode(owner, createdMillis, null);
+  }
+
+  public static Inode file(String owner, long createdMillis, Manifest manifest) {
+    return new Inode(owner, createdMillis, new PackedManifest(manifest));
+  }
+
+  public boolean isFolder() {
+    return manifest == null;
+  }
+
+  public boolean isKeptState() {
+    return keptState != null;
+  }
+
+  /** Serialised. */
+  ByteString keptState() {
+    return requireNonNull(keptState);
+  }
+
+  /** For a file that has no name yet, or under {@link #rewriteStates}. */
+  void setKeptState(ByteString state, Manifest runs) {
+    keptState = state;
+    manifest = new PackedManifest(runs);
+    size = manifest.size();
+    footprint = Footprint.ofNode(manifest) + Footprint.ofKeptState(state.size());
+  }
+
+  public @Nullable Naming naming() {
+    return naming;
+  }
+
+  /** For a node that is in no folder and not in the trash. */
+  Inode named(@Nullable Naming naming) {
+    this.naming = naming;
+    return this;
+  }
+
+  /** Tells this folder from all others, wherever it is moved. */
+  public long folderId(long parentId, String name) {
+    if (birth != 0) {
+      return birth;
+    }
+    long id = ObjectIds.hash(parentId + createdMillis) + (naming == null ? 0 : naming.getSerial());
+    for (int i = 0; i < name.length(); i++) {
+      id = ObjectIds.hash(id) + name.charAt(i);
+    }
+    return ObjectIds.hash(id);
+  }
+
+  /** Has each kept state here changed, and keeps the folders' totals right. */
+  void rewriteStates(Consumer<Inode> change) {
+    if (isKeptState()) {
+      change.accept(this);
+    }
+    for (Inode child : children.values()) {
+      size -= child.size;
+      footprint -= child.footprint;
+      child.rewriteStates(change);
+      size += child.size;
+      footprint += child.footprint;
+    }
+  }
+
+  public Manifest manifest() {
+    return packed().unpack();
+  }
+
+  public PackedManifest packed() {
+    return requireNonNull(manifest);
+  }
+
+  public NavigableMap<String, Inode> children() {
+    return Collections.unmodifiableNavigableMap(children);
+  }
+
+  /** About how much of a seat's memory this and all under it take. */
+  long footprint() {
+    return footprint + (naming == null ? 0 : Footprint.NAMING);
+  }
+
+  public Inode child(String name) {
+    return requireNonNull(children.get(name));
+  }
+
+  @Nullable Inode find(List<String> names) {
+    Inode node = this;
+    for (int i = 0; i < names.size() && node != null; i++) {
+      node = node.children.get(names.get(i));
+    }
+    return node;
+  }
+
+  /** Whether nothing has this name, and no file is where one of its parents would be. */
+  boolean vacant(List<String> names) {
+    if (names.isEmpty() || !isFolder()) {
+      return false;
+    }
+    Inode child = children.get(names.getFirst());
+    return child == null || child.vacant(names.subList(1, names.size()));
+  }
+
+  /** Gives a vacant name to a node. Missing parents are made, for {@code parentOwner}. */
+  void attach(List<String> names, Inode node, String parentOwner, long date) {
+    size += node.size;
+    alter();
+    String name = names.getFirst();
+    if (names.size() == 1) {
+      adopt(name, node);
+      return;
+    }
+    if (!children.containsKey(name)) {
+      adopt(name, folder(parentOwner, date).named(node.naming));
+    }
+    Inode child = child(name);
+    footprint -= child.footprint;
+    child.attach(names.subList(1, names.size()), node, parentOwner, date);
+    footprint += child.footprint;
+  }
+
+  private void adopt(String name, Inode child) {
+    children.put(name, child);
+    footprint += Footprint.ofName(name.length()) + child.footprint();
+  }
+
+  Inode detach(List<String> names) {
+    Inode node =
+        names.size() == 1
+            ? requireNonNull(children.remove(names.getFirst()))
+            : requireNonNull(children.get(names.getFirst())).detach(names.subList(1, names.size()));
+    size -= node.size;
+    footprint -= Footprint.ofName(names.getLast().length()) + node.footprint();
+    alter();
+    return node;
+  }
+
+  private void alter() {
+    if (origin != null) {
+      origin = new Origin(origin.job, true);
+    }
+  }
+
+  /** Visits this node, which is at {@code path}, and every node under it. */
+  void walk(String path, BiConsumer<String, Inode> visitor) {
+    walk(path, _ -> true, visitor);
+  }
+
+  /** Leaves out the descendants whose names aren't wanted, and all under them. */
+  void walk(String path, Predicate<String> wanted, BiConsumer<String, Inode> visitor) {
+    visitor.accept(path, this);
+    children.forEach(
+        (name, child) -> {
+          if (wanted.test(name)) {
+            child.walk(Paths.join(path, name), wanted, visitor);
+          }
+        });
+  }
+
+  /** This file, or every file under this folder. */
+  public Stream<Inode> files() {
+    return isFolder() ? children.values().stream().flatMap(Inode::files) : Stream.of(this);
+  }
+
+  void forEachFile(String path, BiConsumer<String, Manifest> visitor) {
+    walk(
+        path,
+        (at, node) -> {
+          if (!node.isFolder()) {
+            visitor.accept(at, node.manifest());
+          }
+        });
+  }
+
+  /** The path of something here that this user may not change, if there is any. */
+  @Nullable String foreign(String path, Identity user) {
+    if (!changeableBy(user)) {
+      return path;
+    }
+    for (var child : children.entrySet()) {
+      String found = child.getValue().foreign(Paths.join(path, child.getKey()), user);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  boolean changeableBy(Identity user) {
+    return owner.equals(SHARED) || owner.equals(user.name()) || user.role() == Identity.Role.ADMIN;
+  }
+
+  Entry.Builder toEntry(String path) {
+    var entry = naming == null ? Entry.newBuilder() : Entry.newBuilder().setNaming(naming);
+    return entry
+        .setPath(path)
+        .setFolder(isFolder())
+        .setKeptState(isKeptState())
+        .setSize(size)
+        .setStart(manifest == null ? 0 : manifest.start())
+        .setOwner(owner)
+        .setCreatedMillis(createdMillis);
+  }
+
+  void save(String name, Snapshot.Writer out) {
+    save(name, naming, out);
+  }
+
+  void save(String name, @Nullable Naming given, Snapshot.Writer out) {
+    out.addNode(given == null ? fact(name, out) : fact(name, out).setNaming(given));
+    children.forEach((childName, child) -> child.save(childName, out));
+  }
+
+  /** Saves a file that only a running job still has. Whose it was no longer matters. */
+  void saveNameless(String name, Snapshot.Writer out) {
+    out.add(
+        StoreFact.newBuilder()
+            .setNameless(fact(name, out).clearOwner().clearCreatedMillis().clearBirth()));
+  }
+
+  private NodeFact.Builder fact(String name, Snapshot.Writer out) {
+    var fact = NodeFact.newBuilder().setName(name).setOwner(owner).setCreatedMillis(createdMillis);
+    if (manifest != null) {
+      fact.setManifest(manifest.serialised()).setSize(size);
+      out.number(name, this);
+    }
+    if (keptState != null) {
+      fact.setKeptState(keptState);
+    }
+    if (origin != null) {
+      fact.setJob(origin.job).setAltered(origin.altered);
+    }
+    return fact.setBirth(birth).setChildren(children.size());
+  }
+
+  static Inode load(Snapshot.Reader in) {
+    return load(in.next().getNode(), in);
+  }
+
+  static Inode load(NodeFact fact, Snapshot.Reader in) {
+    var node =
+        new Inode(
+            fact.getOwner().intern(),
+            fact.getCreatedMillis(),
+            fact.hasManifest() ? PackedManifest.parse(fact.getManifest()) : null);
+    node.birth = fact.getBirth();
+    node.naming = fact.hasNaming() ? fact.getNaming() : null;
+    node.origin = fact.getJob() == 0 ? null : new Origin(fact.getJob(), fact.getAltered());
+    if (fact.hasKeptState()) {
+      node.setKeptState(
+          ByteString.copyFrom(fact.getKeptState().asReadOnlyByteBuffer()), node.manifest());
+    }
+    if (fact.hasManifest()) {
+      in.number(fact.getName(), node);
+    }
+    for (int i = 0; i < fact.getChildren(); i++) {
+      NodeFact childFact = in.next().getNode();
+      Inode child = load(childFact, in);
+      node.adopt(childFact.getName(), child);
+      node.size += child.size;
+    }
+    return node;
+  }
+}

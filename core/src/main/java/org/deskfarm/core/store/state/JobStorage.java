@@ -1,0 +1,135 @@
+package org.deskfarm.core.store.state;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.quorum.log.Rules;
+import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Reservation;
+import org.deskfarm.format.wire.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the jobs' records do to the catalogue while they are applied. A method that throws {@link
+ * Refused} has changed nothing.
+ */
+public interface JobStorage {
+  Rules rules();
+
+  /** For the leader: the files that these names and patterns mean now. Changes nothing. */
+  Selection.Input select(List<String> typed);
+
+  /** The files that the leader chose, or null unless each still has its path. */
+  @Nullable FileList find(ChosenFiles chosen);
+
+  /**
+   * The files at and under these paths by the rules of protocol 1, for the records that it logged.
+   */
+  FileList legacyInput(List<String> paths);
+
+  /** For the leader: whether a name or pattern still has this {@link OpenedVersion}. */
+  boolean stillOpensAs(String typed, long version);
+
+  boolean exists(String path);
+
+  /** Whether a job has reserved just this name. */
+  boolean isReserved(String path);
+
+  /** Whether a chunk of what is at this path has no copy, present or away, and can't be rebuilt. */
+  boolean hasLostChunks(String path);
+
+  /** For the leader: a tidy path, with its accents as the names that are in use have them. */
+  String spelling(String path);
+
+  /** Keeps these files for a job, whatever becomes of their names, until {@link #releaseInput}. */
+  void freezeInput(long job, FileList files);
+
+  FileList input(long job);
+
+  /** An idle job's input is kept, but repair and the PCs' habits don't count it as being read. */
+  void setInputIdle(long job, boolean idle);
+
+  void releaseInput(long job);
+
+  /** Takes over the jobs' own copies of their inputs, from a snapshot of version 1. */
+  void adoptInputs(Map<Long, List<NamedFile>> byJob);
+
+  /** The manifest of a file of job code. */
+  Manifest code(String path);
+
+  /** Keeps an existing object for a job that reads it, until a matching {@link #unpin}. */
+  void pin(long object);
+
+  void unpin(long object);
+
+  /** Gives up the hold that {@link #add} took. An object that nothing keeps is garbage. */
+  void release(long object);
+
+  /** The same for many objects, over the next records if they are too many for this one. */
+  void releaseSoon(LongList objects);
+
+  /**
+   * For the leader: refuses unless the user's job may write to this tidy path, and says whose the
+   * output would be. Only a job's output may be replaced. Changes nothing.
+   */
+  Reservation planOutput(String path, Identity user, boolean replace);
+
+  /** Keeps everyone else from creating this name, or any above or below it. */
+  void reserve(Reservation reservation, Identity user);
+
+  /**
+   * Reserves by the rules of protocol 1, which let a job replace anything; returns the tidy path.
+   */
+  String reserve(String path, Identity user, boolean replace);
+
+  /** Whether this job's output is at this path, with the files that the job gave it. */
+  boolean holdsOutput(String path, long job);
+
+  /** The job whose output the folder at this tidy path is, or began as; 0 if none is known. */
+  long writerOf(String path);
+
+  /** The jobs whose outputs are in the tree or the trash. Walks both. */
+  LongSet storedOutputs();
+
+  /** Changes whenever a file at or under this tidy path is added, removed or replaced. */
+  long version(String path);
+
+  /** The store's clock, on which things expire. */
+  long elapsedMillis();
+
+  void unreserve(String path);
+
+  KeptStates states();
+
+  int openLease();
+
+  /** Objects that were written under the lease but never added become garbage. */
+  void closeLease(int lease);
+
+  /** The same, but for these attempts' objects. Returns whether any attempt is left to it. */
+  boolean narrowLease(int lease, List<Long> attempts);
+
+  /** Whether an object of this id could still be added. */
+  boolean leaseAdmits(long object);
+
+  /** Whether its lease admits it, and the object has three copies on distinct disks, none lost. */
+  boolean acceptable(StoredObject object);
+
+  /** Enters an acceptable object, with one hold. */
+  void add(StoredObject object, Purpose purpose);
+
+  /** How many copies the object has that aren't lost. */
+  int copies(long object);
+
+  /**
+   * Turns a reservation into a folder of these files, whose paths are relative to it. What was
+   * there goes to the trash. The files take their own holds on their objects. Never refused.
+   */
+  void publish(String path, String owner, List<NamedFile> files);
+}

@@ -1,0 +1,340 @@
+package org.deskfarm.core.store.state;
+
+import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.quorum.log.Rules;
+import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.Listing;
+import org.deskfarm.format.wire.Match;
+import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.Naming;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Reservation;
+import org.deskfarm.format.wire.Restore;
+import org.jspecify.annotations.Nullable;
+
+/** The tree of names, who may change it, and the names that running jobs have reserved. */
+public final class Namespace {
+  private static final String LONGEST_PART = "part-0000000.csv";
+
+  private final Rules rules;
+  private final StoreClock clock;
+  public final Trash trash;
+  final Reservations reservations = new Reservations();
+  private Inode root = Inode.folder(Inode.SHARED, 0);
+  private Namings namings = new Namings(null);
+
+  Namespace(Rules rules, StoreClock clock, Trash trash) {
+    this.rules = rules;
+    this.clock = clock;
+    this.trash = trash;
+  }
+
+  /** What is at a tidy path. */
+  public Inode get(String path) {
+    Inode node = find(path);
+    if (node == null) {
+      throw new Refused(NOT_FOUND, path + " does not exist");
+    }
+    return node;
+  }
+
+  Listing trashed(String path) {
+    return trash.list(Spellings.inTrash(path, trash, Paths::within));
+  }
+
+  public Selection selection() {
+    return new Selection(root);
+  }
+
+  @Nullable FileList find(ChosenFiles chosen) {
+    return FileList.find(chosen, root);
+  }
+
+  /** Every file in the tree and in the trash. */
+  Stream<Inode> files() {
+    var trashed = trash.within(Paths.ROOT).stream().map(Trash.Item::node);
+    return Stream.concat(Stream.of(root), trashed).flatMap(Inode::files);
+  }
+
+  /**
+   * Whose a new thing at this path is. It stays with the owner of what it replaces, or of the
+   * folder that it goes into, even if an administrator makes it, and even if a job has yet to make
+   * that folder.
+   */
+  String ownerAt(String path, String maker) {
+    for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
+      Inode node = find(at);
+      if (node != null && !node.owner.equals(Inode.SHARED)) {
+        return node.owner;
+      }
+      if (node == null && rules.atLeast(2)) {
+        var claim = claims(at).findFirst();
+        if (claim.isPresent()) {
+          return claim.get().getOwner();
+        }
+      }
+    }
+    return maker;
+  }
+
+  /** Refuses unless this user could give this name to something now, in place of what has it. */
+  void checkReplaceable(String path, Identity user) {
+    if (find(path) != null) {
+      removable(path, user);
+    }
+    checkUsable(path, user, ownerAt(path, user.name()));
+  }
+
+  /** Refuses unless this user could give this name to something now. */
+  void checkVacant(String path, Identity user) {
+    checkVacant(path, user, ownerAt(path, user.name()));
+  }
+
+  private void checkVacant(String path, Identity user, String parentOwner) {
+    if (find(path) != null) {
+      throw new Refused(EXISTS, path + " exists already");
+    }
+    checkUsable(path, user, parentOwner);
+  }
+
+  /**
+   * Gives a name that was checked, or reserved, to a node. What had the name goes to the trash.
+   *
+   * @param parentOwner of the folders that have to be made on the way
+   * @param output whether a job does this, so that the trash need keep only the latest versions
+   */
+  public void attach(String path, Inode node, String parentOwner, boolean output) {
+    if (find(path) != null) {
+      trash.add(path, detach(path), output);
+    }
+    Naming naming = rules.atLeast(2) ? namings.give(clock.date) : null;
+    root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
+  }
+
+  Inode detach(String path) {
+    if (rules.atLeast(2) && get(path).isFolder()) {
+      get(path).birth = folderId(path);
+    }
+    namings.takeAway();
+    return root.detach(Paths.names(path));
+  }
+
+  private long folderId(String path) {
+    return path.equals(Paths.ROOT)
+        ? TaggedTree.TOP
+        : get(path).folderId(folderId(Paths.parent(path)), Paths.name(path));
+  }
+
+  /** Refuses a job's output whose parts would be past the limits of a path. */
+  void checkRoomForParts(String output) {
+    if (rules.atLeast(2)) {
+      Paths.tidy(Paths.join(output, LONGEST_PART));
+    }
+  }
+
+  /** Gives up what has this name, if anything has, with no stay in the trash. */
+  void purge(String path) {
+    if (find(path) != null) {
+      trash.destroy(detach(path));
+    }
+  }
+
+  /** Of the tree and the trash. */
+  void rewriteStates(Consumer<Inode> change) {
+    root.rewriteStates(change);
+    trash.rewriteStates(change);
+  }
+
+  void move(Move move, Identity user, boolean owned) {
+    String from = Paths.tidy(move.getFrom());
+    String typed = Paths.tidy(move.getTo());
+    Inode node = removable(from, user);
+    String to = move.getToFolder() ? inFolder(typed, from, node) : typed;
+    if (node.isFolder() && to.startsWith(Paths.prefix(from))) {
+      throw new Refused(INVALID, from + " can't be moved into itself");
+    }
+    String parentOwner = parentOwner(to, node, user, owned);
+    checkFits(to, node, user, parentOwner);
+    attach(to, renamed(detach(from), owned), parentOwner, false);
+  }
+
+  /** Removes all that was matched, or nothing. */
+  void remove(Remove remove, Identity user) {
+    for (Match match : remove.getMatchesList()) {
+      Inode node = find(match.getPath());
+      if (node == null || node.createdMillis != match.getCreatedMillis()) {
+        throw new Refused(CHANGED, match.getPath() + " changed while it was being removed");
+      }
+    }
+    List<String> paths =
+        remove.getMatchesCount() == 0
+            ? List.of(Paths.tidy(remove.getPath()))
+            : remove.getMatchesList().stream().map(Match::getPath).toList();
+    for (String path : paths) {
+      if (!removable(path, user).children().isEmpty() && !remove.getRecursive()) {
+        throw new Refused(INVALID, path + " is a folder that isn't empty; use -r to remove it");
+      }
+    }
+    trash.inOneSweep(
+        paths,
+        path -> {
+          Inode node = detach(path);
+          if (remove.getPurge()) {
+            trash.destroy(node);
+          } else {
+            trash.add(path, node, false);
+          }
+        });
+  }
+
+  void restore(Restore restore, Identity user, boolean owned) {
+    String path = Paths.tidy(restore.getPath());
+    String typed = restore.getTo().isEmpty() ? path : Paths.tidy(restore.getTo());
+    var versions = trashedBy(user, path).stream().filter(item -> item.path().equals(path)).toList();
+    if (versions.isEmpty()) {
+      throw new Refused(NOT_FOUND, "the trash holds nothing of yours from " + path);
+    }
+    Trash.Item item = versions.getLast();
+    String to = restore.getToFolder() ? inFolder(typed, path, item.node()) : typed;
+    String parentOwner = parentOwner(to, item.node(), user, owned);
+    checkFits(to, item.node(), user, parentOwner);
+    trash.take(item);
+    Inode node = to.equals(path) ? item.node() : renamed(item.node(), owned);
+    attach(to, node, parentOwner, false);
+  }
+
+  void emptyTrash(String typed, Identity user) {
+    String path = Paths.tidy(typed);
+    List<Trash.Item> items = trashedBy(user, path);
+    if (items.isEmpty() && !path.equals(Paths.ROOT) && rules.atLeast(2)) {
+      throw new Refused(
+          NOT_FOUND, "the trash holds nothing of yours from " + path + hintFor(path, user));
+    }
+    trash.inOneSweep(items, trash::purge);
+  }
+
+  private String hintFor(String path, Identity user) {
+    for (Trash.Item item : trashedBy(user, Paths.ROOT)) {
+      if (Paths.within(path, item.path())
+          && item.node().find(Paths.names(path.substring(item.path().length()))) != null) {
+        return " by itself: it went with " + item.path() + ", which can only be discarded whole";
+      }
+    }
+    return NamePattern.isPattern(path) ? "; give a name or a folder, not a pattern" : "";
+  }
+
+  /** About how much of a seat's memory the tree and the trash take. */
+  public long footprint() {
+    return root.footprint() + trash.footprint();
+  }
+
+  void save(Snapshot.Writer out) {
+    root.save("", namings.state(), out);
+    reservations.save(out);
+    trash.save(out);
+  }
+
+  void load(Snapshot.Reader in) {
+    root = Inode.load(in);
+    namings = new Namings(root.naming());
+    root.named(null);
+    reservations.load(in);
+    trash.load(in);
+  }
+
+  public @Nullable Inode find(String path) {
+    return root.find(Paths.names(path));
+  }
+
+  /** As `mv` reads a target that ends in a slash: a folder may become it, a file never does. */
+  private String inFolder(String folder, String from, Inode node) {
+    return node.isFolder() && find(folder) == null ? folder : Paths.join(folder, Paths.name(from));
+  }
+
+  /** The folders of one put share a date, so one could pass for another. Protocol 1 let it. */
+  private Inode renamed(Inode node, boolean owned) {
+    if (owned && node.isFolder()) {
+      node.createdMillis = clock.date;
+    }
+    return node;
+  }
+
+  private String parentOwner(String path, Inode node, Identity user, boolean owned) {
+    String owner = node.owner.equals(Inode.SHARED) ? user.name() : node.owner;
+    return owned ? ownerAt(path, owner) : Inode.SHARED;
+  }
+
+  /** Checks all that could stand in a name's way, except for what is at the name itself. */
+  private void checkUsable(String path, Identity user, String parentOwner) {
+    if (Paths.within(path, CodeShelf.FOLDER)) {
+      throw new Refused(INVALID, CodeShelf.FOLDER + " is kept for job code");
+    }
+    reservations.checkFree(path);
+    for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
+      Inode parent = find(Paths.parent(at));
+      if (parent != null && !parent.isFolder()) {
+        throw new Refused(INVALID, Paths.parent(at) + " is a file, not a folder");
+      }
+      if (parent != null && !parent.changeableBy(user)) {
+        throw foreign(Paths.parent(at));
+      }
+      if (parent == null && rules.atLeast(2)) {
+        checkUnclaimed(Paths.parent(at), user, parentOwner);
+      }
+    }
+  }
+
+  /** A job's commit checks nothing again, so the folders that it will make are its owner's now. */
+  private void checkUnclaimed(String folder, Identity user, String parentOwner) {
+    for (Reservation job : claims(folder).toList()) {
+      boolean allowed = job.getOwner().equals(user.name()) || user.role() == Identity.Role.ADMIN;
+      if (!allowed || !job.getOwner().equals(parentOwner)) {
+        throw new Refused(
+            FORBIDDEN,
+            "%s will belong to %s, whose job %d is about to write %s"
+                .formatted(folder, job.getOwner(), job.getJob(), job.getPath()));
+      }
+    }
+  }
+
+  private Stream<Reservation> claims(String folder) {
+    return reservations.below(folder).filter(job -> !job.getOwner().equals(Inode.SHARED));
+  }
+
+  private void checkFits(String path, Inode node, Identity user, String parentOwner) {
+    checkVacant(path, user, parentOwner);
+    node.walk(path, (at, _) -> Paths.tidy(at));
+  }
+
+  private Inode removable(String path, Identity user) {
+    if (path.equals(Paths.ROOT)) {
+      throw new Refused(INVALID, "the top of the store can't be moved, replaced or removed");
+    }
+    Inode node = get(path);
+    String foreign = node.foreign(path, user);
+    if (foreign != null) {
+      throw foreign(foreign);
+    }
+    return node;
+  }
+
+  private List<Trash.Item> trashedBy(Identity user, String path) {
+    return trash.within(path).stream()
+        .filter(item -> item.node().foreign(item.path(), user) == null)
+        .toList();
+  }
+
+  private Refused foreign(String path) {
+    return new Refused(FORBIDDEN, path + " belongs to " + get(path).owner);
+  }
+}

@@ -1,0 +1,167 @@
+package org.deskfarm.core.store.state;
+
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Reservation;
+import org.jspecify.annotations.Nullable;
+
+/** Jobs' outputs in the tree: what one may replace, whose it is, and how it appears. */
+final class Outputs {
+  static final String MARKER = "_SUCCESS";
+
+  private final StoreClock clock;
+  private final ObjectTable table;
+  private final ObjectLifecycle holdings;
+  private final Namespace names;
+
+  Outputs(StoreClock clock, ObjectTable table, ObjectLifecycle holdings, Namespace names) {
+    this.clock = clock;
+    this.table = table;
+    this.holdings = holdings;
+    this.names = names;
+  }
+
+  Reservation plan(String path, Identity user, boolean replace) {
+    checkWritable(path, user, replace);
+    names.checkRoomForParts(path);
+    Inode old = names.find(path);
+    String stray = old == null ? null : notOutput(path, old);
+    if (stray != null) {
+      throw new Refused(
+          EXISTS,
+          "--replace only replaces a job's output, and "
+              + (stray.equals(path) ? path + " isn't one" : stray + " isn't part of one")
+              + "; move or remove it first");
+    }
+    return Reservation.newBuilder()
+        .setPath(path)
+        .setOwner(names.ownerAt(path, user.name()))
+        .setReplace(replace)
+        .build();
+  }
+
+  /** Checks again, since the tree may have changed since the leader planned this. */
+  void reserve(Reservation planned, Identity user) {
+    Reservation now = plan(planned.getPath(), user, planned.getReplace());
+    if (!now.getOwner().equals(planned.getOwner())) {
+      throw new Refused(EXISTS, planned.getPath() + " now belongs to " + now.getOwner());
+    }
+    names.reservations.add(planned);
+  }
+
+  String reserveAnything(String path, Identity user, boolean replace) {
+    checkWritable(path, user, replace);
+    names.reservations.add(Reservation.newBuilder().setPath(path).build());
+    return path;
+  }
+
+  void publish(String path, String submitter, List<NamedFile> files) {
+    Reservation reservation = names.reservations.remove(path);
+    boolean legacy = reservation.getJob() == 0;
+    String owner = legacy ? submitter : reservation.getOwner();
+    Inode folder = Inode.folder(owner, clock.date);
+    var chunks = new LongArrayList();
+    for (NamedFile file : files) {
+      Inode node = Inode.file(owner, clock.date, file.getManifest());
+      folder.attach(Paths.names(file.getPath()), node, owner, clock.date);
+      node.packed().forEachObject(chunks::add);
+    }
+    folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
+    chunks.forEach(holdings::hold);
+    holdings.protect(chunks, ObjectPurpose.OUTPUT, legacy);
+    long number = holdings.eras.countCommit(folder.files());
+    holdings.untagged.add(number, reservation.getJob(), path, folder);
+    names.attach(path, folder, legacy ? Inode.SHARED : owner, true);
+  }
+
+  boolean holds(String path, long job) {
+    Inode node = names.find(path);
+    return node != null && new Inode.Origin(job, false).equals(node.origin);
+  }
+
+  boolean hasLostChunks(String path) {
+    var chunks = new LongArrayList();
+    names.get(path).files().forEach(file -> file.packed().forEachObject(chunks::add));
+    return chunks.longStream().anyMatch(holdings::isLost);
+  }
+
+  long writerOf(String path) {
+    Inode node = names.find(path);
+    return node == null || node.origin == null ? 0 : node.origin.job();
+  }
+
+  LongSet stored(List<Trash.Item> trashed) {
+    var jobs = new LongOpenHashSet();
+    addWriters(names.get(Paths.ROOT), jobs);
+    trashed.forEach(item -> addWriters(item.node(), jobs));
+    return jobs;
+  }
+
+  /** 0 if nothing is there. Jobs' snapshots hold these numbers, so the rule may not change. */
+  long version(String path) {
+    Inode node = names.find(path);
+    return node == null ? 0 : version(node);
+  }
+
+  private static long version(Inode node) {
+    long version = ObjectIds.hash(node.createdMillis + node.owner.hashCode());
+    if (!node.isFolder() && node.packed().chunkCount() > 0) {
+      version += node.packed().start();
+    }
+    if (node.isKeptState()) {
+      version += node.keptState().size() + ObjectIds.hash(node.packed().size());
+    }
+    for (var child : node.children().entrySet()) {
+      version = ObjectIds.hash(version + child.getKey().hashCode()) + version(child.getValue());
+    }
+    return version;
+  }
+
+  private static void addWriters(Inode node, LongSet jobs) {
+    if (node.origin != null) {
+      jobs.add(node.origin.job());
+    }
+    node.children().values().stream()
+        .filter(Inode::isFolder)
+        .forEach(child -> addWriters(child, jobs));
+  }
+
+  private void checkWritable(String path, Identity user, boolean replace) {
+    if (replace) {
+      names.checkReplaceable(path, user);
+    } else {
+      names.checkVacant(path, user);
+    }
+  }
+
+  /**
+   * The path of something here that no job wrote, if there is any. This goes by the files and their
+   * objects, so it knows outputs from before folders named their jobs, and isn't misled by a copy
+   * of one of Hadoop's. An empty folder has nothing to lose.
+   */
+  private @Nullable String notOutput(String path, Inode node) {
+    boolean marked = node.origin != null || node.children().containsKey(MARKER);
+    if (!node.isFolder() || !(marked || node.children().isEmpty())) {
+      return path;
+    }
+    return node.children().entrySet().stream()
+        .filter(child -> child.getValue().isFolder() || !writtenByJob(child.getValue().packed()))
+        .map(child -> Paths.join(path, child.getKey()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean writtenByJob(PackedManifest file) {
+    return file.chunkCount() == 0
+        || table.kind(file.object(0)) == ObjectPurpose.OUTPUT
+        || holdings.deferred.becomes(file.object(0), ObjectPurpose.OUTPUT);
+  }
+}

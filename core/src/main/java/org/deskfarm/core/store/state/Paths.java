@@ -1,0 +1,85 @@
+package org.deskfarm.core.store.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+
+import java.util.Arrays;
+import java.util.List;
+import org.deskfarm.core.env.Refused;
+
+/** The rules for names. A tidy path is "/", or names that each follow one "/". */
+public final class Paths {
+  public static final String ROOT = "/";
+  static final int NAME_BYTES = 255;
+  static final int PATH_BYTES = 4096;
+  static final int DEPTH = 64;
+
+  /** The most files that one put may name. */
+  public static final int FILES_PER_PUT = 1_000_000;
+
+  private static final int SHOWN_CHARACTERS = 120;
+
+  private Paths() {}
+
+  /** Checks a path as a user typed it. Slashes at either end, or doubled, make no difference. */
+  public static String tidy(String path) {
+    if (path.codePoints().anyMatch(Character::isISOControl)) {
+      throw invalid(path, "a name can't hold a line break or another control character");
+    }
+    // On its way to the leader, half of a character would become a question mark.
+    if (path.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw invalid(path, "a name must be valid Unicode");
+    }
+    List<String> names = names(path);
+    String tidy = ROOT + String.join("/", names);
+    if (tidy.getBytes(UTF_8).length > PATH_BYTES) {
+      throw invalid(path, "a path can't be longer than " + PATH_BYTES + " bytes");
+    }
+    if (names.size() > DEPTH) {
+      throw invalid(path, "a path can't be more than " + DEPTH + " names deep");
+    }
+    for (String name : names) {
+      if (name.equals(".") || name.equals("..")) {
+        throw invalid(path, "\".\" and \"..\" aren't names; paths start from the top of the store");
+      }
+      if (name.getBytes(UTF_8).length > NAME_BYTES) {
+        throw invalid(path, "a name can't be longer than " + NAME_BYTES + " bytes");
+      }
+    }
+    return tidy;
+  }
+
+  public static List<String> names(String path) {
+    return Arrays.stream(path.split("/")).filter(name -> !name.isEmpty()).toList();
+  }
+
+  /** The path of {@code relative} under {@code folder}, which is itself if that is empty. */
+  public static String join(String folder, String relative) {
+    return relative.isEmpty() ? folder : prefix(folder) + relative;
+  }
+
+  /** What every path below this one starts with. */
+  static String prefix(String folder) {
+    return folder.equals(ROOT) ? ROOT : folder + "/";
+  }
+
+  public static String parent(String path) {
+    return path.substring(0, Math.max(1, path.lastIndexOf('/')));
+  }
+
+  /** The last name of a path. */
+  public static String name(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  /** Whether {@code path} is {@code folder} or below it. */
+  public static boolean within(String path, String folder) {
+    return path.equals(folder) || path.startsWith(prefix(folder));
+  }
+
+  private static Refused invalid(String path, String rule) {
+    String shown =
+        path.length() > SHOWN_CHARACTERS ? path.substring(0, SHOWN_CHARACTERS) + "..." : path;
+    return new Refused(INVALID, shown.replaceAll("\\p{Cc}", "?") + ": " + rule);
+  }
+}

@@ -1,0 +1,58 @@
+package org.deskfarm.core.store.state;
+
+import org.deskfarm.format.wire.PeerInfo;
+
+/** A PC that has ever joined, as the log knows it. */
+public final class PeerRecord {
+  /** Its position among the peers, which is how the object table names it. */
+  public final int number;
+
+  public PeerInfo info;
+  public boolean away;
+
+  /** Away for so long that its copies were forgotten. They are found again if it returns. */
+  public boolean lost;
+
+  /** The date at which the log last had it as present. */
+  public long seenMillis;
+
+  long awaySince;
+  long knownSince;
+  long awayMillis;
+
+  /** Its record of being away while jobs run, which {@link AvailabilityHistory} keeps. */
+  double missedUsually = AvailabilityHistory.UNKNOWN;
+
+  double missedToday;
+
+  /** And of being present while most peers are away, as they are in working hours. */
+  double presentByDay;
+
+  PeerRecord(int number, PeerInfo info) {
+    this.number = number;
+    this.info = info;
+  }
+
+  public String name() {
+    return info.getContact().getName();
+  }
+
+  public String floor() {
+    return info.getContact().getFloor();
+  }
+
+  /** False once it is being drained. */
+  public boolean stays() {
+    return !info.getDraining();
+  }
+
+  /** The share of its time in the cluster for which it was away. */
+  public double absence(long now) {
+    return (double) awayMillis / Math.max(1, now - knownSince);
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

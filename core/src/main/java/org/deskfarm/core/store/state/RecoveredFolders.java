@@ -1,0 +1,191 @@
+package org.deskfarm.core.store.state;
+
+import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.SalvagedFiles;
+import org.deskfarm.format.wire.TaggedFile;
+import org.deskfarm.format.wire.TaggedFolder;
+
+/**
+ * Names salvaged files. A lost history may have gone on to remove or replace them, so they go below
+ * folders of their own, and never take the place of anything. A commit's files appear there in one
+ * step: the pieces of a large one wait in a staging folder, named for the object that comes next.
+ */
+public final class RecoveredFolders {
+  public static final String WHOLE = "/recovered";
+  public static final String TRASH = "/recovered-trash";
+  public static final String INCOMPLETE = "/recovered-incomplete";
+
+  private static final String INCOMPLETE_TRASH = INCOMPLETE + "-trash";
+  private static final String STAGE = "/recovering-";
+
+  /** No user can have this name. */
+  private static final String STAGE_OWNER = "(recovery)";
+
+  private final Catalogue catalogue;
+  private final Namespace names;
+  private final Identity admin;
+
+  RecoveredFolders(Catalogue catalogue, Identity admin) {
+    this.catalogue = catalogue;
+    this.admin = admin;
+    names = catalogue.names;
+  }
+
+  /** The object that is to come next, if this is a staging folder. */
+  public static OptionalLong awaitedBy(Entry entry) {
+    String path = entry.getPath();
+    return entry.getOwner().equals(STAGE_OWNER) && path.matches(STAGE + "[0-9a-f]{16}")
+        ? OptionalLong.of(Long.parseUnsignedLong(path.substring(STAGE.length()), 16))
+        : OptionalLong.empty();
+  }
+
+  public static boolean isStage(Inode folder) {
+    return folder.owner.equals(STAGE_OWNER);
+  }
+
+  void check(SalvagedFiles found) {
+    Inode stage = names.find(stage(found.getResumes()));
+    if (found.getResumes() != 0 && (stage == null || !isStage(stage))) {
+      throw new Refused(CHANGED, stage(found.getResumes()) + " has gone meanwhile; run this again");
+    }
+    if (found.getNext() != 0) {
+      names.checkVacant(stage(found.getNext()), admin);
+    }
+  }
+
+  void name(SalvagedFiles found) {
+    Inode tops =
+        found.getResumes() == 0
+            ? Inode.folder(STAGE_OWNER, catalogue.clock.date)
+            : names.detach(stage(found.getResumes()));
+    var tree = new TaggedTree();
+    tree.add(found.getFoldersList());
+    List<Inode> files = new ArrayList<>();
+    for (TaggedFile file : SameReadings.unfold(found.getFilesList())) {
+      files.add(Inode.file(file.getOwner(), file.getCreatedMillis(), file.getManifest()));
+      boolean removed = tree.isRemoved(file);
+      String top =
+          found.getIncomplete()
+              ? (removed ? INCOMPLETE_TRASH : INCOMPLETE)
+              : (removed ? TRASH : WHOLE);
+      if (!(found.getIncomplete() && isMarker(file))) {
+        add(tops, top, tree, file, files.getLast());
+      }
+    }
+    // The pieces of one commit must keep one number, or they would be taken for several.
+    Inode earlier = tops.files().filter(file -> file.birth != 0).findFirst().orElse(null);
+    if (earlier == null) {
+      catalogue.holdings.eras.countCommit(files.stream());
+    } else {
+      files.forEach(file -> file.birth = earlier.birth);
+    }
+    if (found.getNext() != 0) {
+      names.attach(stage(found.getNext()), tops, STAGE_OWNER, false);
+    } else {
+      tops.children().forEach((top, node) -> place(Paths.ROOT + top, node));
+    }
+  }
+
+  private static String stage(long next) {
+    return STAGE + ObjectIds.name(next);
+  }
+
+  private static boolean isMarker(TaggedFile file) {
+    return file.getName().equals(Outputs.MARKER) && file.getManifest().getChunksCount() == 0;
+  }
+
+  /** A file whose path is taken, or has grown too long, is named for its first object. */
+  private void add(Inode tops, String top, TaggedTree tree, TaggedFile file, Inode node) {
+    String path = top + tree.pathOf(file);
+    if (fits(tree.pathOf(file)) && tops.vacant(Paths.names(path))) {
+      String above = top;
+      for (TaggedFolder folder : tree.above(file)) {
+        above = Paths.join(above, folder.getName());
+        if (tops.vacant(Paths.names(above))) {
+          attach(tops, above, Inode.folder(folder.getOwner(), folder.getCreatedMillis()));
+        }
+      }
+      if (tops.vacant(Paths.names(path))) {
+        attach(tops, path, node);
+        return;
+      }
+    }
+    for (long name = node.packed().start(); !isEmptyFile(node); name++) {
+      if (tops.vacant(Paths.names(Paths.join(top, ObjectIds.name(name))))) {
+        attach(tops, Paths.join(top, ObjectIds.name(name)), node);
+        return;
+      }
+    }
+  }
+
+  private void attach(Inode tops, String path, Inode node) {
+    tops.attach(Paths.names(path), node, Inode.SHARED, catalogue.clock.date);
+  }
+
+  /** Whether a file can come back with this path below any of these folders. */
+  public static boolean fits(String path) {
+    try {
+      Paths.tidy(stage(0) + INCOMPLETE_TRASH + path);
+      return true;
+    } catch (Refused _) {
+      return false;
+    }
+  }
+
+  /** Another version may have come back already, and then this one goes to "/recovered-2". */
+  private void place(String top, Inode found) {
+    for (int version = 1; ; version++) {
+      Map<String, Inode> additions = new LinkedHashMap<>();
+      if (merges(version == 1 ? top : top + "-" + version, found, additions)) {
+        additions.forEach((path, node) -> names.attach(path, node, Inode.SHARED, false));
+        return;
+      }
+    }
+  }
+
+  private boolean merges(String path, Inode found, Map<String, Inode> additions) {
+    Inode there = names.find(path);
+    if (there == null) {
+      additions.put(path, found);
+      return isFree(path);
+    } else if (isEmptyFile(found)) {
+      // Two tags may both have carried it.
+      return isEmptyFile(there);
+    }
+    return isSameFolder(there, found)
+        && found.children().entrySet().stream()
+            .allMatch(
+                child -> merges(Paths.join(path, child.getKey()), child.getValue(), additions));
+  }
+
+  private static boolean isEmptyFile(Inode node) {
+    return !node.isFolder() && node.packed().chunkCount() == 0;
+  }
+
+  /** A folder that replaced another must not be mixed with it. */
+  private static boolean isSameFolder(Inode one, Inode other) {
+    return one.isFolder()
+        && other.isFolder()
+        && one.owner.equals(other.owner)
+        && (one.owner.equals(Inode.SHARED) || one.createdMillis == other.createdMillis);
+  }
+
+  private boolean isFree(String path) {
+    try {
+      names.checkVacant(path, admin);
+      return true;
+    } catch (Refused _) {
+      return false;
+    }
+  }
+}

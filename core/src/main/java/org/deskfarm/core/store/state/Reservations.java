@@ -1,0 +1,68 @@
+package org.deskfarm.core.store.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Reservation;
+import org.deskfarm.format.wire.StoreFact;
+
+/** The names that running jobs have reserved for their outputs. */
+final class Reservations {
+  private final NavigableMap<String, Reservation> byPath = new TreeMap<>();
+
+  void add(Reservation reservation) {
+    byPath.put(reservation.getPath(), reservation);
+  }
+
+  Reservation remove(String path) {
+    return requireNonNull(byPath.remove(path));
+  }
+
+  /** The job that has reserved just this name, or 0. */
+  long jobAt(String path) {
+    return byPath.getOrDefault(path, Reservation.getDefaultInstance()).getJob();
+  }
+
+  boolean anyOf(long job) {
+    return byPath.values().stream().anyMatch(each -> each.getJob() == job);
+  }
+
+  Stream<Reservation> below(String folder) {
+    String prefix = Paths.prefix(folder);
+    return byPath.subMap(prefix, prefix + Character.MAX_VALUE).values().stream();
+  }
+
+  /** Refuses if this name is reserved, or one above or below it. */
+  void checkFree(String path) {
+    String below = byPath.ceilingKey(Paths.prefix(path));
+    if (below != null && Paths.within(below, path)) {
+      throw taken(below);
+    }
+    for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
+      if (byPath.containsKey(at)) {
+        throw taken(at);
+      }
+    }
+  }
+
+  void save(Snapshot.Writer out) {
+    byPath.values().forEach(each -> out.add(StoreFact.newBuilder().setReservation(each)));
+  }
+
+  void load(Snapshot.Reader in) {
+    while (in.at(StoreFact.KindCase.RESERVED)) {
+      add(Reservation.newBuilder().setPath(in.next().getReserved()).build());
+    }
+    while (in.at(StoreFact.KindCase.RESERVATION)) {
+      add(in.next().getReservation());
+    }
+  }
+
+  private static Refused taken(String path) {
+    return new Refused(EXISTS, path + " is reserved for the output of a running job");
+  }
+}

@@ -1,0 +1,190 @@
+package org.deskfarm.core.store.state;
+
+import static org.deskfarm.core.store.state.Spellings.composed;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
+
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.text.InputNames;
+
+/**
+ * Works out which files some typed names and patterns mean, all from one state of the tree. Only
+ * the leader uses these rules, and it logs the files that they gave, so they are free to change.
+ */
+public final class Selection {
+  /**
+   * What a job reads.
+   *
+   * @param files each once, in the order of their paths
+   * @param named the paths that the names and patterns matched
+   * @param leftOut the first few of the hidden paths that were passed over, though they may be data
+   */
+  public record Input(FileList files, List<String> named, List<String> leftOut, int leftOutTotal) {}
+
+  private static final int LEFT_OUT_SHOWN = 5;
+
+  private final Inode root;
+  private final NavigableSet<String> leftOut = new TreeSet<>();
+
+  private final NavigableSet<String> tableLogs = new TreeSet<>();
+
+  Selection(Inode root) {
+    this.root = root;
+  }
+
+  /** Of the names in a named folder, those that {@link InputNames} takes for input. */
+  public Input input(List<String> typed) {
+    var named = new TreeMap<String, Inode>();
+    typed.forEach(each -> named.putAll(matches(each)));
+    FileList files = TreeWalk.files(named, this::taken);
+    leftOut.removeAll(named.keySet());
+    leftOut.addAll(tableLogs);
+    String objection = InputNames.objectionToLeavingOut(leftOut);
+    if (objection != null) {
+      throw new Refused(INVALID, objection);
+    }
+    if (files.count() == 0 && !leftOut.isEmpty()) {
+      throw new Refused(NOT_FOUND, "no files to read: " + whyLeftOut());
+    }
+    List<String> shown = leftOut.stream().limit(LEFT_OUT_SHOWN).toList();
+    return new Input(files, List.copyOf(named.keySet()), shown, leftOut.size());
+  }
+
+  private boolean taken(String folder, String name) {
+    InputNames.Kind kind = InputNames.kindOf(name);
+    if (kind == InputNames.Kind.HIDDEN) {
+      leftOut.add(Paths.join(folder, name));
+    }
+    return kind == InputNames.Kind.INPUT;
+  }
+
+  private String whyLeftOut() {
+    return leftOut.first()
+        + " was left out, as a hidden name or a shortcut; give its whole name to read it";
+  }
+
+  /** What is at a name, or at each path that a pattern matches. Refuses if nothing is. */
+  public NavigableMap<String, Inode> matches(String typed) {
+    String path = Paths.tidy(typed);
+    var found = new TreeMap<>(Map.of(Paths.ROOT, root));
+    var logsPassed = new ArrayList<String>();
+    for (String part : Paths.names(path)) {
+      var below = new TreeMap<String, Inode>();
+      if (InputNames.isInput(part)) {
+        found.forEach((at, folder) -> addLogs(at, folder, logsPassed));
+      }
+      found.forEach(
+          (at, folder) ->
+              matching(part, folder.children(), name -> taken(at, name))
+                  .forEach(name -> below.put(Paths.join(at, name), folder.child(name))));
+      found = below;
+    }
+    if (found.isEmpty()) {
+      String hint = NamePattern.isPattern(path) ? ", and matches nothing as a pattern" : "";
+      throw new Refused(
+          NOT_FOUND,
+          path + " does not exist" + hint + (leftOut.isEmpty() ? "" : "; " + whyLeftOut()));
+    }
+    noteLogsAbove(path, found, logsPassed);
+    return found;
+  }
+
+  /** The logs of the tables that lie above what has been matched, but for files named outright. */
+  NavigableSet<String> tableLogs() {
+    return tableLogs;
+  }
+
+  /** The top is everybody's, so it is never taken for a table. */
+  private static void addLogs(String path, Inode folder, List<String> logs) {
+    for (String log : InputNames.TABLE_LOGS) {
+      if (folder.children().containsKey(log) && !path.equals(Paths.ROOT)) {
+        logs.add(Paths.join(path, log));
+      }
+    }
+  }
+
+  private void noteLogsAbove(String typed, NavigableMap<String, Inode> found, List<String> logs) {
+    String first = found.firstKey();
+    boolean outright =
+        base(typed, first).equals(first) && !found.firstEntry().getValue().isFolder();
+    for (String log : outright ? List.<String>of() : logs) {
+      String table = Paths.parent(log) + "/";
+      String below = found.ceilingKey(table);
+      if (below != null && below.startsWith(table)) {
+        tableLogs.add(log);
+      }
+    }
+  }
+
+  /**
+   * One of a pattern's matches, up to the first name that was a wildcard's. A plain name's whole.
+   */
+  static String base(String typed, String match) {
+    List<String> parts = Paths.names(typed);
+    List<String> names = Paths.names(match);
+    int plain = 0;
+    while (plain < parts.size() && composed(parts.get(plain)).equals(composed(names.get(plain)))) {
+      plain++;
+    }
+    return Paths.ROOT + String.join("/", names.subList(0, plain));
+  }
+
+  /** Whether a name or pattern would take in this path, or a folder above it, once it exists. */
+  public static boolean covers(String typed, String path) {
+    List<String> parts = Paths.names(typed);
+    List<String> names = Paths.names(path);
+    for (int i = 0; i < parts.size(); i++) {
+      if (i == names.size() || !couldMean(parts.get(i), names.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean couldMean(String part, String name) {
+    try {
+      return !matching(part, Map.of(name, name), _ -> true).isEmpty();
+    } catch (Refused notAPattern) {
+      return false;
+    }
+  }
+
+  /**
+   * A name such as "claims [final].csv" means itself. Failing that, accents match however they are
+   * composed, since macOS writes a letter and its accent apart. Patterns match only visible names.
+   */
+  public static List<String> matching(
+      String part, Map<String, ?> folder, Predicate<String> visible) {
+    if (folder.containsKey(part)) {
+      return List.of(part);
+    }
+    if (!NamePattern.isPattern(part)) {
+      String wanted = composed(part);
+      Stream<String> usual = Stream.of(wanted, Normalizer.normalize(part, Normalizer.Form.NFD));
+      Stream<String> mixed = Spellings.isPlain(part) ? Stream.of() : folder.keySet().stream();
+      return Stream.concat(usual.filter(folder::containsKey), mixed)
+          .filter(name -> composed(name).equals(wanted))
+          .findFirst()
+          .stream()
+          .toList();
+    }
+    var pattern = new NamePattern(composed(part));
+    var names = new ArrayList<String>();
+    for (String name : folder.keySet()) {
+      if (pattern.matches(composed(name)) && visible.test(name)) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+}

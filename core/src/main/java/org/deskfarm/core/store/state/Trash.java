@@ -1,0 +1,198 @@
+package org.deskfarm.core.store.state;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.deskfarm.core.quorum.log.Rules;
+import org.deskfarm.format.wire.Listing;
+import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.TrashFact;
+import org.jspecify.annotations.Nullable;
+
+/** What was removed or replaced, until it is restored or its time is up. */
+public final class Trash {
+  static final long KEPT_MILLIS = Duration.ofDays(3).toMillis();
+
+  /** So that a job that replaces its output every few minutes doesn't fill the disks. */
+  static final int REPLACED_VERSIONS = 2;
+
+  /** In place of a time, for an item that a lost history may have restored. Those come first. */
+  private static final long HELD = Long.MAX_VALUE;
+
+  public record Item(String path, Inode node, long expires, boolean replaced) {}
+
+  private final Rules rules;
+  private final StoreClock clock;
+  private final ObjectLifecycle holdings;
+  private final FrozenInputs inputs;
+  private Consumer<List<Inode>> destroyed = _ -> {};
+
+  /** During a sweep, what it has destroyed. */
+  private @Nullable List<Inode> swept;
+
+  /** Oldest first. */
+  private final Set<Item> items = new LinkedHashSet<>();
+
+  private long footprint;
+  private long changes;
+  private long rewrites;
+
+  Trash(Rules rules, StoreClock clock, ObjectLifecycle holdings, FrozenInputs inputs) {
+    this.rules = rules;
+    this.clock = clock;
+    this.holdings = holdings;
+    this.inputs = inputs;
+  }
+
+  void add(String path, Inode node, boolean replaced) {
+    enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced));
+    if (replaced) {
+      var versions =
+          items.stream()
+              .filter(item -> item.replaced && item.path.equals(path))
+              .filter(item -> item.node.owner.equals(node.owner) || !rules.atLeast(2))
+              .toList();
+      if (versions.size() > REPLACED_VERSIONS) {
+        purge(versions.getFirst());
+      }
+    }
+  }
+
+  /** What was removed from this path or below it, oldest first. */
+  List<Item> within(String path) {
+    return items.stream().filter(item -> Paths.within(item.path, path)).toList();
+  }
+
+  /** Takes an item out with its holds. */
+  void take(Item item) {
+    items.remove(item);
+    changes++;
+    footprint -= Footprint.ofName(item.path.length()) + item.node.footprint();
+  }
+
+  public Set<Item> items() {
+    return Collections.unmodifiableSet(items);
+  }
+
+  /** Rises whenever an item comes or goes. It is not saved. */
+  public long changes() {
+    return changes;
+  }
+
+  /** Rises whenever the kept states here may have given up runs. It is not saved. */
+  public long rewrites() {
+    return rewrites;
+  }
+
+  long footprint() {
+    return footprint;
+  }
+
+  void purge(Item item) {
+    take(item);
+    destroy(item.node);
+  }
+
+  void destroy(Inode node) {
+    // No job has a state as its input, and each night's commit destroys one.
+    if (!node.isKeptState()) {
+      inputs.finishPinning();
+    }
+    node.files().forEach(holdings::release);
+    if (swept == null) {
+      destroyed.accept(List.of(node));
+    } else {
+      swept.add(node);
+    }
+  }
+
+  /** Has the listener hear once of all that these steps destroy, since hearing is slow. */
+  <T> void inOneSweep(List<T> things, Consumer<T> step) {
+    List<Inode> gone = new ArrayList<>();
+    swept = rules.atLeast(2) ? gone : null;
+    things.forEach(step);
+    swept = null;
+    destroyed.accept(gone);
+  }
+
+  /** Says who is to hear of what is gone for good. */
+  void onDestroyed(Consumer<List<Inode>> listener) {
+    destroyed = listener;
+  }
+
+  void rewriteStates(Consumer<Inode> change) {
+    rewrites++;
+    for (Item item : items) {
+      footprint -= item.node.footprint();
+      item.node.rewriteStates(change);
+      footprint += item.node.footprint();
+    }
+  }
+
+  void expire() {
+    var due = items.stream().dropWhile(item -> item.expires == HELD);
+    inOneSweep(due.takeWhile(item -> item.expires <= clock.elapsed).toList(), this::purge);
+  }
+
+  /** A lost history may have restored any of this, so only a user may discard it. */
+  void hold() {
+    if (rules.atLeast(2) && items.stream().anyMatch(item -> item.expires != HELD)) {
+      renew(item -> new Item(item.path, item.node, HELD, false));
+    }
+  }
+
+  /** Ends a {@link #hold}. Items expire in their order, so all have the full time again. */
+  void release() {
+    if (items.stream().anyMatch(item -> item.expires == HELD)) {
+      renew(item -> new Item(item.path, item.node, clock.elapsed + KEPT_MILLIS, item.replaced));
+    }
+  }
+
+  Listing list(String path) {
+    var listing = Listing.newBuilder();
+    within(path).stream()
+        .sorted(Comparator.comparing(Item::path))
+        .map(
+            item ->
+                item.node
+                    .toEntry(item.path)
+                    .setExpiresMillis(
+                        item.expires == HELD ? 0 : clock.date + item.expires - clock.elapsed))
+        .forEach(listing::addEntries);
+    return listing.build();
+  }
+
+  void save(Snapshot.Writer out) {
+    for (Item item : items) {
+      var fact = TrashFact.newBuilder().setPath(item.path).setExpires(item.expires);
+      out.add(StoreFact.newBuilder().setTrash(fact.setReplaced(item.replaced)));
+      item.node.save("", out);
+    }
+  }
+
+  void load(Snapshot.Reader in) {
+    while (in.at(StoreFact.KindCase.TRASH)) {
+      TrashFact fact = in.next().getTrash();
+      enter(new Item(fact.getPath(), Inode.load(in), fact.getExpires(), fact.getReplaced()));
+    }
+  }
+
+  private void renew(UnaryOperator<Item> change) {
+    for (Item item : List.copyOf(items)) {
+      take(item);
+      enter(change.apply(item));
+    }
+  }
+
+  private void enter(Item item) {
+    items.add(item);
+    changes++;
+    footprint += Footprint.ofName(item.path.length()) + item.node.footprint();
+  }
+}

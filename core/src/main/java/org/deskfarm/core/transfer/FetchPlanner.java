@@ -1,0 +1,423 @@
+package org.deskfarm.core.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Edition;
+import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.ListedPeer;
+import org.deskfarm.format.wire.ListedRun;
+import org.deskfarm.format.wire.MapOutputs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a peer that gathers some ranges of one band reads next, and from whom. It follows
+ * the leader's feed, and keeps account of the pieces that have arrived. It does no reading itself,
+ * and is not safe for several threads.
+ *
+ * <p>A run is known by its digest, so the pieces of a map that ran again with the same output stay
+ * good. A read that stands still is overtaken by reads from the runs' other holders.
+ *
+ * @param <P> where a piece has been put
+ */
+public final class FetchPlanner<P> {
+  /** So that a request stays small, and the leader's work for it too. */
+  public static final int MOST_WANTED = 200;
+
+  private static final int MOST_READS = 12;
+  private static final int MOST_RUNS_PER_READ = 256;
+  private static final long RETRY_MILLIS = 500;
+  private static final long SUSPICION_MILLIS = 10_000;
+
+  /** A read stands still after this long, or after several times the usual gap in its progress. */
+  private static final long LEAST_PATIENCE_MILLIS = 1_500;
+
+  private static final int USUAL_GAPS = 4;
+
+  /** While no reduce waits, a slow read costs nothing and a second one does. */
+  private static final int LEISURE = 5;
+
+  /** Some ranges of one run. */
+  public record Want(long digest, long object, List<Integer> ranges) {}
+
+  /** One request to one holder. */
+  public static final class Read {
+    public final Contact holder;
+    public final List<Want> wants = new ArrayList<>();
+    private final Holder from;
+    private long advancedAt;
+    private boolean overtaken;
+
+    private Read(Holder from, long now) {
+      this.from = from;
+      holder = from.contact;
+      advancedAt = now;
+    }
+  }
+
+  private static final class Holder {
+    final Set<Run> queue = new LinkedHashSet<>();
+    Contact contact;
+    boolean away;
+    boolean known;
+    long failedAt = Long.MIN_VALUE / 2;
+    @Nullable Read read;
+
+    Holder(Contact contact) {
+      this.contact = contact;
+    }
+  }
+
+  private static final class Run {
+    final ListedRun listed;
+    final List<Holder> tried = new ArrayList<>(0);
+
+    /** Whom it is queued for, or being read from. */
+    @Nullable Holder holder;
+
+    long retryAt;
+
+    Run(ListedRun listed) {
+      this.listed = listed;
+    }
+  }
+
+  private final Contact self;
+  private final RandomGenerator random;
+  private final ListMapOutputs.Builder question;
+  private final Map<String, Holder> holdersByName = new HashMap<>();
+  private final Map<Integer, Holder> holders = new HashMap<>();
+  private final Map<Long, Run> runs = new LinkedHashMap<>();
+
+  /** By range, then by digest. */
+  private final NavigableMap<Integer, Map<Long, P>> held = new TreeMap<>();
+
+  // The runs of which some piece is missing; those of them that need a holder; and that have none.
+  private final Set<Run> lacking = new LinkedHashSet<>();
+  private final Set<Run> unassigned = new LinkedHashSet<>();
+  private final Set<Run> stranded = new LinkedHashSet<>();
+
+  private final Set<Holder> queued = new LinkedHashSet<>();
+  private final List<Read> reads = new ArrayList<>();
+
+  /** The runs' digests, until a run comes or goes. */
+  private boolean complete;
+
+  private double usualGapMillis;
+
+  public FetchPlanner(long job, int band, Contact self, RandomGenerator random) {
+    this.self = self;
+    this.random = random;
+    question = ListMapOutputs.newBuilder().setJob(job).setBand(band);
+  }
+
+  /** What to ask the leader next. */
+  public ListMapOutputs question() {
+    List<Long> wanted =
+        stranded.stream().limit(MOST_WANTED).map(run -> run.listed.getDigest()).toList();
+    return question.clearWanted().addAllWanted(wanted).build();
+  }
+
+  public void learn(MapOutputs news) {
+    if (news.getFeed() != question.getFeed()) {
+      question.setFeed(news.getFeed()).setFrom(0);
+      List.copyOf(runs.keySet()).forEach(this::forget);
+      holders.clear();
+    }
+    editions(news).forEach(this::learn);
+    question.setFrom(question.getFrom() + news.getEditionsCount());
+    complete = news.getComplete();
+  }
+
+  public static List<Edition> editions(MapOutputs news) {
+    List<Edition> editions = new ArrayList<>();
+    try {
+      for (ByteString edition : news.getEditionsList()) {
+        editions.add(Edition.parseFrom(edition));
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("the leader's news of map outputs can't be read", e);
+    }
+    return editions;
+  }
+
+  /** Names the ranges to fetch. The pieces of all others are forgotten. */
+  public void gather(Set<Integer> ranges) {
+    boolean more = !held.keySet().containsAll(ranges);
+    held.keySet().retainAll(ranges);
+    ranges.forEach(range -> held.computeIfAbsent(range, _ -> new HashMap<>()));
+    List.copyOf(more ? runs.values() : lacking).forEach(this::review);
+  }
+
+  /** Fetches a range afresh, as one of its pieces could not be read. */
+  public void drop(int range) {
+    held.computeIfPresent(range, (_, _) -> new HashMap<>());
+    runs.values().forEach(this::review);
+  }
+
+  /** The ranges that are gathered, or that a read is still bringing. */
+  public Set<Integer> rangesInUse() {
+    Set<Integer> ranges = new HashSet<>(held.keySet());
+    reads.forEach(read -> read.wants.forEach(want -> ranges.addAll(want.ranges)));
+    return ranges;
+  }
+
+  /** Whether the range has its piece of every run of the band. */
+  public boolean whole(int range) {
+    Map<Long, P> pieces = held.get(range);
+    return complete
+        && pieces != null
+        && lacking.stream().allMatch(run -> pieces.containsKey(run.listed.getDigest()));
+  }
+
+  /** Of a range that is whole. Their order doesn't matter, since the merge breaks every tie. */
+  public List<P> pieces(int range) {
+    Map<Long, P> pieces = requireNonNull(held.get(range));
+    return runs.keySet().stream().map(digest -> requireNonNull(pieces.get(digest))).toList();
+  }
+
+  /**
+   * The reads to start now. To be called after any change, and a few times a second.
+   *
+   * @param awaited whether a reduce is waiting
+   */
+  public List<Read> plan(long now, boolean awaited) {
+    double patience =
+        Math.max(LEAST_PATIENCE_MILLIS, USUAL_GAPS * usualGapMillis) * (awaited ? 1 : LEISURE);
+    for (Read read : reads) {
+      if (!read.overtaken && (read.from.away || now - read.advancedAt > patience)) {
+        read.overtaken = true;
+        suspect(read.from, now);
+        giveUp(read);
+      }
+    }
+    for (Run run : stranded) {
+      if (run.holder == null && now >= run.retryAt) {
+        run.retryAt = Long.MAX_VALUE;
+        run.tried.clear();
+        unassigned.add(run);
+      }
+    }
+    unassigned.forEach(run -> assign(run, now));
+    unassigned.clear();
+    List<Read> started = new ArrayList<>();
+    long room = MOST_READS - reads.stream().filter(read -> !read.overtaken).count();
+    for (Iterator<Holder> next = queued.iterator(); next.hasNext() && started.size() < room; ) {
+      Holder holder = next.next();
+      if (holder.read == null && !holder.queue.isEmpty()) {
+        started.add(start(holder, now));
+      }
+      if (holder.queue.isEmpty()) {
+        next.remove();
+      }
+    }
+    return started;
+  }
+
+  /** Whether nothing is being fetched or missing, so that only news can give it anything to do. */
+  public boolean idle() {
+    return reads.isEmpty() && lacking.isEmpty();
+  }
+
+  /** The read has brought a good deal more. */
+  public void advanced(Read read, long now) {
+    // The longer gaps count most: they are what a read must not be overtaken for.
+    double gap = now - read.advancedAt;
+    usualGapMillis += (gap - usualGapMillis) / (gap > usualGapMillis ? 8 : 256);
+    read.advancedAt = now;
+  }
+
+  /** {@code pieces} are in the order of the want's ranges. */
+  public void arrived(Read read, Want want, List<P> pieces, long now) {
+    advanced(read, now);
+    for (int i = 0; i < pieces.size(); i++) {
+      Map<Long, P> range = held.get(want.ranges.get(i));
+      if (range != null) {
+        range.putIfAbsent(want.digest, pieces.get(i));
+      }
+    }
+    Run run = runs.get(want.digest);
+    if (run != null) {
+      detach(run);
+      run.tried.clear();
+      stranded.remove(run);
+      review(run);
+    }
+  }
+
+  /** {@code broken} if the holder as a whole failed. Otherwise it lacks what has not arrived. */
+  public void ended(Read read, boolean broken, long now) {
+    reads.remove(read);
+    read.from.read = null;
+    if (broken) {
+      suspect(read.from, now);
+    }
+    giveUp(read);
+  }
+
+  private void learn(Edition edition) {
+    edition.getRevokedList().forEach(this::forget);
+    for (int number : edition.getDepartedList()) {
+      Holder holder = holders.get(number);
+      if (holder != null) {
+        holder.away = true;
+        List.copyOf(holder.queue).forEach(this::reassign);
+      }
+    }
+    for (ListedPeer peer : edition.getPeersList()) {
+      Contact contact = peer.getContact();
+      Holder holder = holdersByName.computeIfAbsent(contact.getName(), _ -> new Holder(contact));
+      holder.contact = contact;
+      holder.away = false;
+      holders.put(peer.getNumber(), holder);
+    }
+    for (ListedRun listed : edition.getRunsList()) {
+      Run old = runs.get(listed.getDigest());
+      forget(listed.getDigest());
+      var run = new Run(listed);
+      runs.put(listed.getDigest(), run);
+      if (old != null && old.holder != null && !old.holder.away && reading(old.holder, listed)) {
+        run.holder = old.holder;
+      }
+      review(run);
+    }
+  }
+
+  private static boolean reading(Holder holder, ListedRun run) {
+    Read read = holder.read;
+    return read != null
+        && !read.overtaken
+        && read.wants.stream().anyMatch(want -> want.digest == run.getDigest());
+  }
+
+  private void forget(long digest) {
+    Run run = runs.remove(digest);
+    if (run != null) {
+      settle(run);
+    }
+  }
+
+  private void review(Run run) {
+    if (missing(run).isEmpty()) {
+      settle(run);
+      return;
+    }
+    lacking.add(run);
+    if (run.holder == null && !stranded.contains(run)) {
+      unassigned.add(run);
+    }
+  }
+
+  private void settle(Run run) {
+    if (lacking.remove(run)) {
+      unassigned.remove(run);
+      stranded.remove(run);
+      if (run.holder != null) {
+        run.holder.queue.remove(run);
+      }
+    }
+    run.holder = null;
+  }
+
+  private static void detach(Run run) {
+    if (run.holder != null) {
+      run.holder.queue.remove(run);
+      run.holder = null;
+    }
+  }
+
+  private List<Integer> missing(Run run) {
+    List<Integer> missing = new ArrayList<>();
+    held.forEach(
+        (range, pieces) -> {
+          if (!pieces.containsKey(run.listed.getDigest())) {
+            missing.add(range);
+          }
+        });
+    return missing;
+  }
+
+  private void assign(Run run, long now) {
+    Holder best = null;
+    double least = Double.POSITIVE_INFINITY;
+    for (int number : run.listed.getHoldersList()) {
+      Holder holder = holders.get(number);
+      if (holder != null && !holder.away && !run.tried.contains(holder)) {
+        double cost = cost(holder, now);
+        best = cost < least ? holder : best;
+        least = Math.min(least, cost);
+      }
+    }
+    if (best == null) {
+      run.retryAt = now + RETRY_MILLIS;
+      stranded.add(run);
+    } else {
+      run.holder = best;
+      best.queue.add(run);
+      queued.add(best);
+    }
+  }
+
+  /** Few reads from few peers are cheapest. Luck keeps all readers from choosing the same ones. */
+  private double cost(Holder holder, long now) {
+    if (holder.contact.getName().equals(self.getName())) {
+      return 0;
+    }
+    return (now - holder.failedAt < SUSPICION_MILLIS
+                || (holder.read != null && holder.read.overtaken)
+            ? 16
+            : 0)
+        + (holder.contact.getFloor().equals(self.getFloor()) ? 0 : 8)
+        + (holder.known ? 0 : 2)
+        + (holder.queue.isEmpty() ? 1 : 0)
+        + random.nextDouble();
+  }
+
+  private Read start(Holder holder, long now) {
+    var read = new Read(holder, now);
+    Iterator<Run> queue = holder.queue.iterator();
+    while (queue.hasNext() && read.wants.size() < MOST_RUNS_PER_READ) {
+      Run run = queue.next();
+      queue.remove();
+      read.wants.add(new Want(run.listed.getDigest(), run.listed.getObject(), missing(run)));
+    }
+    holder.read = read;
+    holder.known = true;
+    reads.add(read);
+    return read;
+  }
+
+  private void suspect(Holder holder, long now) {
+    holder.failedAt = now;
+    List.copyOf(holder.queue).forEach(this::reassign);
+  }
+
+  private void giveUp(Read read) {
+    for (Want want : read.wants) {
+      Run run = runs.get(want.digest);
+      if (run != null && read.from.equals(run.holder) && !read.from.queue.contains(run)) {
+        reassign(run);
+      }
+    }
+  }
+
+  private void reassign(Run run) {
+    run.tried.add(requireNonNull(run.holder));
+    detach(run);
+    unassigned.add(run);
+  }
+}

@@ -1,0 +1,51 @@
+package org.deskfarm.core.jobs.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.TaskTimes;
+import org.junit.jupiter.api.Test;
+
+class TaskDurationsTest {
+  private static final TaskTimes QUICK = TaskTimes.newBuilder().setRunMillis(300).build();
+
+  private final TaskDurations pace = new TaskDurations();
+  private final Attempt fetching = new Attempt(1, 1, 0, Tasks.reduce(0), null, 0, 0);
+
+  @Test
+  void aTransferThatStandsStillIsLateEvenBeforeAnyTaskHasFinished() {
+    assertThat(TaskDurations.guessedGainMillis(fetching, false, 9_000)).isNegative();
+    assertThat(TaskDurations.guessedGainMillis(fetching, false, 11_000)).isPositive();
+  }
+
+  @Test
+  void manyAttemptsAreComparedWithFinishedOnesOnlyOnceMostHaveFinished() {
+    pace.finished(1_000_000, QUICK);
+    assertThat(pace.represent(3)).isTrue();
+    assertThat(pace.represent(399)).isFalse();
+
+    IntStream.range(1, 300).forEach(_ -> pace.finished(1_000_000, QUICK));
+    assertThat(pace.represent(100)).isTrue();
+  }
+
+  @Test
+  void aPauseInATransferIsLateOnlyIfOtherTransfersAreQuicker() {
+    pace.finished(1_000_000, QUICK);
+    assertThat(pace.gainMillis(fetching, 1_000_000, false, 3_000)).isPositive();
+
+    pace.finished(1_000_000, QUICK.toBuilder().setStoreMillis(4_000).build());
+    assertThat(pace.gainMillis(fetching, 1_000_000, false, 3_000)).isNegative();
+  }
+
+  @Test
+  void aTransferThatKeepsMovingIsLateOnlyIfAFreshOneWouldBeMuchQuicker() {
+    pace.finished(1_000_000, QUICK);
+    fetching.update(AttemptProgress.newBuilder().setMovedBytes(500_000).build(), 60_000);
+
+    assertThat(pace.gainMillis(fetching, 2_000_000_000, false, 61_000)).isNegative();
+    assertThat(pace.gainMillis(fetching, 1_000_000, false, 61_000)).isPositive();
+  }
+}

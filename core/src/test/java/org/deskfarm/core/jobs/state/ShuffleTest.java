@@ -1,0 +1,122 @@
+package org.deskfarm.core.jobs.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.deskfarm.core.jobs.shuffle.SampledKeys;
+import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.wire.BandMove;
+import org.deskfarm.format.wire.Boundary;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.MapTask;
+import org.deskfarm.format.wire.ShuffleImage;
+import org.deskfarm.format.wire.ShuffleLayout;
+import org.deskfarm.format.wire.TaskName;
+import org.junit.jupiter.api.Test;
+
+class ShuffleTest {
+  private static final long MB = 1_000_000;
+
+  private Shuffle shuffle = new Shuffle(2, ShuffleImage.newBuilder().setWantedRanges(4).build());
+
+  @Test
+  void aJobIsLaidOutOnceAndItsMapsAreToldOfTheirOwnBands() {
+    shuffle = new Shuffle(2, ShuffleImage.newBuilder().setBanded(true).build());
+    assertThat(shuffle.laidOut()).isFalse();
+    var layout =
+        ShuffleLayout.newBuilder()
+            .addAllBoundaries(inSecond("d", "h"))
+            .addAllBandRanges(List.of(3, 1))
+            .addAllFloors(List.of("up", "down"));
+    shuffle.layOut(layout.build());
+    shuffle.layOut(layout.clearBoundaries().build());
+    shuffle.move(BandMove.newBuilder().setBand(1).setFloor("up").build());
+    shuffle = new Shuffle(2, shuffle.image().build());
+
+    var task = MapTask.newBuilder();
+    shuffle.instruct(task, TaskName.newBuilder().addSplits(0).setBands(2).build());
+    assertThat(task.getBoundariesList()).isEqualTo(inSecond("d", "h"));
+    assertThat(task.getBandsList()).containsExactly(shuffle.bandOf(3));
+    assertThat(shuffle.bandOf(3).getFirstRange()).isEqualTo(3);
+    assertThat(shuffle.bandOf(2).getNumber()).isZero();
+    assertThat(shuffle.floors()).containsExactly("up", "up");
+  }
+
+  @Test
+  void aSampleGivesEvenRangesAndAHotKeyOneOfItsOwn() {
+    var keys = new SampledKeys(2, false);
+    inSecond("a", "b", "c", "d", "e", "f", "g", "h", "i").forEach(key -> keys.add(key, 1));
+    keys.add(inSecond("e").getFirst(), 3);
+    keys.add(Boundary.newBuilder().setKey(ByteString.copyFromUtf8("z")).build(), 4);
+
+    assertThat(keys.boundaries(4)).isEqualTo(inSecond("e", "f"));
+  }
+
+  @Test
+  void tenKeysForEachRangeAreEnoughWherePartitionsAreHashed() {
+    int partitions = 200;
+    var keys = new SampledKeys(partitions, true);
+    var random = new Random(1);
+    for (int i = 0; i < 10 * 5 * partitions; i++) {
+      String key = "%09d".formatted(random.nextInt(1_000_000_000));
+      keys.add(inSecond(key).getFirst().toBuilder().setPartition(i % partitions).build(), 1);
+    }
+    Collections.nCopies(30, inSecond("500000000").getFirst()).forEach(key -> keys.add(key, 1));
+
+    var ranges = new KeyRanges(partitions, keys.boundaries(10));
+    for (int range = 0; range < ranges.count(); range++) {
+      String from = ranges.start(range).getKey().toStringUtf8();
+      String to = ranges.end(range).getKey().toStringUtf8();
+      long width = Long.parseLong(to.isEmpty() ? "1000000000" : to) - Long.parseLong("0" + from);
+      assertThat(width).isLessThan(from.equals("500000000") ? 20_000_000 : 240_000_000);
+    }
+  }
+
+  @Test
+  void theFirstReleasesRecordsGiveTheRangesThatTheyGaveThen() {
+    sample();
+
+    assertThat(shuffle.ranges().boundaries()).isEqualTo(inSecond("d", "h"));
+    assertThat(shuffle.reduce(0).getTo()).isEmpty();
+    assertThat(shuffle.reduce(2).getPartition()).isOne();
+    assertThat(shuffle.reduce(2).getFrom().toStringUtf8()).isEqualTo("d");
+    assertThat(shuffle.reduce(2).getTo().toStringUtf8()).isEqualTo("h");
+    assertThat(shuffle.reduce(3).getTo()).isEmpty();
+  }
+
+  @Test
+  void theFirstReleaseDidNotCutASmallShuffle() {
+    shuffle.legacyMapWon(early(1_000, "c", "f"), 1);
+
+    assertThat(shuffle.wantedRanges()).isZero();
+    assertThat(shuffle.ranges().count()).isEqualTo(2);
+  }
+
+  /** Two maps win, with a snapshot after each. */
+  private void sample() {
+    shuffle.legacyMapWon(early(MB, "c", "f"), 0.25);
+    shuffle = new Shuffle(2, shuffle.image().build());
+    shuffle.legacyMapWon(early(MB, "d", "h"), 0.5);
+    shuffle = new Shuffle(2, shuffle.image().build());
+  }
+
+  /** Equal sections: the first partition, and the second cut at these keys. */
+  private static MapOutput early(long sectionBytes, String... keys) {
+    return MapOutput.newBuilder()
+        .addAllBoundaries(inSecond(keys))
+        .addAllSectionBytes(Collections.nCopies(2 + keys.length, sectionBytes))
+        .build();
+  }
+
+  private static List<Boundary> inSecond(String... keys) {
+    return Arrays.stream(keys)
+        .map(
+            key ->
+                Boundary.newBuilder().setPartition(1).setKey(ByteString.copyFromUtf8(key)).build())
+        .toList();
+  }
+}

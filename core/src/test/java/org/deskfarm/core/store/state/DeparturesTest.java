@@ -1,0 +1,207 @@
+package org.deskfarm.core.store.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.deskfarm.core.store.leader.FakeOffice;
+import org.deskfarm.core.store.leader.FakePeer;
+import org.deskfarm.core.store.leader.StoreLeader;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Reliance;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeparturesTest {
+  @Test
+  void peersThatHaveEveryCopyBetweenThemGoOnlyByForce() {
+    var office = new FakeOffice(12, 1);
+    long id = office.put("/claims", 1).getFirst();
+    List<String> holders =
+        office.catalogue.objects.holders(id).stream().map(PeerRecord::name).toList();
+    Departures departures = office.catalogue.departures();
+
+    assertThatThrownBy(() -> departures.dismiss(holders, false))
+        .hasMessageContaining("every copy of 1 objects");
+    assertThat(departures.members()).hasSize(12);
+    departures.dismiss(holders, true);
+    assertThat(departures.members()).hasSize(12 - holders.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void aDrainEndsOnlyWithThreeSoundCopiesElsewhere(int rotten) {
+    var office = new FakeOffice(4, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    office.peers.subList(1, 1 + rotten).forEach(peer -> peer.rotten.add(id));
+
+    drain(office, office.peer("0"));
+
+    assertThat(stillNeeded(office, office.peer("0"))).isZero();
+    assertThat(office.peers.subList(1, 4)).allMatch(peer -> peer.canRead(id));
+  }
+
+  @Test
+  void aDrainDoesNotWaitForAbsentHoldersNorCountOnThem() {
+    var office = new FakeOffice(12, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    List<FakePeer> holders = office.holders(id);
+    holders.subList(2, 5).forEach(FakePeer::wipe);
+
+    drain(office, holders.getFirst());
+
+    assertThat(stillNeeded(office, holders.getFirst())).isZero();
+    assertThat(office.holders(id)).hasSize(1 + 3);
+  }
+
+  @Test
+  void aDrainWaitsForAHolderThatDoesNotAnswer() {
+    var office = new FakeOffice(4, 1);
+    office.putProtected("/claims", 1);
+    office.peer("3").answersVerify = false;
+    drain(office, office.peer("0"));
+    assertThat(stillNeeded(office, office.peer("0"))).isOne();
+
+    office.peer("3").answersVerify = true;
+    assertThat(stillNeeded(office, office.peer("0"))).isZero();
+  }
+
+  @Test
+  void allSixHoldersOfAJobsCodeCanBeDrainedAtOnce() {
+    var office = new FakeOffice(14, 1);
+    List<FakePeer> six = office.peers.subList(0, 6);
+    long id = office.store(Purpose.CODE, six);
+
+    six.forEach(peer -> drain(office, peer));
+
+    assertThat(six).allMatch(peer -> stillNeeded(office, peer) == 0);
+    assertThat(office.holders(id)).filteredOn(peer -> !six.contains(peer)).hasSizeBetween(3, 6);
+  }
+
+  @Test
+  void aRevocationIsRefusedIfTheOtherCopiesHaveRotted() {
+    var office = new FakeOffice(4, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    office.peers.forEach(peer -> peer.failsAcquires = true);
+    office.peers.subList(2, 4).forEach(peer -> peer.rotten.add(id));
+    List<String> leaving = List.of("0", "1");
+
+    var question = AccessRequest.newBuilder().addAllToRevoke(leaving);
+    assertThat(office.awaitHandover(question, 60_000).getUnread()).isZero();
+
+    assertThatThrownBy(() -> office.catalogue.departures().dismiss(leaving, false))
+        .hasMessageContaining("every copy of 1 objects");
+  }
+
+  @Test
+  void aRevocationDoesNotCountOnAbsentHolders() {
+    var office = new FakeOffice(5, 1);
+    office.putProtected("/claims", 1);
+    office.peers.subList(1, 5).forEach(FakePeer::leave);
+    office.run(5_000);
+    var revocation = AccessRequest.newBuilder().addToRevoke("0");
+    assertThat(office.awaitHandover(revocation, 5_000).getShortOfCopies()).isOne();
+    office.peer("1").join();
+    assertThat(office.awaitHandover(revocation, 5_000)).isEqualTo(Reliance.getDefaultInstance());
+  }
+
+  @Test
+  void aRevocationWaitsForAPeerThatHasYetToFindANewLeader() {
+    var office = new FakeOffice(5, 1);
+    office.putProtected("/claims", 1);
+    office.peers.forEach(FakePeer::leave);
+    office.failOver();
+    office.loop.after(1_500, office.peer("0")::join);
+    var revocation = AccessRequest.newBuilder().addToRevoke("0");
+
+    assertThat(office.awaitHandover(revocation, 5_000).getShortOfCopies()).isOne();
+  }
+
+  @Test
+  void aLostPeerIsNeededWhileItMayHaveWhatOthersLack() {
+    var office = new FakeOffice(12, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    List<FakePeer> holders = office.holders(id);
+    holders.forEach(FakePeer::leave);
+    office.run(StoreLeader.CLOCK_STEP_MILLIS);
+    office.skip(Peers.LOST_AFTER_MILLIS);
+    FakePeer lost = holders.getFirst();
+
+    var revocation = AccessRequest.newBuilder().addToRevoke(lost.name);
+    assertThat(office.awaitHandover(revocation, 0).getShortOfCopies()).isOne();
+    drain(office, lost);
+    assertThat(stillNeeded(office, lost)).isOne();
+
+    holders.getLast().join();
+    assertThat(stillNeeded(office, lost)).isZero();
+    assertThat(office.holders(id)).filteredOn(peer -> peer.up).hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void aPeerIsNeededWhileWhatItHasSetAsideMayBeTheLastCopy() {
+    var office = new FakeOffice(4, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    office.peers.forEach(peer -> peer.failsAcquires = true);
+    office.holders(id).forEach(peer -> peer.damage(id));
+    office.run(5_000);
+    FakePeer ill = office.peer("0");
+
+    assertThat(
+            office
+                .awaitHandover(AccessRequest.newBuilder().addToRevoke(ill.name), 0)
+                .getShortOfCopies())
+        .isOne();
+    drain(office, ill);
+    assertThat(stillNeeded(office, ill)).isOne();
+  }
+
+  @Test
+  void anAbsentPeerIsNeededWhileWhatItHasSetAsideMayBeTheLastCopy() {
+    var office = new FakeOffice(4, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    office.putProtected("/rates", 1);
+    office.peers.forEach(peer -> peer.failsAcquires = true);
+    office.holders(id).forEach(peer -> peer.damage(id));
+    office.run(5_000);
+    FakePeer ill = office.peer("0");
+    ill.leave();
+    office.run(5_000);
+    var revocation = AccessRequest.newBuilder().addToRevoke(ill.name);
+    assertThat(office.awaitHandover(revocation, 0).getShortOfCopies()).isOne();
+    drain(office, ill);
+    assertThat(stillNeeded(office, ill)).isOne();
+    office.purge("/claims");
+    assertThat(stillNeeded(office, ill)).isZero();
+  }
+
+  @Test
+  void aPeerThatJoinsAsItsDrainBeginsStaysDraining() {
+    var office = new FakeOffice(5, 1);
+    long id = office.put("/claims", 1).getFirst();
+    FakePeer leaving = office.holders(id).getFirst();
+    leaving.leave();
+    office.run(2 * StoreLeader.CLOCK_STEP_MILLIS);
+    office.commitMillis = 100;
+    leaving.join();
+    office.run(10);
+    drain(office, leaving);
+    office.run(5_000);
+    assertThat(office.catalogue.departures().isDraining(leaving.name)).isTrue();
+    assertThat(office.term.sessionManager.session(leaving.name))
+        .matches(session -> session.info().getDraining());
+    assertThat(stillNeeded(office, leaving)).isZero();
+    assertThat(office.holders(id)).filteredOn(peer -> !peer.equals(leaving)).hasSizeGreaterThan(2);
+  }
+
+  private static void drain(FakeOffice office, FakePeer peer) {
+    office.catalogue.departures().drain(peer.name);
+    peer.info = peer.info.toBuilder().setDraining(true).build();
+  }
+
+  private static long stillNeeded(FakeOffice office, FakePeer peer) {
+    var question = AccessRequest.newBuilder().setRelianceOn(peer.name);
+    return office.awaitHandover(question, 120_000).getShortOfCopies();
+  }
+}

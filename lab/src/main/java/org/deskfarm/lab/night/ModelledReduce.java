@@ -1,0 +1,172 @@
+package org.deskfarm.lab.night;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.deskfarm.core.node.TaskSlots;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.Location;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.StartAttempt;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.lab.office.Prices;
+
+/** A modelled reduce. */
+final class ModelledReduce extends TaskRun {
+  private static final long OUTPUT_CHUNK_BYTES =
+      (long) (ChunkCutter.DEFAULT_CHUNK_SIZE * RiskCosts.STORED);
+
+  private static final int FETCH_TRIES = 3;
+
+  private final Home home;
+  private int tries;
+  private double fetchedBaseBytes;
+  private Home.Input input = new Home.Input(0, 0, 0, 0);
+  private double foldedBytes;
+
+  ModelledReduce(PcWork work, StartAttempt order, TaskSlots.Ticket ticket) {
+    super(work, order, ticket);
+    home = work.home(order.getTask().getJob(), order.getBand());
+  }
+
+  @Override
+  void fetch() {
+    List<Long> lacking =
+        base().map(run -> run.getObject().getId()).filter(id -> !pc.holds(id)).toList();
+    if (lacking.isEmpty()) {
+      gather();
+    } else if (tries++ == FETCH_TRIES) {
+      giveUp();
+    } else {
+      ask(
+          StoreRequest.newBuilder().setLocate(Locate.newBuilder().addAllObjects(lacking)),
+          reply -> fetchBase(reply.getLocations()),
+          this::fetch);
+    }
+  }
+
+  private void fetchBase(Locations found) {
+    Runnable again = () -> process.later(whileRunning(this::fetch));
+    var reading = new Reading(site, pc);
+    double bytes = 0;
+    for (Location location : found.getLocationsList()) {
+      List<Contact> holders = location.getPresentList().stream().map(found::getPeers).toList();
+      if (!reading.copy(location.getObject(), holders) && !reading.rebuild(location.getRecipe())) {
+        again.run();
+        return;
+      }
+      bytes += (double) location.getObject().getSize();
+    }
+    fetchedBaseBytes = bytes;
+    transfer(reading.demand.add(pc.disk, bytes), bytes, false, this::gather, again);
+  }
+
+  private void gather() {
+    home.await(
+        order.getTask().getAttempt(),
+        order.getName().getRange(),
+        whole -> {
+          input = whole;
+          foldedBytes = folds() ? Math.max(0, input.bytes() - apartBytes()) : 0;
+          queue();
+        });
+  }
+
+  @Override
+  double gatheredBytes() {
+    return home.fetchedBytes();
+  }
+
+  @Override
+  double cost(ResourceDemand demand) {
+    double cached = Math.min(1, RiskCosts.CACHED_BYTES / Math.max(1, home.fetchedBytes()));
+    demand.add(pc.disk, input.bytes() * (1 - cached));
+    demand.add(pc.disk, baseBytes() - Math.min(fetchedBaseBytes, RiskCosts.CACHED_BYTES));
+    double folding = folds() ? site.costs.folding(foldedBytes + baseBytes()) : 0;
+    return work.warmUp((input.bytes() + baseBytes()) / RiskCosts.SHUFFLED)
+        + folding
+        + site.costs.reducing(input.bytes() - foldedBytes)
+        + site.costs.reducingBase(
+            newBaseBytes(), site.shares(order.getTask().getJob()).busy(order.getName().getRange()))
+        + site.costs.fixed(Prices.RANGE + Prices.PIECE * input.pieces());
+  }
+
+  @Override
+  TaskOutput output() {
+    var output =
+        TaskOutput.newBuilder()
+            .setPiecesDigest(input.digest() + base().mapToLong(MapOutput::getDigest).sum());
+    if (folds()) {
+      addFold(output);
+    }
+    long bytes =
+        (long)
+            ((input.bytes() + baseBytes() / RiskCosts.FOLDED)
+                / RiskCosts.SHUFFLED
+                * RiskCosts.OUTPUT);
+    long chunks = Math.ceilDiv(bytes, OUTPUT_CHUNK_BYTES);
+    for (long i = 0; i < chunks; i++) {
+      int length = (int) (bytes / RiskCosts.STORED / chunks);
+      output
+          .addChunksBuilder()
+          .setOffset(i * length)
+          .setLength(length)
+          .setLine(1 + i)
+          .getObjectBuilder()
+          .setId(order.getTask().getAttempt() + i)
+          .setSize(bytes / chunks);
+    }
+    return output.build();
+  }
+
+  @Override
+  void ended(boolean succeeded) {
+    home.release(order.getTask().getAttempt());
+  }
+
+  private void addFold(TaskOutput.Builder output) {
+    long direct =
+        order.getTask().getReduce().getFold().getApartList().stream()
+            .mapToLong(Long::longValue)
+            .sum();
+    TaskOutput.Builder fold =
+        output.getFoldBuilder().setPiecesDigest(output.getPiecesDigest() - direct);
+    // A fold has half of the memory to write with.
+    int runs = (int) Math.max(1, Math.ceil(2 * newBaseBytes() / RiskCosts.LARGEST_RUN_BYTES));
+    for (int i = 0; i < runs; i++) {
+      long id = order.getTask().getAttempt() + ObjectIds.PER_ATTEMPT / 2 + i;
+      fold.addRunsBuilder()
+          .setDigest(ObjectIds.hash(id))
+          .getObjectBuilder()
+          .setId(id)
+          .setSize(1 + (long) (newBaseBytes() / runs));
+      direct += ObjectIds.hash(id);
+    }
+    output.setPiecesDigest(direct);
+  }
+
+  private boolean folds() {
+    return order.getTask().getReduce().hasFold();
+  }
+
+  private Stream<MapOutput> base() {
+    return order.getTask().getReduce().getBaseList().stream();
+  }
+
+  private double baseBytes() {
+    return (double) base().mapToLong(run -> run.getObject().getSize()).sum();
+  }
+
+  private double apartBytes() {
+    RunStream stream = site.stream(order.getTask().getJob(), order.getBand().getNumber());
+    return input.share() * stream.bytesOf(order.getTask().getReduce().getFold().getApartList());
+  }
+
+  private double newBaseBytes() {
+    return baseBytes() + foldedBytes * RiskCosts.FOLDED;
+  }
+}

@@ -1,0 +1,233 @@
+package org.deskfarm.lab.night;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.deskfarm.core.coordinator.Coordinator;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Releases;
+import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RequestId;
+import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoreReply;
+import org.deskfarm.lab.sim.Timeline;
+import org.deskfarm.lab.sim.VirtualLoop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The product's coordinator on a PC of its own, which never leaves. Its actions take virtual time
+ * at fixed prices, so that a seed replays exactly. What they really take is measured on the side.
+ */
+final class NightSeat implements Replica.Log, Loop {
+  static final String NAME = "seat";
+  static final int FLOOR = 0;
+  static final Identity ANALYST = new Identity(Identity.Role.USER, "analyst");
+
+  private static final long COMMIT_MILLIS = 5;
+  private static final long NANOS_PER_MESSAGE = 20_000;
+  private static final long NANOS_PER_BYTE = 30;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final Timeline timeline;
+  private final RandomGenerator random;
+  private Coordinator coordinator;
+  private final Seating seating;
+  private Replica.@Nullable Leadership leadership;
+  private final Map<Long, Runnable> timers = new HashMap<>();
+  private long lastTimer;
+  private long busyUntilNanos;
+
+  /** Since the last {@link #resetMeters}. */
+  long cpuNanos;
+
+  long longestActionNanos;
+  long sentBytes;
+
+  NightSeat(Timeline timeline, int peers) {
+    this.timeline = timeline;
+    random = timeline.random().split();
+    coordinator = new Coordinator(this);
+    var level =
+        AccessRequest.newBuilder().setRaiseFeatureLevel(Releases.own().getHighestFeatureLevel());
+    coordinator.apply(LogRecord.newBuilder().setAccess(level).build());
+    Contact self = Contact.newBuilder().setName(NAME).build();
+    seating = Seating.newBuilder().setTerm(1).setLeader(self).addSeats(self).setSize(peers).build();
+  }
+
+  /** For what was stored so long before the night. Later records must not be older. */
+  StoreReply load(StoreRecord.Builder record, Duration age) {
+    var entry = LogRecord.newBuilder().setStore(record).setUser(ANALYST.name());
+    return accepted(coordinator.apply(entry.setTimeMillis(wallClock() - age.toMillis()).build()))
+        .getStore();
+  }
+
+  List<ByteString> snapshot() {
+    return coordinator.snapshot();
+  }
+
+  /** Before it leads. */
+  void restore(List<ByteString> snapshot) {
+    coordinator.restore(snapshot);
+  }
+
+  void lead() {
+    leadership = coordinator.lead(this);
+  }
+
+  /** Lets go of all that it holds, so that its memory can be measured. */
+  void stop() {
+    coordinator = new Coordinator(this);
+    leadership = null;
+    timers.clear();
+  }
+
+  /** As a client, which waits for the answer. */
+  JobStatus ask(JobRequest.Builder request) {
+    List<Reply> replies = new ArrayList<>();
+    Link client =
+        new Link() {
+          @Override
+          public Identity remote() {
+            return ANALYST;
+          }
+
+          @Override
+          public void send(Message message) {
+            replies.add(message.getReply());
+          }
+        };
+    var id = RequestId.newBuilder().setCaller(1).setSerial(timeline.micros());
+    receive(
+        client,
+        Message.newBuilder()
+            .setRequest(
+                Request.newBuilder()
+                    .setId(id)
+                    .setKnownLevel(Releases.own().getHighestFeatureLevel())
+                    .setJob(request))
+            .build());
+    timeline.runUntil(() -> !replies.isEmpty(), Duration.ofMinutes(1).toMillis());
+    return accepted(replies.getFirst()).getJob().getStatus();
+  }
+
+  void receive(Link from, Message message) {
+    if (message.hasWhoLeads()) {
+      from.send(Message.newBuilder().setSeating(seating).build());
+    } else {
+      charge(message.getSerializedSize());
+      execute(() -> requireNonNull(leadership).receive(from, message));
+    }
+  }
+
+  void broken(Link link) {
+    execute(() -> requireNonNull(leadership).broken(link));
+  }
+
+  void sent(Message message) {
+    sentBytes += message.getSerializedSize();
+    charge(message.getSerializedSize());
+  }
+
+  /** How long it will take to get through what it has been given. */
+  long busyMillis() {
+    return Math.max(0, busyUntilNanos / 1_000_000 - timeline.millis());
+  }
+
+  void resetMeters() {
+    cpuNanos = 0;
+    longestActionNanos = 0;
+    sentBytes = 0;
+  }
+
+  @Override
+  public void append(LogRecord record, Consumer<Reply> applied) {
+    after(COMMIT_MILLIS, () -> applied.accept(coordinator.apply(record)));
+    charge(record.getSerializedSize());
+  }
+
+  @Override
+  public void read(Runnable read) {
+    after(COMMIT_MILLIS, read);
+  }
+
+  @Override
+  public Position position() {
+    return Position.getDefaultInstance();
+  }
+
+  @Override
+  public Seating seating() {
+    return seating;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    after(0, action);
+  }
+
+  @Override
+  public void after(long millis, Runnable action) {
+    long timer = ++lastTimer;
+    timers.put(timer, action);
+    timeline.after(
+        millis,
+        () -> {
+          long before = THREADS.getCurrentThreadCpuTime();
+          requireNonNull(timers.remove(timer)).run();
+          long nanos = THREADS.getCurrentThreadCpuTime() - before;
+          cpuNanos += nanos;
+          longestActionNanos = Math.max(longestActionNanos, nanos);
+        });
+  }
+
+  @Override
+  public long now() {
+    return timeline.millis();
+  }
+
+  @Override
+  public long wallClock() {
+    return VirtualLoop.trueTime(timeline);
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  private void charge(int bytes) {
+    busyUntilNanos =
+        Math.max(busyUntilNanos, 1_000 * timeline.micros())
+            + NANOS_PER_MESSAGE
+            + NANOS_PER_BYTE * bytes;
+  }
+
+  private static Reply accepted(Reply reply) {
+    if (reply.hasRefusal()) {
+      throw new Refused(reply.getRefusal().getReason(), reply.getRefusal().getMessage());
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,233 @@
+package org.deskfarm.lab.night;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.deskfarm.core.store.state.Grouping;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.Replication;
+import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.CopiesChanged;
+import org.deskfarm.format.wire.KeptState;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.PutChunk;
+import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.lab.office.Evening;
+
+/**
+ * Stores every chunk of the history, laid out as the office model's few large chunks are. Each
+ * takes after one of those: it has as many copies, on PCs of the same floors that are there or away
+ * at the same times. Parity is on any PC.
+ */
+final class StoredHistory {
+  static final String FOLDER = "/claims";
+
+  /** The claims that an incremental job has not seen. It sorts after the history. */
+  static final String TODAY = "/today";
+
+  static final ByteString KEY = ByteString.copyFrom(new byte[32]);
+
+  /** About a day's claims, and a whole number of parity groups. */
+  private static final int CHUNKS_PER_FILE = 2_304;
+
+  private static final int LENGTH = ChunkCutter.DEFAULT_CHUNK_SIZE;
+  private static final long SIZE = (long) (LENGTH * RiskCosts.STORED);
+  private static final int DAYS = 1_200;
+  private static final int DRAWS = 8;
+
+  /** The PCs that are taken to be alike agree on who is there after so long. */
+  private static final long HORIZON_MILLIS = Duration.ofMinutes(20).toMillis();
+
+  private record Kind(int floor, boolean present, boolean presentLater) {}
+
+  final int chunks;
+
+  /** By floor, how many chunks only its present PCs hold. Then how many none holds. */
+  final int[] heldOnlyOn = new int[2];
+
+  int orphans;
+
+  /** How long ago the next put was made: one each day. */
+  private Duration age = Duration.ZERO;
+
+  private final Site site;
+  private final Evening evening;
+  private final BitSet present;
+  private final RandomGenerator random;
+  private final List<List<NightPc>> alike = new ArrayList<>();
+
+  /** The job starts at {@code startMillis} of the evening. */
+  StoredHistory(Site site, Evening evening, long startMillis) {
+    this.site = site;
+    this.evening = evening;
+    chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
+    random = site.timeline.random().split();
+    present = evening.presentAt(startMillis);
+    BitSet later = evening.presentAt(startMillis + HORIZON_MILLIS);
+    Map<Kind, List<NightPc>> kinds = new HashMap<>();
+    for (int number = 0; number < site.pcs.size(); number++) {
+      NightPc pc = site.pcs.get(number);
+      var kind = new Kind(pc.floor, present.get(number), later.get(number));
+      alike.add(kinds.computeIfAbsent(kind, _ -> new ArrayList<>()));
+      alike.getLast().add(pc);
+    }
+  }
+
+  void load(NightSeat seat) {
+    age = Duration.ofDays(Math.ceilDiv(chunks, CHUNKS_PER_FILE) + 1L);
+    site.pcs.forEach(pc -> seat.load(StoreRecord.newBuilder().setJoined(pc.info), age));
+    long all = Math.ceilDiv(site.scenario.dataBytes(), LENGTH);
+    for (int first = 0; first < chunks; first += CHUNKS_PER_FILE) {
+      put(seat, FOLDER + "/" + first, Math.min(CHUNKS_PER_FILE, chunks - first), true);
+      age = age.minusDays(1);
+    }
+    for (long first = chunks; first < all; first += CHUNKS_PER_FILE) {
+      put(seat, "/older/" + first, (int) Math.min(CHUNKS_PER_FILE, all - first), false);
+    }
+  }
+
+  /**
+   * Adds a day's claims, and the state that a run over the history left, as a day has spread it.
+   */
+  void loadNextDay(NightSeat seat, KeptState state) {
+    age = Duration.ZERO;
+    put(seat, TODAY, Math.ceilDiv(chunks, DAYS), false);
+    KeptState.Builder stored = state.toBuilder();
+    List<ObjectRef.Builder> runs = StateFile.runs(stored);
+    List<List<NightPc>> holders = new ArrayList<>();
+    for (var range : state.getBase().getRangesList()) {
+      // The PC that folded a range kept a copy of each of its runs.
+      List<NightPc> first = drawHolders();
+      holders.add(first);
+      Stream.generate(() -> withHolder(first.getFirst(), drawHolders()))
+          .limit(range.getRunsCount() - 1L)
+          .forEach(holders::add);
+    }
+    Stream.generate(this::drawHolders)
+        .limit((long) runs.size() - holders.size())
+        .forEach(holders::add);
+    long[] sizes = runs.stream().mapToLong(ObjectRef.Builder::getSize).toArray();
+    int lease = put(seat, StateFile.PATH, sizes, holders::get, false);
+    IntStream.range(0, runs.size())
+        .forEach(run -> runs.get(run).setId(ObjectIds.first(lease) + run));
+    seat.restore(StateFile.write(seat.snapshot(), stored.build()));
+  }
+
+  private void put(NightSeat seat, String path, int count, boolean read) {
+    put(
+        seat,
+        path,
+        LongStream.generate(() -> SIZE).limit(count).toArray(),
+        _ -> drawHolders(),
+        read);
+  }
+
+  /** Stores objects of these sizes, and returns their lease. */
+  private int put(
+      NightSeat seat,
+      String path,
+      long[] sizes,
+      IntFunction<List<NightPc>> holdersOf,
+      boolean read) {
+    int count = sizes.length;
+    var begin = BeginPut.newBuilder().setPath(path).setKey(KEY);
+    int lease =
+        seat.load(StoreRecord.newBuilder().setBeginPut(begin), age).getPutBegun().getLease();
+    var add = AddChunks.newBuilder().setLease(lease);
+    List<Grouping.Waiting> ungrouped = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      long id = ObjectIds.first(lease) + i;
+      PutChunk.Builder put = add.addChunksBuilder();
+      Chunk.Builder chunk = put.getChunkBuilder().setOffset((long) i * LENGTH).setLength(LENGTH);
+      chunk.setLine(1 + i).getObjectBuilder().setId(id).setSize(sizes[i]);
+      List<NightPc> holders = holdersOf.apply(i);
+      for (NightPc holder : holders) {
+        holder.write(id, sizes[i]);
+        put.addCopies(holder.copy());
+      }
+      ungrouped.add(
+          new Grouping.Waiting(id, sizes[i], holders.stream().map(pc -> pc.number).toList()));
+      if (read) {
+        countReach(holders);
+      }
+    }
+    seat.load(StoreRecord.newBuilder().setAddChunks(add), age);
+    var file = PutFile.newBuilder().setSize((long) count * LENGTH);
+    seat.load(
+        StoreRecord.newBuilder()
+            .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)),
+        age);
+    // The commit has planned an object of parity for each chunk, under the next lease.
+    long firstParity = Grouping.startOfParity(lease + 1, ungrouped, site.pcs.size());
+    for (int i = 0; i < count; i++) {
+      long id = firstParity + i;
+      NightPc holder = any(site.pcs);
+      holder.write(id, ObjectWriter.paritySize(sizes[i]));
+      var built = CopiesChanged.newBuilder().setHolder(holder.copy()).addGained(id);
+      seat.load(StoreRecord.newBuilder().setCopies(built), age);
+    }
+    return lease;
+  }
+
+  private List<NightPc> drawHolders() {
+    List<NightPc> holders = new ArrayList<>();
+    for (int model : any(evening.holders())) {
+      Stream.generate(() -> any(alike.get(model)))
+          .limit(DRAWS)
+          .filter(pc -> !holders.contains(pc))
+          .findFirst()
+          .ifPresent(holders::add);
+    }
+    while (holders.size() < Replication.COPIES) {
+      NightPc extra = any(site.pcs);
+      if (!holders.contains(extra)) {
+        holders.add(extra);
+      }
+    }
+    return holders;
+  }
+
+  /** In place of one on the same floor, if there is one. */
+  private static List<NightPc> withHolder(NightPc holder, List<NightPc> holders) {
+    if (!holders.contains(holder)) {
+      NightPc replaced =
+          holders.stream()
+              .filter(pc -> pc.floor == holder.floor)
+              .findFirst()
+              .orElse(holders.getFirst());
+      holders.set(holders.indexOf(replaced), holder);
+    }
+    return holders;
+  }
+
+  private void countReach(List<NightPc> holders) {
+    int floors = 0;
+    for (NightPc holder : holders) {
+      floors |= present.get(holder.number) ? 1 << holder.floor : 0;
+    }
+    if (floors == 0) {
+      orphans++;
+    } else if (Integer.bitCount(floors) == 1) {
+      heldOnlyOn[Integer.numberOfTrailingZeros(floors)]++;
+    }
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,103 @@
+package org.deskfarm.lab.office;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.lab.sim.Timeline;
+
+/** The modelled PCs, cables and coordinator, and the truth that the leader is checked against. */
+final class StorageOffice {
+  final Timeline timeline;
+  final ModelCoordinator coordinator;
+  final Cabling cabling;
+  final List<StoragePc> desks = new ArrayList<>();
+
+  /** How many disks really have each object. */
+  final Long2IntOpenHashMap copies = new Long2IntOpenHashMap();
+
+  /** Who has come and gone since the model began. */
+  final List<Evening.Change> changes = new ArrayList<>();
+
+  int present;
+  int violations;
+
+  /** Bytes read so far to copy objects, to build parity, and by jobs to rebuild chunks. */
+  long copyBytes;
+
+  long parityBytes;
+  long rebuildBytes;
+
+  StorageOffice(Scenario scenario) {
+    timeline = new Timeline(scenario.seed());
+    cabling = new Cabling(timeline, scenario.hardware());
+    coordinator = new ModelCoordinator(timeline, scenario);
+    for (int number = 0; number < scenario.hardware().peers(); number++) {
+      desks.add(new StoragePc(this, scenario.hardware(), number));
+    }
+  }
+
+  void noteChange(StoragePc desk) {
+    changes.add(new Evening.Change(timeline.millis(), desk.number, desk.present()));
+  }
+
+  /** For each of these objects, the numbers of the PCs that have it, present or not. */
+  List<IntList> holders(List<ObjectRef> objects) {
+    Map<Long, IntList> holders = new LinkedHashMap<>();
+    objects.forEach(object -> holders.put(object.getId(), new IntArrayList()));
+    for (StoragePc desk : desks) {
+      desk.objects()
+          .longStream()
+          .mapToObj(holders::get)
+          .filter(Objects::nonNull)
+          .forEach(list -> list.add(desk.number));
+    }
+    return List.copyOf(holders.values());
+  }
+
+  StoragePc desk(String name) {
+    return desks.get(Integer.parseInt(name));
+  }
+
+  /** A PC that the leader says has this object. It is a violation if it hasn't. */
+  StoragePc holder(String name, long object) {
+    StoragePc desk = desk(name);
+    if (desk.present() && !desk.holds(object)) {
+      violations++;
+    }
+    return desk;
+  }
+
+  List<StoragePc> sources(Recipe recipe) {
+    return recipe.getTermsList().stream()
+        .map(term -> holder(term.getHolders(0).getName(), term.getObject().getId()))
+        .toList();
+  }
+
+  /** One of the PCs that are present; if none is, any PC. */
+  StoragePc anyDesk() {
+    StoragePc desk;
+    do {
+      desk = desks.get(timeline.random().nextInt(desks.size()));
+    } while (!desk.present() && present > 0);
+    return desk;
+  }
+
+  long backgroundBytes() {
+    return copyBytes + parityBytes + rebuildBytes;
+  }
+
+  void count(boolean parity, long bytes) {
+    if (parity) {
+      parityBytes += bytes;
+    } else {
+      copyBytes += bytes;
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package org.deskfarm.lab.sim.trial;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** What every name must hold, now and after each earlier record: a model of a flat namespace. */
+final class NamespaceModel {
+  private static final int REPLACED_VERSIONS_KEPT = 2;
+
+  private record Trashed(String name, List<Long> chunks, boolean replaced) {}
+
+  private final AgreedLog history;
+  private final Map<String, NavigableMap<Integer, Optional<List<Long>>>> versions = new TreeMap<>();
+  private final List<Trashed> trash = new ArrayList<>();
+
+  NamespaceModel(AgreedLog history) {
+    this.history = history;
+  }
+
+  List<String> all() {
+    return versions.keySet().stream().filter(this::exists).toList();
+  }
+
+  boolean exists(String name) {
+    return versionsOf(name).lastEntry().getValue().isPresent();
+  }
+
+  Optional<List<Long>> held(String name) {
+    return versionsOf(name).lastEntry().getValue();
+  }
+
+  String lastChanged() {
+    return versions.keySet().stream()
+        .max(Comparator.comparing(name -> versionsOf(name).lastKey()))
+        .orElse("/nothing");
+  }
+
+  List<Long> chunks(String name) {
+    return versionsOf(name).lastEntry().getValue().orElse(List.of());
+  }
+
+  /** The chunks of every name, and of all that could be restored. */
+  Stream<Long> kept() {
+    return Stream.concat(all().stream().map(this::chunks), trash.stream().map(Trashed::chunks))
+        .flatMap(List::stream);
+  }
+
+  /** Whether the name held this at some moment since the log had that length. */
+  boolean heldSince(int length, String name, Optional<List<Long>> value) {
+    var all = versionsOf(name);
+    return all.tailMap(requireNonNull(all.floorKey(length)), true).containsValue(value);
+  }
+
+  void create(String name, List<Long> chunks) {
+    if (exists(name)) {
+      trash.add(new Trashed(name, chunks(name), true));
+      var older = trash.stream().filter(item -> item.replaced && item.name.equals(name)).toList();
+      if (older.size() > REPLACED_VERSIONS_KEPT) {
+        trash.remove(older.getFirst());
+      }
+    }
+    versionsOf(name).put(history.length(), Optional.of(chunks));
+  }
+
+  void remove(String name, boolean purge) {
+    if (!purge) {
+      trash.add(new Trashed(name, chunks(name), false));
+    }
+    versionsOf(name).put(history.length(), Optional.empty());
+  }
+
+  boolean inTrash(String name) {
+    return trash.stream().anyMatch(item -> item.name.equals(name));
+  }
+
+  void restore(String name) {
+    int newest = trash.stream().map(Trashed::name).toList().lastIndexOf(name);
+    create(name, trash.remove(newest).chunks);
+  }
+
+  void emptyTrash() {
+    trash.clear();
+  }
+
+  private NavigableMap<Integer, Optional<List<Long>>> versionsOf(String name) {
+    return versions.computeIfAbsent(name, _ -> new TreeMap<>(Map.of(0, Optional.empty())));
+  }
+}

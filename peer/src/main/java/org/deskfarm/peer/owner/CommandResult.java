@@ -1,0 +1,31 @@
+package org.deskfarm.peer.owner;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.deskfarm.engine.process.ProcessTree;
+
+/** How a short command ended, and the start of what it printed. */
+record CommandResult(int status, String output) {
+  /** What is left of the owner's two seconds after one pause between looks, and the clearing up. */
+  static final long LIMIT_MILLIS = 1_000;
+
+  private static final int OUTPUT_BYTES = 200;
+
+  static CommandResult run(List<String> words) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(words).redirectErrorStream(true).start();
+    try (InputStream output = process.getInputStream()) {
+      process.getOutputStream().close();
+      if (!process.waitFor(LIMIT_MILLIS, MILLISECONDS)) {
+        ProcessTree.kill(process.toHandle());
+        throw new IOException(words.getFirst() + " gave no answer in " + LIMIT_MILLIS + " ms");
+      }
+      // Reading to the end would wait for any child that it left with the pipe open.
+      byte[] start = output.readNBytes(Math.min(output.available(), OUTPUT_BYTES));
+      return new CommandResult(process.exitValue(), new String(start, UTF_8).strip());
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package org.deskfarm.transfer;
+
+/** Some consecutive sections of an object. */
+public record ObjectSlice(long object, int first, int count) {
+  public ObjectSlice {
+    if (first < 0 || count < 1) {
+      throw new IllegalArgumentException(count + " sections from " + first);
+    }
+  }
+
+  /** Both sections of a file's chunk: the file's first rows, then the chunk's own bytes. */
+  public static ObjectSlice ofChunk(long object) {
+    return new ObjectSlice(object, 0, 2);
+  }
+
+  public static ObjectSlice ofSection(long object, int section) {
+    return new ObjectSlice(object, section, 1);
+  }
+}
