@@ -12,7 +12,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -36,7 +35,6 @@ import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
-import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Ousting;
@@ -69,6 +67,7 @@ public final class JobExecution implements Winners.Listener {
   private final MapDisagreements disputes;
   private final BaseReach base;
   private final AttemptLease lease;
+  private final JobCommit commit;
   private final AttemptOrders orders;
   private final StalledFetchDetector stalledFetches;
   private final List<MapOutputFeed> feeds = new ArrayList<>();
@@ -112,6 +111,7 @@ public final class JobExecution implements Winners.Listener {
     disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
     base = new BaseReach(job, context);
     lease = new AttemptLease(job, context);
+    commit = new JobCommit(job, context, losses, this::append);
     orders = new AttemptOrders(job, context, planner);
     hadBase = job.kept.hasBase();
     openFeeds();
@@ -306,7 +306,7 @@ public final class JobExecution implements Winners.Listener {
 
   void tick() {
     long now = context.now();
-    commitIfDue();
+    commit.advance();
     stallDetector.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
     stallDetector.idle(attempts.isEmpty() && JobStatusView.couldStart(this, context), now);
     if (!context.sessionManager.settled()) {
@@ -385,24 +385,10 @@ public final class JobExecution implements Winners.Listener {
         });
   }
 
-  /** The log counts the copies of absent PCs too, so only the leader knows what can be read. */
-  private void commitIfDue() {
-    if (job.winners.complete()
-        && losses.partsInReach(context.now())
-        && !awaitingLog
-        && job.history.state() == JobState.RUNNING
-        && !job.shuffle.legacy()
-        && job.ready()
-        && context.store.readyToCommit(job.id(), job.outputObjects())) {
-      awaitingLog = true;
-      append(JobRecord.newBuilder().setCommit(true), () -> awaitingLog = false);
-    }
-  }
-
   /** The job is over. */
   void close() {
     job.winners.watch(null);
-    context.store.readyToCommit(job.id(), LongStream.empty());
+    commit.close();
     List.copyOf(attempts.values()).forEach(this::remove);
     context
         .everyWorker()
@@ -500,7 +486,7 @@ public final class JobExecution implements Winners.Listener {
           settleDispute(done, peer);
           remove(attempt);
           feeds.forEach(MapOutputFeed::publishIfDue);
-          commitIfDue();
+          commit.advance();
         });
   }
 
