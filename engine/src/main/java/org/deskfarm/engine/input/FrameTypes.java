@@ -7,13 +7,16 @@ import com.google.gson.JsonParser;
 import com.google.gson.JsonPrimitive;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneRulesProvider;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Message;
@@ -27,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameTypes {
   private static final int CONTINUATION = -1;
+
+  /** Offsets, and the names that Java leaves out of its copy of the zone database. */
+  private static final Pattern OTHER_ZONES =
+      Pattern.compile("[+-]\\d\\d(:?\\d\\d)?|Z|[EMH]ST|GMT[+-]0");
 
   private final Map<String, String> zones = new HashMap<>();
   private final Map<String, String> foreignTypes = new HashMap<>();
@@ -59,10 +66,21 @@ final class FrameTypes {
     return zones.containsKey(column);
   }
 
-  /** The zone in which a column's instants were written down. */
+  /**
+   * The zone in which a column's instants were written down.
+   *
+   * @throws DateTimeException unless it is named as Arrow says: by the zone database, or as +HH:MM.
+   *     Java would also take CST and GMT-2, which mean something else to R.
+   */
   ZoneId zone(String column) {
     String zone = zones.get(column);
-    return zone == null ? ZoneOffset.UTC : ZoneId.of(zone, ZoneId.SHORT_IDS);
+    if (zone == null) {
+      return ZoneOffset.UTC;
+    } else if (!OTHER_ZONES.matcher(zone).matches()
+        && !ZoneRulesProvider.getAvailableZoneIds().contains(zone)) {
+      throw new DateTimeException(zone);
+    }
+    return ZoneId.of(zone, ZoneId.SHORT_IDS);
   }
 
   /** The name of a column's type, if its stored numbers or bytes mean nothing without it. */

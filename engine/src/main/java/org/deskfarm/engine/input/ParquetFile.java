@@ -147,7 +147,10 @@ final class ParquetFile implements Closeable {
     try {
       return frameTypes.zone(column.name());
     } catch (DateTimeException e) {
-      throw refusal(column, "has a time zone that Java doesn't know: " + e.getMessage());
+      throw refusal(
+          column,
+          "has the time zone %s, which programs read in different ways; save it with a name from the zone database, such as America/Chicago, or with an offset"
+              .formatted(e.getMessage()));
     }
   }
 
