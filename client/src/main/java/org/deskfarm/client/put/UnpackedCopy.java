@@ -31,8 +31,8 @@ final class UnpackedCopy {
    *     its chunks are of no use, and a job will say what is wrong with the file, if anything is
    */
   static boolean read(InputStream input, ChunkCutter file, ChunkCutter text) throws IOException {
-    var in = new PushbackInputStream(input, FileKind.LOOKAHEAD);
-    byte[] start = in.readNBytes(FileKind.LOOKAHEAD);
+    var in = new PushbackInputStream(input, FileKind.SIGNATURE_BYTES);
+    byte[] start = in.readNBytes(FileKind.SIGNATURE_BYTES);
     in.unread(start);
     FileKind kind = FileKind.of(start, start.length);
     // The other codecs are so slow that the put would take many times as long.

@@ -180,7 +180,7 @@ public final class Source {
   }
 
   static boolean isParquet(FileBytes file) throws IOException {
-    byte[] start = file.read(0, (int) Math.min(file.size(), FileKind.LOOKAHEAD));
+    byte[] start = file.read(0, (int) Math.min(file.size(), FileKind.SIGNATURE_BYTES));
     return FileKind.of(start, start.length) == FileKind.PARQUET;
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.output.TextOnly;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -174,6 +175,7 @@ final class ScriptRun {
 
   private void drain(InputStream pipe, LineSplitter lines, boolean isOutput) throws IOException {
     byte[] buffer = new byte[LineWriter.BUFFER_BYTES];
+    var text = new TextOnly(subject, lines);
     // Where the pipe is the JDK's, that closes it under this lock when the script exits, and would
     // lose what the script's own children have yet to write.
     synchronized (pipe) {
@@ -183,7 +185,7 @@ final class ScriptRun {
       for (int read = pipe.read(buffer); read >= 0; read = pipe.read(buffer)) {
         if (isOutput) {
           handlingOutput = true;
-          lines.write(buffer, 0, read);
+          text.write(buffer, 0, read);
           sawOutput = true;
           handlingOutput = false;
         } else {

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import net.jpountz.lz4.LZ4Factory;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorOutputStream;
 import org.deskfarm.api.BadRecordException;
@@ -207,5 +209,56 @@ class PackedFilesTest {
       }
     }
     return zip.toByteArray();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lz4", "legacy lz4", "lz4 after its length", "snappy"})
+  void aBlockWithNoFrameIsRefusedHoweverLittleItWasCompressed(String form) throws IOException {
+    var random = new Random(1);
+    for (int rows : new int[] {30, 300, 30_000}) {
+      for (String row : List.of("P%d,motor\n", "%016x\n", "motor,1\n")) {
+        String text = random.longs(rows).mapToObj(row::formatted).collect(Collectors.joining());
+        byte[] block = bareBlock(form, text.getBytes(UTF_8));
+        assertThatThrownBy(
+                () -> Records.lines(Records.local(block), DEFAULTS), "%d of %s", rows, row)
+            .hasMessageMatching(".*the file is (binary|compressed).*");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UTF-8, 0x20, 0x4ff",
+    "UTF-8, 0x4e00, 0x9fff",
+    "windows-1252, 0x20, 0xff",
+    "windows-1251, 0x410, 0x44f",
+    "US-ASCII, 0x20, 0x7e"
+  })
+  void textIsNotTakenForSuchABlock(String charset, int least, int most) {
+    var random = new Random(1);
+    for (int round = 0; round < 2_000; round++) {
+      var text = new StringBuilder();
+      for (int words = 1 + random.nextInt(1 << random.nextInt(8)); words > 0; words--) {
+        random.ints(1 + random.nextInt(8), least, most + 1).forEach(text::appendCodePoint);
+        text.append(",;\t\n".charAt(random.nextInt(4)));
+      }
+      byte[] bytes = text.toString().getBytes(Charset.forName(charset));
+      assertThat(FileKind.of(bytes, bytes.length)).as("%s", text).isNotEqualTo(FileKind.BINARY);
+    }
+  }
+
+  private static byte[] bareBlock(String form, byte[] plain) throws IOException {
+    if (form.equals("snappy")) {
+      byte[] framed = pack("hadoop", plain);
+      return Arrays.copyOfRange(framed, Long.BYTES, framed.length);
+    }
+    byte[] block = LZ4Factory.safeInstance().fastCompressor().compress(plain);
+    var file = ByteBuffer.allocate(block.length + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    switch (form) {
+      case "legacy lz4" -> file.putInt(0x184c2102).putInt(block.length);
+      case "lz4 after its length" -> file.putInt(plain.length);
+      default -> {}
+    }
+    return Arrays.copyOf(file.put(block).array(), file.position());
   }
 }

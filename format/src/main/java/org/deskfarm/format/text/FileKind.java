@@ -2,6 +2,8 @@ package org.deskfarm.format.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
@@ -15,9 +17,12 @@ public enum FileKind {
   XLS("an Excel workbook (xls)", "\\xd0\\xcf\\x11\\xe0"),
   BZIP2("compressed with bzip2", "BZh[1-9](1AY&SY|\\x17rE8P)"),
   XZ("compressed with xz", "\\xfd7zXZ\\x00"),
-  /** pzstd puts a skippable frame, with a length, before each of the others. */
-  ZSTANDARD("compressed with zstd", "(P\\*M\\x18\\x04\\x00{3}.{4})?\\x28\\xb5\\x2f\\xfd"),
+  /** A skippable frame may come first, as from pzstd. */
+  ZSTANDARD("compressed with zstd", "[P-_]\\*M\\x18|\\x28\\xb5\\x2f\\xfd"),
   LZ4("compressed with lz4", "\\x04\\x22\\x4d\\x18"),
+  OLD_LZ4("compressed with lz4, in its legacy format", "\\x02\\x21\\x4c\\x18"),
+  JAVA_SNAPPY("compressed with snappy-java", "\\x82SNAPPY\\x00"),
+  JAVA_LZ4("compressed with lz4-java", "LZ4Block.{4}\\x00"),
   LZMA("compressed with lzma", "\\x5d\\x00\\x00.{2}(\\xff{8}|.{5}\\x00{3})\\x00"),
   LZIP("compressed with lzip", "LZIP\\x01"),
   LZOP("compressed with lzop", "\\x89LZO\\x00"),
@@ -50,8 +55,11 @@ public enum FileKind {
           + " RECORD\\*{7}LIB|\\x00\\x01\\x00\\x00Standard (Jet|ACE) DB"),
   TEXT("text", "(?!)");
 
+  /** Enough for every kind but {@link #BINARY}. */
+  public static final int SIGNATURE_BYTES = 1024;
+
   /** How many bytes {@link #of} looks at. */
-  public static final int LOOKAHEAD = 1024;
+  public static final int LOOKAHEAD = 128 << 10;
 
   /** The control characters that neither text, nor its delimiters, nor its padding uses. */
   private static final Pattern FOREIGN = Pattern.compile("[\\x04-\\x06\\x10-\\x19]");
@@ -74,20 +82,43 @@ public enum FileKind {
   }
 
   public static FileKind of(byte[] start, int length) {
-    var text = new String(start, 0, Math.min(length, LOOKAHEAD), ISO_8859_1);
-    for (FileKind kind : values()) {
-      if (kind.signature.matcher(text).lookingAt()) {
-        return kind;
-      }
-    }
-    if (inflates(text, false)) {
+    var text = new String(start, 0, Math.min(length, SIGNATURE_BYTES), ISO_8859_1);
+    FileKind signed = bySignature(text);
+    if (signed != TEXT) {
+      return signed;
+    } else if (inflates(text, false)) {
       return ZLIB;
     }
-    long foreign = FOREIGN.matcher(text).results().count();
+    int seen = Math.min(length, LOOKAHEAD);
     boolean binary =
-        foreign >= Math.max(FEWEST_FOREIGN_BYTES, text.length() / BYTES_PER_FOREIGN_BYTE)
-            && text.chars().anyMatch(character -> character >= 0x80);
-    return binary || (UNPRINTABLE.matcher(text).find() && inflates(text, true)) ? BINARY : TEXT;
+        isFullOfForeignBytes(text)
+            || (FOREIGN.matcher(text).find()
+                && isFullOfForeignBytes(new String(start, 0, seen, ISO_8859_1)))
+            || (UNPRINTABLE.matcher(text).find() && inflates(text, true))
+            || BareBlocks.fit(ByteBuffer.wrap(start, 0, seen), length < LOOKAHEAD);
+    return binary ? BINARY : TEXT;
+  }
+
+  /**
+   * As {@link #of}, but text unless a format's signature leaves no doubt: lines may hold any bytes.
+   */
+  public static FileKind certainly(byte[] start, int length) {
+    var text = new String(start, 0, Math.min(length, SIGNATURE_BYTES), ISO_8859_1);
+    FileKind kind = UNPRINTABLE.matcher(text).find() ? bySignature(text) : TEXT;
+    return kind == WIDE || kind == HADOOP_BLOCKS ? TEXT : kind;
+  }
+
+  private static FileKind bySignature(String start) {
+    return Arrays.stream(values())
+        .filter(kind -> kind.signature.matcher(start).lookingAt())
+        .findFirst()
+        .orElse(TEXT);
+  }
+
+  private static boolean isFullOfForeignBytes(String text) {
+    long foreign = FOREIGN.matcher(text).results().count();
+    return foreign >= Math.max(FEWEST_FOREIGN_BYTES, text.length() / BYTES_PER_FOREIGN_BYTE)
+        && text.chars().anyMatch(character -> character >= 0x80);
   }
 
   /** Whether it is a whole deflate stream; or, with zlib's header, the start of a long one. */
@@ -97,13 +128,13 @@ public enum FileKind {
     }
     try (var inflater = new Inflater(bare)) {
       inflater.setInput(start.getBytes(ISO_8859_1));
-      byte[] some = new byte[LOOKAHEAD];
+      byte[] some = new byte[SIGNATURE_BYTES];
       while (inflater.inflate(some) > 0) {}
       return inflater.finished()
           ? inflater.getRemaining() == 0
           : !bare
               && inflater.needsInput()
-              && start.length() == LOOKAHEAD
+              && start.length() == SIGNATURE_BYTES
               && UNPRINTABLE.matcher(start).find();
     } catch (DataFormatException _) {
       return false;
