@@ -6,6 +6,8 @@ import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,78 @@ final class GatewayReadersIT extends OnOneFarm {
     } finally {
       paused.forEach(HttpURLConnection::disconnect);
     }
+  }
+
+  @Test
+  void everyClientGetsAnOutputWithItsHeaderAndAllItsRows() throws Exception {
+    AnalystTools.assumeInstalled();
+    commitRegions("/regions", 80);
+    String script =
+        """
+        python - <<'END'
+        import duckdb, pandas, polars, pyarrow.dataset, s3fs
+        files = s3fs.S3FileSystem()
+        parts = files.glob("deskfarm/regions/part-*")
+        files.ls("deskfarm")
+        url = "s3://deskfarm/.tables/regions.csv"
+        duck = duckdb.connect(config={"autoinstall_known_extensions": False})
+        duck.register_filesystem(files)
+        for frame in (
+            pandas.concat(pandas.read_table("s3://" + part, names=["region", "paid"]) for part in parts),
+            pandas.read_csv(url),
+            polars.scan_csv(url).collect().to_pandas(),
+            pyarrow.dataset.dataset("deskfarm/.tables/regions.csv", format="csv",
+                filesystem=pyarrow.fs.S3FileSystem(endpoint_override=files.s3.meta.endpoint_url)).to_table().to_pandas(),
+            duck.read_csv(url).df(),
+        ):
+            print(len(set(frame.region)), frame.paid.sum())
+        END
+        Rscript -e 'store <- arrow::S3FileSystem$create(endpoint_override = Sys.getenv("AWS_ENDPOINT_URL"))
+          frame <- arrow::read_csv_arrow(store$path("deskfarm/.tables/regions.csv"))
+          writeLines(paste(length(unique(frame$region)), sum(frame$paid)))'
+        """;
+    assertThat(AnalystTools.bash(folder, reader.variables(), script).out())
+        .isEqualTo("80 3160\n".repeat(6));
+  }
+
+  @Test
+  void aTableIsOfOneVersionOfItsFolder() throws Exception {
+    commitRegions("/nightly", 1);
+    assertThat(reader.read("/deskfarm/.tables/nightly.csv"))
+        .isEqualTo("region,paid\n\"Ames, 0\",0\n");
+    commitRegions("/nightly", 2);
+    assertThat(reader.request("/deskfarm/.tables/nightly.csv").getResponseCode()).isEqualTo(412);
+    assertThat(reader.read("/deskfarm-2/.tables/nightly.csv")).hasLineCount(3);
+  }
+
+  @Test
+  void aTableThatHasGrownIsNotReadOnFromTheMiddle() throws Exception {
+    farm.ok("put", write("b", "id;paid\nB;1.200\n"), "/growing/", "--decimal-mark=,");
+    assertThat(reader.read("/deskfarm/.tables/growing.csv")).isEqualTo("id,paid\nB,1200\n");
+    farm.ok("put", write("a", "id,paid\nA,1\n"), "/growing/");
+    HttpURLConnection rest = reader.request("/deskfarm/.tables/growing.csv");
+    rest.setRequestProperty("Range", "bytes=9-");
+    assertThat(rest.getResponseCode()).isEqualTo(412);
+    assertThat(reader.read("/deskfarm/.tables/growing.csv")).isEqualTo("id,paid\nA,1\nB,1200\n");
+    farm.ok("put", write("c", "other,columns\nC,1\n"), "/growing/");
+    assertThat(reader.request("/deskfarm/.tables/growing.csv").getResponseCode()).isEqualTo(400);
+    assertThat(reader.request("/deskfarm/.tables/absent.csv").getResponseCode()).isEqualTo(404);
+  }
+
+  @Test
+  void aLinkThatBotoPresignsWithThePrintedRegionIsServed() throws Exception {
+    AnalystTools.assumeInstalled();
+    farm.ok("put", write("linked", "rate\n"), "/linked");
+    String script =
+        """
+        python - <<'END'
+        import botocore.session, urllib.request
+        client = botocore.session.Session().create_client("s3")
+        link = client.generate_presigned_url("get_object", {"Bucket": "deskfarm", "Key": "linked"})
+        print(urllib.request.urlopen(link).read().decode(), end="")
+        END
+        """;
+    assertThat(AnalystTools.bash(folder, reader.variables(), script).out()).isEqualTo("rate\n");
   }
 
   @Test
@@ -117,6 +191,22 @@ final class GatewayReadersIT extends OnOneFarm {
                 .out()
                 .replace("refused", "2"))
         .isEqualTo("2\n");
+  }
+
+  private static void commitRegions(String output, int rows) throws Exception {
+    String lines =
+        IntStream.range(0, rows)
+            .mapToObj(row -> "Ames, " + row + "\t" + row + "\n")
+            .collect(Collectors.joining());
+    farm.ok("put", write("lines", lines), "/lines", "--replace");
+    farm.ok(
+        "stream",
+        "--input=/lines",
+        "--mapper=cat",
+        "--reducers=3",
+        "--output=" + output,
+        "--output-columns=region,paid",
+        "--replace");
   }
 
   /** Returns the date that a reader saw before. */

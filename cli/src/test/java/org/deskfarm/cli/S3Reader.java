@@ -75,7 +75,7 @@ final class S3Reader {
         "AWS_SECRET_ACCESS_KEY",
         keys.get("secret_key").getAsString(),
         "AWS_DEFAULT_REGION",
-        "us-east-1");
+        keys.get("region").getAsString());
   }
 
   String read(String target) throws Exception {

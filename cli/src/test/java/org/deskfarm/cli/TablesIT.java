@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** {@code get --table} of jobs' outputs with named columns, and the options of stored files. */
@@ -16,6 +18,48 @@ final class TablesIT extends OnOneFarm {
         "Ames, Ann\t\n".repeat(80) + "Bell, Bo\tfraud\n",
         "\"Ames, Ann\",",
         "\"Bell, Bo\",fraud");
+  }
+
+  @Test
+  void aTableGetsNoNameOfAnotherFormat() throws Exception {
+    farm.ok("put", write("sheet", "id,paid\nA,1\n"), "/sheet");
+    for (String name : List.of("sheet.xlsx", "sheet.PARQUET", "sheet.csv.gz", "-")) {
+      farm.run("get", "--table", "/sheet", name).expect(2);
+      assertThat(folder.resolve(name)).doesNotExist();
+    }
+  }
+
+  @Test
+  void aggregateCommitsOnlyWhatFitsItsColumns() throws Exception {
+    farm.ok("put", write("sums", "LongValueSum:north,2024\t5\n".repeat(2)), "/sums");
+    String job =
+        "deskfarm stream --input /sums --mapper cat --reducer aggregate --output /sums.out"
+            + " --output-columns region,year,paid";
+    String cure = "-D mapreduce.output.textoutputformat.separator=,";
+    assertThat(bash(job).expect(1).err()).contains(cure);
+    bash(job + " " + cure).expect(0);
+    assertThat(farm.ok("cat", "--table", "/sums.out").out())
+        .isEqualTo("region,year,paid\nnorth,2024,10\n");
+  }
+
+  @Test
+  void aScriptThatPrintsABinaryFileFailsItsJob() throws Exception {
+    farm.ok("put", write("seed", "1\n"), "/seed");
+    Path parquet =
+        Deskfarm.LAUNCHER.resolveSibling("engine/src/test/resources/parquet/one-column.parquet");
+    assertThat(
+            farm.refused(
+                "stream",
+                "--input=/seed",
+                "--files=" + parquet + "#p",
+                "--mapper=cat p",
+                "--reducers=0",
+                "--output=/seed.parquet"))
+        .contains("is a Parquet file");
+    assertThat(
+            farm.refused(
+                "stream", "--input=/seed", "--mapper=cat", "--reducer=gzip", "--output=/seed.gz"))
+        .contains("The reducer wrote something that is gzip");
   }
 
   @Test

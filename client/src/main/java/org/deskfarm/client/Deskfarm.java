@@ -6,11 +6,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.deskfarm.client.put.PutOptions;
+import org.deskfarm.client.put.PutReadings;
 import org.deskfarm.client.put.PutSource;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TextOptions;
 
 /**
  * A cluster, for Java programs: see docs/java-client.md. This class, {@link JobRun} and {@link
@@ -62,9 +64,33 @@ public final class Deskfarm implements AutoCloseable {
     put(local, remote, PutOptions.DEFAULT);
   }
 
-  /** As {@link #put}, in place of whatever has the name. */
+  /**
+   * As {@link #put}, in place of whatever has the name. It is refused if that would lose its
+   * options for reading.
+   */
   public void replace(Path local, String remote) throws IOException, InterruptedException {
     put(local, remote, PutOptions.DEFAULT.replacing(true));
+  }
+
+  /** The same, but the files keep the options for reading that they had, or else drop them. */
+  public void replace(Path local, String remote, boolean keepOptions)
+      throws IOException, InterruptedException {
+    var readings =
+        new PutReadings(null, keepOptions ? PutReadings.Earlier.KEEP : PutReadings.Earlier.DROP);
+    put(local, remote, PutOptions.DEFAULT.replacing(true).readAs(readings));
+  }
+
+  /** Writes one CSV table with one header, from files that are each read as their options say. */
+  public void readTable(String remote, OutputStream out) throws IOException, InterruptedException {
+    ask(
+        () -> {
+          try (var interruptible = new InterruptibleOutput(out)) {
+            return cluster
+                .store()
+                .table(
+                    cluster.names().open(remote), interruptible, TextOptions.getDefaultInstance());
+          }
+        });
   }
 
   /** Writes a file, or a folder's files in name order, as of one moment. */

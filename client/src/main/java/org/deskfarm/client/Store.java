@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.deskfarm.client.get.Copied;
 import org.deskfarm.client.get.Download;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.client.get.TableDownload;
@@ -26,13 +27,13 @@ import org.deskfarm.client.put.PutSource;
 import org.deskfarm.client.put.Upload;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
-import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.transfer.CopyCheck;
 import org.deskfarm.transfer.CopyCheck.DamagedCopy;
@@ -50,10 +51,14 @@ public final class Store {
     this.names = new Names(requests);
   }
 
-  public PutResult put(PutSource source, String remote, PutOptions options, Progress progress)
+  public PutResult put(PutSource source, String remote, PutOptions asked, Progress progress)
       throws IOException, InterruptedException {
-    if (options.replace()) {
-      Optional<PutResult> unchanged = unchanged(source, remote, options);
+    OpenedFiles replaced =
+        asked.replace() ? replacedBy(source, remote) : OpenedFiles.getDefaultInstance();
+    PutOptions options =
+        asked.code() ? asked : asked.readAs(asked.readings().settled(source, replaced));
+    if (!replaced.getBase().isEmpty()) {
+      Optional<PutResult> unchanged = unchanged(source, replaced, options);
       if (unchanged.isPresent()) {
         return unchanged.get();
       }
@@ -61,43 +66,66 @@ public final class Store {
     return Upload.run(requests, transfers, source, remote, options, progress);
   }
 
-  private Optional<PutResult> unchanged(PutSource source, String remote, PutOptions options)
+  /** Empty unless something of the source's kind has the name, however its accents are written. */
+  private OpenedFiles replacedBy(PutSource source, String remote)
       throws IOException, InterruptedException {
     try {
       OpenedFiles stored = names.openWithText(remote);
-      Optional<PutResult> same =
-          stored.getBase().equals(Paths.tidy(remote))
-              ? Comparison.unchanged(source, stored, options, transfers)
-              : Optional.empty();
+      // A pattern's base is shorter than the pattern.
+      if (Paths.names(stored.getBase()).size() == Paths.names(remote).size()
+          && stored.getFolder() == source.isFolder()) {
+        return stored;
+      }
+    } catch (Refused refused) {
+      // The put itself says what is wrong with a name.
+      if (refused.reason() != Refusal.Reason.NOT_FOUND
+          && refused.reason() != Refusal.Reason.INVALID) {
+        throw refused;
+      }
+    }
+    return OpenedFiles.getDefaultInstance();
+  }
+
+  private Optional<PutResult> unchanged(PutSource source, OpenedFiles stored, PutOptions options)
+      throws IOException, InterruptedException {
+    try {
+      Optional<PutResult> same = Comparison.unchanged(source, stored, options, transfers);
       // Only now: a file that lacks copies would never be safe, and is mended by this put.
-      return same.isPresent() && names.openForPut(remote).equals(stored) ? same : Optional.empty();
+      return same.isPresent() && names.openForPut(stored.getBase()).equals(stored)
+          ? same
+          : Optional.empty();
     } catch (Refused absent) {
       return Optional.empty();
     }
   }
 
   /** As `cp` reads a target that ends in a slash: a folder may become it, a file never does. */
-  public void getInto(String remote, Path folder, Progress progress)
+  public Copied getInto(String remote, Path folder, Progress progress)
       throws IOException, InterruptedException {
     OpenedFiles opened = names.open(remote);
     List<String> base = Paths.names(opened.getBase());
     boolean becomes = base.isEmpty() || (opened.getFolder() && !Files.exists(folder));
     Path local = becomes ? folder : Download.below(folder, opened.getBase(), base.size() - 1);
-    new Download(transfers).toTree(opened, local, progress);
+    return get(opened, local, progress);
   }
 
-  /** Returns the {@link OpenedVersion} of what it got. */
-  public long get(String remote, Path local, Progress progress)
+  public Copied get(String remote, Path local, Progress progress)
       throws IOException, InterruptedException {
-    OpenedFiles opened = names.open(remote);
-    new Download(transfers).toTree(opened, local, progress);
-    return OpenedVersion.of(opened);
+    return get(names.open(remote), local, progress);
+  }
+
+  /** Copies what {@link Names#open} gave. */
+  public Copied get(OpenedFiles opened, Path local, Progress progress)
+      throws IOException, InterruptedException {
+    return new Download(transfers).toTree(opened, local, progress);
   }
 
   /** Writes the header and then a folder's files, in name order, to one local file. */
-  public void merge(String remote, Path local, byte[] header, Progress progress)
+  public Copied merge(String remote, Path local, byte[] header, Progress progress)
       throws IOException, InterruptedException {
-    new Download(transfers).toFile(names.open(remote).getFilesList(), local, header, progress);
+    List<NamedFile> files = names.open(remote).getFilesList();
+    new Download(transfers).toFile(files, local, header, progress);
+    return new Copied(files, false);
   }
 
   /**
@@ -105,9 +133,19 @@ public final class Store {
    *
    * @return the paths that were left out, litter aside
    */
-  public List<String> table(String remote, Path local, TextOptions options, Progress progress)
+  public List<String> table(OpenedFiles opened, Path local, TextOptions options, Progress progress)
       throws IOException, InterruptedException {
-    return TableDownload.run(new Download(transfers), names.open(remote), options, local, progress);
+    var table = new TableDownload(new Download(transfers), opened, options);
+    table.toFile(local, progress);
+    return table.leftOut();
+  }
+
+  /** The same into a stream, which has a first part of the table if this throws. */
+  public List<String> table(OpenedFiles opened, OutputStream out, TextOptions options)
+      throws IOException, InterruptedException {
+    var table = new TableDownload(new Download(transfers), opened, options);
+    table.toStream(out);
+    return table.leftOut();
   }
 
   /**
@@ -177,7 +215,10 @@ public final class Store {
   }
 
   /** Writes nothing unless every name exists. All of them are read as of one moment. */
-  public void cat(List<String> remotes, OutputStream out) throws IOException, InterruptedException {
-    new Download(transfers).toStream(names.open(remotes).getFilesList(), out);
+  public Copied cat(List<String> remotes, OutputStream out)
+      throws IOException, InterruptedException {
+    List<NamedFile> files = names.open(remotes).getFilesList();
+    new Download(transfers).toStream(files, out);
+    return new Copied(files, false);
   }
 }

@@ -4,10 +4,15 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.ReadingOptions;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Causes;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.format.wire.TextOptions;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code deskfarm cat}. */
@@ -19,10 +24,28 @@ public final class CatCommand extends Subcommand implements Callable<Integer> {
       description = "A file, a pattern, or a folder for its files in name order.")
   private List<String> remotes = List.of();
 
+  @Option(
+      names = "--table",
+      description = "Print one CSV table with one header, as `get --table` writes it.")
+  private boolean table;
+
+  @Mixin private ReadingOptions reading = new ReadingOptions();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    require(
+        table || reading.given().isEmpty(), String.join(", ", reading.given()) + " needs --table");
+    require(!table || remotes.size() == 1, "--table takes one name or pattern");
+    TextOptions options = checked(reading::checked);
     try (Cluster cluster = connect()) {
-      cluster.store().cat(remotes, terminal().bytes());
+      if (table) {
+        OpenedFiles opened = cluster.names().open(remotes.getFirst());
+        terminal()
+            .message(
+                GetCommand.leftOut(cluster.store().table(opened, terminal().bytes(), options)));
+      } else {
+        terminal().message(cluster.store().cat(remotes, terminal().bytes()).remark());
+      }
     } catch (IOException e) {
       if (!Causes.isClosedPipe(e)) {
         throw e;

@@ -4,11 +4,15 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.ReadingOptions;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Store;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,6 +25,12 @@ import picocli.CommandLine.Parameters;
     name = "get",
     description = {"Copy a file or folder to this PC.", "It appears whole or not at all."})
 public final class GetCommand extends Subcommand implements Callable<Integer> {
+  /** Names by which other programs would take a file for something other than CSV. */
+  private static final Pattern OTHER_FORMAT =
+      Pattern.compile(
+          "(?is).*\\.(xls[xmb]?|ods|parquet|parq|pq|feather|arrow|ipc|orc|avro|json|jsonl|ndjson|xml|html?|tsv"
+              + "|rds|rda|rdata|dta|sav|sas7bdat|db|sqlite3?|duckdb|pkl|pickle|h5|pdf|gz|zip|zst|bz2|xz|lz4|7z|tar)");
+
   @Parameters(index = "0", paramLabel = "REMOTE", description = "A file, a folder or a pattern.")
   private String remote = "";
 
@@ -50,6 +60,9 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(!typed.isEmpty(), "LOCAL is empty");
+    require(
+        !typed.equals("-"),
+        "get writes files; to print, use `deskfarm cat" + (table ? " --table`" : "`"));
     Path local = Path.of(typed);
     boolean toFolder = typed.endsWith("/") || typed.endsWith(File.separator);
     require(!(merge && toFolder), typed + " is a folder, and --merge needs a file's name");
@@ -57,23 +70,38 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
     require(!(table && merge), "give either --table or --merge");
     require(!(table && toFolder), typed + " is a folder, and --table needs a file's name");
     require(
+        !(table && OTHER_FORMAT.matcher(typed).matches()),
+        "--table writes plain CSV, and "
+            + typed
+            + " would pass for something else; end the name with .csv");
+    require(
         table || reading.given().isEmpty(), String.join(", ", reading.given()) + " needs --table");
     TextOptions options = checked(reading::checked);
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "get")) {
+      Store store = cluster.store();
       if (table) {
-        for (String hidden : cluster.store().table(remote, local, options, progress)) {
-          terminal().message("left out " + hidden + ", which is hidden or a shortcut");
-        }
+        terminal()
+            .message(leftOut(store.table(cluster.names().open(remote), local, options, progress)));
       } else if (merge) {
         String start = header == null ? "" : header + "\n";
-        cluster.store().merge(remote, local, start.getBytes(StandardCharsets.UTF_8), progress);
+        terminal()
+            .message(
+                store
+                    .merge(remote, local, start.getBytes(StandardCharsets.UTF_8), progress)
+                    .remark());
       } else if (toFolder) {
-        cluster.store().getInto(remote, local, progress);
+        terminal().message(store.getInto(remote, local, progress).remark());
       } else {
-        cluster.store().get(remote, local, progress);
+        terminal().message(store.get(remote, local, progress).remark());
       }
     }
     return ExitStatus.DONE;
+  }
+
+  static String leftOut(List<String> hidden) {
+    return hidden.stream()
+        .map(path -> "left out " + path + ", which is hidden or a shortcut")
+        .collect(Collectors.joining("\n"));
   }
 }

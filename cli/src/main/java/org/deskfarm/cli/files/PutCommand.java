@@ -11,6 +11,8 @@ import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.put.Links;
 import org.deskfarm.client.put.PutOptions;
+import org.deskfarm.client.put.PutReadings;
+import org.deskfarm.client.put.PutReadings.Earlier;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.PutSource;
 import picocli.CommandLine.Command;
@@ -66,6 +68,16 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
       description = "Don't store a gzip, zip or zstd file's text too. One map then reads it all.")
   private boolean packedOnly;
 
+  @Option(
+      names = "--keep-options",
+      description = "Keep the options for reading that the replaced or fetched files had.")
+  private boolean keepOptions;
+
+  @Option(
+      names = "--drop-options",
+      description = "Have only the options for reading that are given here.")
+  private boolean dropOptions;
+
   @Mixin private ReadingOptions reading = new ReadingOptions();
 
   @Override
@@ -73,10 +85,8 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
     PutOptions options =
         checked(() -> PutOptions.forFiles(chunkSize.bytes(), resume))
             .replacing(replace)
-            .unpacking(!packedOnly);
-    if (!reading.given().isEmpty()) {
-      options = options.readAs(checked(reading::checked));
-    }
+            .unpacking(!packedOnly)
+            .readAs(readings());
     require(!local.isEmpty(), "LOCAL is empty");
     PutSource source =
         local.equals("-") ? PutSource.of(System.in) : PutSource.of(Path.of(local), links);
@@ -102,6 +112,13 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
                   + remark(put));
     }
     return ExitStatus.DONE;
+  }
+
+  private PutReadings readings() {
+    require(!(keepOptions && dropOptions), "give either --keep-options or --drop-options");
+    return new PutReadings(
+        reading.given().isEmpty() ? null : checked(reading::checked),
+        keepOptions ? Earlier.KEEP : dropOptions ? Earlier.DROP : Earlier.UNSAID);
   }
 
   private String target(PutSource source) throws IOException {

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.deskfarm.client.get.NotATable;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Refusal.Reason;
 
@@ -22,6 +23,11 @@ import org.deskfarm.format.wire.Refusal.Reason;
  * request must be signed, which keeps out the PC's other accounts and web sites.
  */
 final class Gateway implements AutoCloseable {
+  /**
+   * Any is accepted. This one never had Signature Version 2, so boto3 signs links with version 4.
+   */
+  static final String REGION = "us-east-2";
+
   private static final String LOOPBACK = "127.0.0.1";
   private static final int BACKLOG = 256;
 
@@ -47,11 +53,12 @@ final class Gateway implements AutoCloseable {
    *
    * @param log hears of changed files, since an answer to HEAD can't say why it refuses
    */
-  Gateway(int port, Signatures signatures, Files files, Consumer<String> log) throws IOException {
+  Gateway(int port, Signatures signatures, Files files, CsvTables tables, Consumer<String> log)
+      throws IOException {
     this.signatures = signatures;
     this.log = log;
     views = new Views(files, PATHS_REMEMBERED);
-    reads = new ObjectReads(files);
+    reads = new ObjectReads(files, tables);
     // Otherwise each small answer waits 40 ms for the acknowledgement of its headers.
     System.setProperty("sun.net.httpserver.nodelay", "true");
     try {
@@ -84,6 +91,9 @@ final class Gateway implements AutoCloseable {
           log.accept(String.valueOf(e.getMessage()));
         }
         refuse(exchange, e);
+      } catch (NotATable e) {
+        log.accept(String.valueOf(e.getMessage()));
+        refuse(exchange, S3Exception.invalid(String.valueOf(e.getMessage())));
       } catch (Refused | IOException | InterruptedException e) {
         String why = String.valueOf(e.getMessage());
         refuse(
@@ -117,8 +127,8 @@ final class Gateway implements AutoCloseable {
     if (!request.key().isEmpty()) {
       reads.answer(view, request, exchange);
     } else if (request.isHead() || request.query().containsKey("location")) {
-      exchange.getResponseHeaders().set("x-amz-bucket-region", "us-east-1");
-      new Xml("LocationConstraint").send(exchange, 200);
+      exchange.getResponseHeaders().set("x-amz-bucket-region", REGION);
+      new Xml("LocationConstraint").text(REGION).send(exchange, 200);
     } else {
       listings.list(view, request).send(exchange, 200);
     }
@@ -147,7 +157,8 @@ final class Gateway implements AutoCloseable {
   /** s3fs's glob and walk take a folder for empty if its listing gets any status of error. */
   private static boolean wouldBePassedOver(HttpExchange exchange, S3Exception refusal) {
     String agent = String.valueOf(exchange.getRequestHeaders().getFirst("User-Agent"));
-    return agent.contains("aiobotocore")
+    // Its version 0.4, which conda picks beside a recent boto3, uses botocore itself.
+    return (agent.contains("aiobotocore") || agent.startsWith("Botocore/"))
         && String.valueOf(exchange.getRequestURI().getRawQuery()).contains("list-type=")
         && (refusal.status == HTTP_PRECON_FAILED || refusal.status == HTTP_UNAVAILABLE);
   }

@@ -32,22 +32,25 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
     require(port >= 0 && port <= 0xFFFF, "--port must be from 0 to 65535");
     var signatures = Signatures.withNewKeys();
     try (Cluster cluster = connect();
-        RangeReader reader = cluster.store().rangeReader()) {
+        RangeReader reader = cluster.store().rangeReader();
+        var tables = new CsvTables(cluster.names(), cluster.store())) {
       // Fails now, and not at the first read, if the cluster is away or refuses this user.
       cluster.names().list("/");
-      var files = new StoredFiles(cluster.names(), reader);
-      try (var gateway = new Gateway(port, signatures, files, terminal()::message)) {
+      var files = new StoredFiles(cluster.names(), reader, terminal()::message);
+      try (var gateway = new Gateway(port, signatures, files, tables, terminal()::message)) {
         announce(gateway.endpoint(), signatures);
-        giveBackMemoryWhenIdle(reader);
+        giveBackMemoryWhenIdle(reader, tables);
       }
     }
     return ExitStatus.DONE;
   }
 
   /** Until interrupted. An idle JVM never collects, and so would keep its largest heap all day. */
-  private static void giveBackMemoryWhenIdle(RangeReader reader) throws InterruptedException {
+  private static void giveBackMemoryWhenIdle(RangeReader reader, CsvTables tables)
+      throws IOException, InterruptedException {
     while (true) {
       Thread.sleep(IDLE);
+      tables.dropIdle();
       if (reader.dropIfIdle()) {
         System.gc();
       }
@@ -59,6 +62,7 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
       var line = new JsonObject();
       line.addProperty("endpoint", endpoint);
       line.addProperty("bucket", Views.BUCKET);
+      line.addProperty("region", Gateway.REGION);
       line.addProperty("access_key", keys.accessKey());
       line.addProperty("secret_key", keys.secretKey());
       terminal().result(line.toString());
@@ -70,12 +74,12 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
             AWS_ENDPOINT_URL=%s
             AWS_ACCESS_KEY_ID=%s
             AWS_SECRET_ACCESS_KEY=%s
-            AWS_DEFAULT_REGION=us-east-1\
+            AWS_DEFAULT_REGION=%s\
             """
-                .formatted(endpoint, keys.accessKey(), keys.secretKey()));
+                .formatted(endpoint, keys.accessKey(), keys.secretKey(), Gateway.REGION));
     terminal()
         .message(
-            "With these variables set, /risk is s3://%s/risk. Keep them to yourself. Ctrl-C ends it."
-                .formatted(Views.BUCKET));
+            "With these variables set, /risk is s3://%s/risk, and as one CSV file with a header s3://%1$s%2$s. Keep them to yourself. Ctrl-C ends it."
+                .formatted(Views.BUCKET, CsvTables.pathOf("/risk")));
   }
 }

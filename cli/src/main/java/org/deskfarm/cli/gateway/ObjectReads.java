@@ -26,27 +26,49 @@ final class ObjectReads {
 
   private record Range(long from, long to) {}
 
-  private final Files files;
+  /** Writes some of one version's bytes. */
+  private interface Body {
+    void read(long from, long to, RangeReader.Target target)
+        throws IOException, InterruptedException;
+  }
 
-  ObjectReads(Files files) {
+  private final Files files;
+  private final CsvTables tables;
+
+  ObjectReads(Files files, CsvTables tables) {
     this.files = files;
+    this.tables = tables;
   }
 
   void answer(View view, S3Request request, HttpExchange exchange)
       throws IOException, InterruptedException {
-    Entry file = view.find("/" + request.key());
-    if (file == null) {
-      throw new S3Exception(404, "NoSuchKey", "No file is called /" + request.key());
+    String path = "/" + request.key();
+    Entry file = view.find(path);
+    if (file != null) {
+      requireOneVersion(view, request, file);
+      send(request, file, (from, to, target) -> files.read(file, from, to, target), exchange);
+      return;
     }
+    String source = CsvTables.sourceOf(path);
+    if (source == null || !view.has(source)) {
+      throw new S3Exception(404, "NoSuchKey", "No file is called " + path);
+    }
+    try (CsvTables.Spool table = tables.open(source)) {
+      view.showTable(source, table.entry());
+      requireOneVersion(view, request, table.entry());
+      send(request, table.entry(), table::read, exchange);
+    }
+  }
+
+  private static void requireOneVersion(View view, S3Request request, Entry file) {
     requireUnchanged(request, file);
     boolean namesOneVersion = request.header("If-Match").matches("[^*,]+");
     if (!request.header("Range").isEmpty() && !namesOneVersion) {
       view.requireOnlyVersion(file);
     }
-    send(request, file, exchange);
   }
 
-  private void send(S3Request request, Entry file, HttpExchange exchange)
+  private static void send(S3Request request, Entry file, Body body, HttpExchange exchange)
       throws IOException, InterruptedException {
     Headers headers = exchange.getResponseHeaders();
     headers.set("ETag", Files.entityTag(file));
@@ -76,7 +98,7 @@ final class ObjectReads {
     if (request.isHead()) {
       target.open();
     } else {
-      files.read(file, range.from, range.to, target);
+      body.read(range.from, range.to, target);
     }
   }
 

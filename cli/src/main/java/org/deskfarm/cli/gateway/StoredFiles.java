@@ -3,13 +3,20 @@ package org.deskfarm.cli.gateway;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.text.OptionWords;
+import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's files. Each request asks the leader, so none is stale or outlasts a right. */
@@ -20,7 +27,11 @@ final class StoredFiles implements Files {
   private final RangeReader reader;
   private final LinkedHashMap<Entry, NamedFile> opened = new LinkedHashMap<>(16, 0.75f, true);
 
-  StoredFiles(Names names, RangeReader reader) {
+  private final Consumer<String> log;
+  private final Set<TextOptions> remarked = ConcurrentHashMap.newKeySet();
+
+  StoredFiles(Names names, RangeReader reader, Consumer<String> log) {
+    this.log = log;
     this.names = names;
     this.reader = reader;
   }
@@ -45,7 +56,21 @@ final class StoredFiles implements Files {
   @Override
   public void read(Entry file, long from, long to, RangeReader.Target target)
       throws IOException, InterruptedException {
-    reader.read(open(file), from, to, target);
+    NamedFile named = open(file);
+    remarkOnOptions(named);
+    reader.read(named, from, to, target);
+  }
+
+  /** S3 can't tell its client how to read a file, so the user is told, once for each way. */
+  private void remarkOnOptions(NamedFile file) {
+    TextOptions reading = file.getManifest().getReading();
+    if (OptionsInForce.any(reading) && remarked.add(reading)) {
+      String table = reading.hasOutput() ? Paths.parent(file.getPath()) : file.getPath();
+      log.accept(
+          "%s is served as it is stored, and its reader must apply `%s`. s3://%s%s has that done, and a header."
+              .formatted(
+                  file.getPath(), OptionWords.of(reading), Views.BUCKET, CsvTables.pathOf(table)));
+    }
   }
 
   private NamedFile open(Entry entry) throws IOException, InterruptedException {

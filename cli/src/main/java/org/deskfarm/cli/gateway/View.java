@@ -69,6 +69,17 @@ final class View {
     }
   }
 
+  /** Whether a file or a folder has this path. A folder counts as shown from now on. */
+  boolean has(String path) throws IOException, InterruptedException {
+    return checkFolders(path + "/") || files.find(path) != null;
+  }
+
+  /** For a table that was made of the source after {@link #has} found it. */
+  void showTable(String source, Entry table) throws IOException, InterruptedException {
+    checkFolders(source + "/");
+    show(table);
+  }
+
   void show(Entry entry) {
     if (entry.getFolder()) {
       folders.putIfAbsent(entry.getPath(), new Folder(entry));

@@ -33,7 +33,10 @@ final class Xml {
   }
 
   Xml add(String name, Object value) {
-    begin(name);
+    return begin(name).text(value).end();
+  }
+
+  Xml text(Object value) {
     for (char next : value.toString().toCharArray()) {
       if (next == '&' || next == '<' || next == '>') {
         text.append("&#").append((int) next).append(';');
@@ -42,7 +45,7 @@ final class Xml {
         text.append(next >= ' ' && next <= '\ufffd' ? next : '?');
       }
     }
-    return end();
+    return this;
   }
 
   void send(HttpExchange exchange, int status) throws IOException {

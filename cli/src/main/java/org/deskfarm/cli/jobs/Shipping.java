@@ -18,9 +18,11 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.deskfarm.client.get.Scratch;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.engine.process.Folders;
+import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ShippedFile;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +32,11 @@ import org.jspecify.annotations.Nullable;
  * it as it was at submit. Methods throw IllegalArgumentException with a message for the user.
  */
 final class Shipping implements AutoCloseable {
-  /** Copies a stored file or folder to a new local path, and returns its version. */
+  /** Copies a stored file or folder to a new local path, and returns what it opened. */
   interface Fetcher {
-    long fetch(String remote, Path local) throws IOException, InterruptedException;
+    OpenedFiles fetch(StoredForm form, String remote, Path local)
+        throws IOException, InterruptedException;
   }
-
-  private static final String STORE = "store:";
 
   /** Equal folders must give equal archives, whose digest is part of what a token stands for. */
   private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
@@ -44,7 +45,7 @@ final class Shipping implements AutoCloseable {
   private final Map<String, ShippedFile> byName = new LinkedHashMap<>();
   private final Map<Path, String> namesBySource = new HashMap<>();
   private final Map<String, Long> versions = new HashMap<>();
-  private @Nullable Path scratch;
+  private @Nullable Scratch scratch;
 
   Shipping(Fetcher fetcher) {
     this.fetcher = fetcher;
@@ -116,14 +117,15 @@ final class Shipping implements AutoCloseable {
   }
 
   private Path local(String path) throws IOException, InterruptedException {
-    if (path.startsWith(STORE) || HadoopPaths.isInHdfs(path)) {
-      String remote = HadoopPaths.inStore(path.replaceFirst("^" + STORE, ""));
+    StoredForm form = StoredForm.of(path);
+    if (form != null) {
+      String remote = form.remote(path);
       String name = new File(remote).getName();
       if (name.isEmpty()) {
         throw new IllegalArgumentException("'" + path + "' names no stored file");
       }
       Path copy = Files.createTempDirectory(scratch(), "stored-").resolve(name);
-      long version = fetcher.fetch(remote, copy);
+      long version = OpenedVersion.of(fetcher.fetch(form, remote, copy));
       if (versions.computeIfAbsent(remote, _ -> version) != version) {
         throw new Refused(Reason.CHANGED, remote + " kept changing while it was being fetched");
       }
@@ -163,15 +165,16 @@ final class Shipping implements AutoCloseable {
 
   private Path scratch() throws IOException {
     if (scratch == null) {
-      scratch = Files.createTempDirectory("deskfarm-ship-");
+      scratch = Scratch.temporary("deskfarm-ship-");
     }
-    return scratch;
+    return scratch.path();
   }
 
+  /** Deletes the local copies. */
   @Override
-  public void close() {
+  public void close() throws IOException {
     if (scratch != null) {
-      Folders.delete(scratch);
+      scratch.close();
     }
   }
 }

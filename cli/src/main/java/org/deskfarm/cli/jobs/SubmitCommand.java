@@ -12,13 +12,13 @@ import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Jobs;
-import org.deskfarm.client.Progress;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal.Reason;
@@ -78,7 +78,8 @@ abstract class SubmitCommand extends Subcommand {
       split = ",",
       paramLabel = "FILE[#NAME]",
       description =
-          "Files or folders to put in each task's working folder. store:PATH names a stored one.")
+          "Files or folders to put in each task's working folder. store:PATH names a stored one,"
+              + " and table:PATH gives it as plain CSV.")
   List<String> files = new ArrayList<>();
 
   @Option(
@@ -231,11 +232,13 @@ abstract class SubmitCommand extends Subcommand {
   /** Connects only if a stored file is named. */
   private Shipping newShipping() {
     return new Shipping(
-        (remote, local) -> {
+        (form, remote, local) -> {
           try (Cluster cluster = connect()) {
             var order = SubmitJob.newBuilder().addAllAfter(after).setCurrentInput(currentInput);
             cluster.jobs().checkReadAtSubmit(order.build(), List.of(remote), "--files");
-            return cluster.store().get(remote, local, Progress.IGNORED);
+            OpenedFiles opened = cluster.names().open(remote);
+            form.fetch(cluster.store(), opened, local);
+            return opened;
           }
         });
   }
@@ -289,6 +292,8 @@ abstract class SubmitCommand extends Subcommand {
           cluster
               .jobs()
               .submit(splitSafely(job).toBuilder().putAllRead(shipping.versions()).build());
+      // The wait may be long, and a command that is killed in it could not clean up.
+      shipping.close();
       if (job.getReducers() == 1
           && !reducersWereChosen()
           && !job.getIndependentKeys()

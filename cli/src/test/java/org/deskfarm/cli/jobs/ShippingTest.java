@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.ShippedFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +21,7 @@ class ShippingTest {
     Files.writeString(folder.resolve("v2/rates.csv"), "new");
     Files.writeString(folders("v2/tables").resolve("life.csv"), "1");
 
-    try (var shipping = new Shipping((_, _) -> 0)) {
+    try (var shipping = new Shipping((_, _, _) -> OpenedFiles.getDefaultInstance())) {
       shipping.add(bin + "/../rates.csv", false);
       shipping.add(bin + "/../tables", false);
       shipping.add(bin + "/..", false);

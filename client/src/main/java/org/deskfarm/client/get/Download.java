@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Progress;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.transfer.Transfers;
@@ -34,7 +35,7 @@ public final class Download {
   }
 
   /** Copies a file or a folder. */
-  public void toTree(OpenedFiles opened, Path local, Progress progress)
+  public Copied toTree(OpenedFiles opened, Path local, Progress progress)
       throws IOException, InterruptedException {
     int depth = Paths.names(opened.getBase()).size();
     try (var draft = new Draft(local)) {
@@ -49,7 +50,15 @@ public final class Download {
         targets.add(new Target(draft.makeFile(below(draft.path(), file.getPath(), depth)), 0));
       }
       write(opened.getFilesList(), targets, progress);
+      boolean noted = true;
+      for (int file = 0; file < targets.size(); file++) {
+        Manifest manifest = opened.getFiles(file).getManifest();
+        if (manifest.hasReading()) {
+          noted &= ReadingNote.write(targets.get(file).path(), manifest.getReading());
+        }
+      }
       draft.publish();
+      return new Copied(opened.getFilesList(), noted);
     }
   }
 

@@ -9,7 +9,7 @@ import org.deskfarm.engine.process.Folders;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary folder that is deleted when it is closed, and also on Ctrl-C. */
-final class Scratch implements AutoCloseable {
+public final class Scratch implements AutoCloseable {
   /** Makes a name, or moves one, and returns it. */
   interface Change {
     Path make() throws IOException;
@@ -30,7 +30,12 @@ final class Scratch implements AutoCloseable {
     }
   }
 
-  Path path() {
+  /** In the system's folder for such things. Only its owner can enter it. */
+  public static Scratch temporary(String prefix) throws IOException {
+    return new Scratch(Path.of(System.getProperty("java.io.tmpdir")), prefix);
+  }
+
+  public Path path() {
     return path;
   }
 

@@ -3,11 +3,15 @@ package org.deskfarm.client.get;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.deskfarm.client.Progress;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
@@ -22,20 +26,22 @@ import org.deskfarm.format.wire.TextOptions;
 
 /** Makes one local CSV file of stored ones. Their bytes are fetched to this PC's disk first. */
 public final class TableDownload {
-  private TableDownload() {}
+  private final Download download;
+  private final TextOptions options;
+  private final List<NamedFile> files = new ArrayList<>();
+  private final List<String> hidden;
 
   /**
-   * Nothing appears unless every file can be read.
+   * Chooses the files that a job would read.
    *
    * @param options for the files that have none of their own
-   * @return the paths that were left out, litter aside
    */
-  public static List<String> run(
-      Download download, OpenedFiles opened, TextOptions options, Path local, Progress progress)
-      throws IOException, InterruptedException {
+  public TableDownload(Download download, OpenedFiles opened, TextOptions options)
+      throws NotATable {
+    this.download = download;
+    this.options = options;
     int depth = Paths.names(opened.getBase()).size();
-    List<NamedFile> files = new ArrayList<>();
-    List<String> hidden = new ArrayList<>(opened.getTableLogsList());
+    hidden = new ArrayList<>(opened.getTableLogsList());
     for (NamedFile file : opened.getFilesList()) {
       List<Kind> kinds =
           Paths.names(file.getPath()).stream().skip(depth).map(InputNames::kindOf).toList();
@@ -47,10 +53,10 @@ public final class TableDownload {
     }
     String objection = InputNames.objectionToLeavingOut(hidden);
     if (objection != null) {
-      throw new IOException(objection);
+      throw new NotATable(objection);
     }
     if (files.isEmpty()) {
-      throw new IOException(
+      throw new NotATable(
           opened.getBase()
               + " has no files to read"
               + (hidden.isEmpty() ? "" : "; " + hidden.getFirst() + " is hidden, and left out"));
@@ -58,33 +64,53 @@ public final class TableDownload {
     String unused =
         OptionsInForce.unused(options, files.stream().map(NamedFile::getManifest).iterator());
     if (unused != null) {
-      throw new IOException(unused);
+      throw new NotATable(unused);
     }
-    write(download, files, options, local, progress);
+  }
+
+  /** The paths that are left out, litter aside. */
+  public List<String> leftOut() {
     return hidden;
   }
 
-  private static void write(
-      Download download, List<NamedFile> files, TextOptions options, Path local, Progress progress)
-      throws IOException, InterruptedException {
+  /** Nothing appears unless every file can be read. */
+  public void toFile(Path local, Progress progress) throws IOException, InterruptedException {
     try (var draft = new Draft(local)) {
       Path fetched = draft.makeFile(draft.path().resolveSibling("fetched"));
-      download.join(files, fetched, new byte[0], progress);
       try (FileChannel out = FileChannel.open(draft.makeFile(draft.path()), WRITE)) {
-        var table = new CsvExport(options, Channels.newOutputStream(out));
-        List<Source> sources = new ArrayList<>();
-        long start = 0;
-        for (NamedFile file : files) {
-          sources.add(Source.ofFetched(file, fetched, start));
-          start += file.getManifest().getSize();
-        }
-        table.addAll(sources);
-        table.finish();
+        write(fetched, Channels.newOutputStream(out), progress);
         out.force(false);
-      } catch (TaskException e) {
-        throw new IOException(e.getMessage(), e);
       }
       draft.publish();
+    }
+  }
+
+  public void toStream(OutputStream out) throws IOException, InterruptedException {
+    try (Scratch scratch = Scratch.temporary("deskfarm-table-")) {
+      write(
+          scratch.change(() -> Files.createFile(scratch.path().resolve("fetched"))),
+          out,
+          Progress.IGNORED);
+    }
+  }
+
+  private void write(Path fetched, OutputStream out, Progress progress)
+      throws IOException, InterruptedException {
+    download.join(files, fetched, new byte[0], progress);
+    List<Source> sources = new ArrayList<>();
+    long start = 0;
+    for (NamedFile file : files) {
+      sources.add(Source.ofFetched(file, fetched, start));
+      start += file.getManifest().getSize();
+    }
+    try {
+      var table = new CsvExport(options, out);
+      table.addAll(sources);
+      table.finish();
+    } catch (TaskException e) {
+      throw new NotATable(String.valueOf(e.getMessage()), e);
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
     }
   }
 }

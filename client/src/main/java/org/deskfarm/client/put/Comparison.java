@@ -35,8 +35,7 @@ public final class Comparison {
   public static Optional<PutResult> unchanged(
       PutSource source, OpenedFiles stored, PutOptions options, Transfers transfers)
       throws IOException, InterruptedException {
-    Function<String, String> relative =
-        path -> path.substring(Math.min(path.length(), stored.getBase().length() + 1));
+    Function<String, String> relative = path -> within(stored.getBase(), path);
     Set<String> emptyFolders =
         stored.getEmptyFoldersList().stream().map(relative).collect(Collectors.toSet());
     List<NamedFile> files = stored.getFilesList();
@@ -51,7 +50,8 @@ public final class Comparison {
       Manifest manifest = files.get(i).getManifest();
       if (!local.name().equals(relative.apply(files.get(i).getPath()))
           || !Objects.equals(
-              options.reading(), manifest.hasReading() ? manifest.getReading() : null)
+              options.readings().of(local.name()),
+              manifest.hasReading() ? manifest.getReading() : null)
           || !checksumsMatch(local, manifest)) {
         return Optional.empty();
       }
@@ -61,6 +61,11 @@ public final class Comparison {
             && bytesMatch(source, files, transfers)
         ? Optional.of(new PutResult(files.size(), source.bytes(), 0, true))
         : Optional.empty();
+  }
+
+  /** The name that a put to {@code base} has for this stored path. */
+  static String within(String base, String path) {
+    return path.substring(Math.min(path.length(), base.length() + 1));
   }
 
   /** Those of its chunks, and of its stored text's if it was opened with that. */

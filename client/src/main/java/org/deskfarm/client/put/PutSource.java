@@ -96,10 +96,11 @@ public final class PutSource {
   /** A request that says about how much the put will add to the catalogue. */
   BeginPut.Builder expectation(PutOptions options) {
     int chunkSize = options.chunkSize();
-    TextOptions reading = options.reading();
-    int readingBytes = reading == null ? 0 : reading.getSerializedSize();
     var names = new PutNames();
-    files.forEach(file -> names.add(file.name(), readingBytes));
+    for (SourceFile file : files) {
+      TextOptions reading = options.readings().of(file.name());
+      names.add(file.name(), reading == null ? 0 : reading.getSerializedSize());
+    }
     emptyFolders.forEach(folder -> names.add(folder, 0));
     return names
         .expectation()

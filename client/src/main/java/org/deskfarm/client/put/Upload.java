@@ -97,7 +97,7 @@ public final class Upload {
             .setCode(options.code())
             .setReplace(options.replace())
             .build();
-    Requests heeding = requests.needing(OptionsInForce.levelNeeded(options.reading()));
+    Requests heeding = requests.needing(OptionsInForce.levelNeeded(options.readings().given()));
     Lease lease = RetryPacer.whileUnavailable(() -> new Lease(heeding, begin));
     // The catalogue also counts the copies of absent holders, whose disks may be gone.
     lease.keepOnly(transfers.checkCopies(lease.arrivedObjects()).soundOn(COPIES));
@@ -155,7 +155,7 @@ public final class Upload {
 
     PutFile read(int number) throws IOException {
       SourceFile file = source.files.get(number);
-      TextOptions reading = options.reading();
+      TextOptions reading = options.readings().of(file.name());
       boolean needsWhole = reading != null && TextOptionsCheck.needsWholeFile(reading);
       List<Long> cuts = file.parquetCuts(options.chunkSize());
       PutFile.Builder put;

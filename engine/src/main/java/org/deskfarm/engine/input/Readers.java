@@ -40,7 +40,15 @@ public final class Readers {
               + ": the file is a Parquet file, which has rows and no lines; read it with"
               + " --csv-columns, or with a Java CsvJob");
     }
+    if (optionsOf(source).getLineBreakSigns()) {
+      reportLineBreakSigns();
+    }
     return new LineReader(source, this);
+  }
+
+  /** Notes that the job was given a {@link LineBreakSign}, which it may pass on to its output. */
+  public void reportLineBreakSigns() {
+    report(InputTraits.newBuilder().setLineBreakSigns(true).build());
   }
 
   /** For counting records: the header is taken unseen. */

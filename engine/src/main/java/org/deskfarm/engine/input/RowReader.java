@@ -180,6 +180,9 @@ public final class RowReader extends RecordReader implements RowInput {
     splitter.value(index, value);
     if (!window.ascii) {
       noteEncoding(value);
+      if (options.getLineBreakSigns()) {
+        LineBreakSign.restore(value);
+      }
     }
     return header.padded() ? withoutSpaces(value) : value;
   }
@@ -318,6 +321,7 @@ public final class RowReader extends RecordReader implements RowInput {
         && table.columnCount() == header.width()
         && (header.width() == fieldCount || isEmptyPastNames(table))
         && !header.padded()
+        && !options.getLineBreakSigns()
         && quotedAlike
         && guesses.holdFor(table)
         && unproven == null

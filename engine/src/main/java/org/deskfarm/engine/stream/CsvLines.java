@@ -8,19 +8,22 @@ import java.util.List;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.LineBreakSign;
 import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.input.RowInput;
 import org.deskfarm.engine.input.Source;
 
 /**
  * Writes CSV rows in one spelling, however they were saved: commas between the fields, quotes only
- * where they are needed, and a row to a line. A line break inside a field becomes U+240A.
+ * where they are needed, and a row to a line. A line break inside a field becomes a {@link
+ * LineBreakSign}.
  */
 final class CsvLines {
-  private static final byte[] LINE_BREAK = "\u240A".getBytes(UTF_8);
+  private static final byte[] LINE_BREAK = LineBreakSign.TEXT.getBytes(UTF_8);
 
   private final List<Column> columns;
   private final boolean headersMayDiffer;
+  private boolean wroteSign;
 
   /** With no columns, every field is written, and the files' headers must as a rule agree. */
   CsvLines(List<String> columns, boolean headersMayDiffer) {
@@ -54,8 +57,11 @@ final class CsvLines {
     }
   }
 
-  private static void writeField(Text value, int field, int count, LineWriter out)
-      throws IOException {
+  boolean wroteSign() {
+    return wroteSign;
+  }
+
+  private void writeField(Text value, int field, int count, LineWriter out) throws IOException {
     if (field > 0) {
       out.write(',');
     }
@@ -79,14 +85,14 @@ final class CsvLines {
     return true;
   }
 
-  private static void writeQuoted(byte[] bytes, int start, int end, LineWriter out)
-      throws IOException {
+  private void writeQuoted(byte[] bytes, int start, int end, LineWriter out) throws IOException {
     out.write('"');
     for (int at = start; at < end; at++) {
       byte next = bytes[at];
       if (next == '\r' || next == '\n') {
         if (next == '\r' || at == start || bytes[at - 1] != '\r') {
           out.write(LINE_BREAK);
+          wroteSign = true;
         }
       } else {
         out.write(next);

@@ -187,6 +187,11 @@ final class MapperInput {
           context.progress((bytesDone + taken) / totalBytes);
         }
       }
+    } finally {
+      // Also for a mapper that may stop reading early.
+      if (csv.wroteSign()) {
+        readers.reportLineBreakSigns();
+      }
     }
     bytesDone += part.length();
   }

@@ -16,6 +16,7 @@ import org.deskfarm.engine.shuffle.RecordSink;
 import org.deskfarm.engine.shuffle.ShuffleReader;
 import org.deskfarm.engine.shuffle.ShuffleWriter;
 import org.deskfarm.engine.stream.StreamingSettings.KeyValueSplit;
+import org.deskfarm.format.text.Misfits;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
@@ -52,6 +53,7 @@ public final class StreamingTasks {
       output = task.hasMap() ? run.mapOnly(run.portions(), part) : run.reduce(part);
       output.addAllChunks(part.finish()).setLinesDigest(part.linesDigest());
       output = part.withMisfits(output.setWholeLines(part.wholeLines()));
+      run.requireAggregateFits(output.getMisfits());
     }
     return output.putAllCounters(context.counters()).build();
   }
@@ -128,6 +130,23 @@ public final class StreamingTasks {
       }
       lines.flush();
       return reader.report(TaskOutput.newBuilder().setOutputRecords(lines.lines()));
+    }
+  }
+
+  /**
+   * A script's rows may be short, for {@code --short-rows} to read. Those of aggregate never are.
+   */
+  private void requireAggregateFits(int misfits) {
+    if (task.hasReduce()
+        && settings.reducer.equals(StreamingSettings.AGGREGATE)
+        && task.getOutputColumns() > 1
+        && Misfits.ruleOutAll(misfits)) {
+      throw new TaskException(
+          Blame.INPUT,
+          ("aggregate writes a key, a tab and a value, and that doesn't make the %d fields of"
+                  + " --output-columns. If the key has commas between its fields, add -D"
+                  + " mapreduce.output.textoutputformat.separator=,")
+              .formatted(task.getOutputColumns()));
     }
   }
 

@@ -31,6 +31,7 @@ public final class Misfits {
    */
   private static final int WAYS = BARE + 1;
 
+  private static final int ALL_WAYS = (1 << (2 * WAYS)) - 1;
   private static final int FROM_SCRIPT = 1 << (2 * WAYS);
 
   /** A space follows a comma that would be a delimiter. */
@@ -65,7 +66,7 @@ public final class Misfits {
     if (previous != '\n') {
       feed(new byte[] {'\n'}, 0, 1);
     }
-    int ways = (1 << (2 * WAYS)) - 1;
+    int ways = ALL_WAYS;
     for (Way way : fitting) {
       ways &= way.place == Place.QUOTED ? -1 : ~(1 << way.number);
     }
@@ -81,6 +82,11 @@ public final class Misfits {
         ? reading(
             columns, parts.stream().mapToInt(TaskOutput::getMisfits).reduce(0, (a, b) -> a | b))
         : TextOptions.newBuilder().addAllColumns(columns).build();
+  }
+
+  /** Whether no way of splitting gives each of a task's lines its number of fields. */
+  public static boolean ruleOutAll(int misfits) {
+    return (misfits & ALL_WAYS) == ALL_WAYS;
   }
 
   private static TextOptions reading(List<String> columns, int bits) {

@@ -13,7 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Settles between a file's own options and those of the job, or the get, that reads it. */
 public final class OptionsInForce {
+  /** Of an output that has no named columns, but line breaks in its fields. */
+  public static final TextOptions SIGNS_ALONE =
+      TextOptions.newBuilder().setLineBreakSigns(true).build();
+
   private OptionsInForce() {}
+
+  /** Whether a file's own options hold any that a user could give. */
+  public static boolean any(TextOptions own) {
+    return own.getSerializedSize() > 0 && !own.equals(SIGNS_ALONE);
+  }
 
   /**
    * A file that has options of its own takes only those of the reader that settle what it would
@@ -22,6 +31,8 @@ public final class OptionsInForce {
   public static TextOptions of(@Nullable TextOptions own, TextOptions reader) {
     if (own == null) {
       return reader;
+    } else if (own.equals(SIGNS_ALONE)) {
+      return reader.toBuilder().setLineBreakSigns(true).build();
     }
     TextOptions.Builder options = own.toBuilder().addAllAllowed(reader.getAllowedList());
     if (own.getDateFormat().isEmpty()) {

@@ -1,0 +1,16 @@
+package org.deskfarm.client.get;
+
+import java.io.IOException;
+
+/** The files can't be read as one table, however often that is tried. */
+public final class NotATable extends IOException {
+  private static final long serialVersionUID = 1;
+
+  NotATable(String why) {
+    super(why);
+  }
+
+  NotATable(String why, Exception cause) {
+    super(why, cause);
+  }
+}

@@ -1,0 +1,158 @@
+package org.deskfarm.client.put;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.deskfarm.client.get.ReadingNote;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.text.OptionWords;
+import org.deskfarm.format.text.OptionsInForce;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How each file of a put is to be read. A file may have had options before: those that {@code get}
+ * noted on it, or those of the file that it replaces. None is dropped unasked. Nor is one applied
+ * unasked to other bytes, which may have been saved in another way.
+ */
+public final class PutReadings {
+  /** What the user has said of the options that the files had before. */
+  public enum Earlier {
+    UNSAID,
+    KEEP,
+    DROP
+  }
+
+  public static final PutReadings NONE = new PutReadings(null, Earlier.UNSAID);
+
+  private final @Nullable TextOptions given;
+  private final Earlier earlier;
+
+  /** By name within the put, those that aren't read just as was given. */
+  private final Map<String, TextOptions> kept = new HashMap<>();
+
+  /** With none {@code given}, each job says how to read the files. */
+  public PutReadings(@Nullable TextOptions given, Earlier earlier) {
+    this.given = given;
+    this.earlier = earlier;
+  }
+
+  /** By the file's name within the put. */
+  @Nullable TextOptions of(String name) {
+    return kept.containsKey(name) ? kept.get(name) : given;
+  }
+
+  @Nullable TextOptions given() {
+    return given;
+  }
+
+  /**
+   * Adds the earlier options that stay.
+   *
+   * @param replaced empty if the put replaces nothing
+   * @throws Refused if the user must say whether some do
+   */
+  public PutReadings settled(PutSource source, OpenedFiles replaced) throws IOException {
+    if (earlier == Earlier.DROP) {
+      return this;
+    }
+    var settled = new PutReadings(given, earlier);
+    var old = new Replaced(replaced);
+    Map<TextOptions, TextOptions> shared = new HashMap<>();
+    for (SourceFile file : source.files) {
+      TextOptions staying = staying(file, old);
+      if (staying != null) {
+        settled.kept.put(file.name(), shared.computeIfAbsent(staying, this::underGiven));
+      }
+    }
+    return settled;
+  }
+
+  private @Nullable TextOptions staying(SourceFile file, Replaced old) throws IOException {
+    if (file instanceof SourceFile.Regular local) {
+      ReadingNote note = ReadingNote.read(local.path());
+      if (note != null) {
+        return note.current() && given == null
+            ? note.reading()
+            : asSaid(note.reading(), local.path() + " was fetched with");
+      }
+    }
+    NamedFile before = old.byName.get(file.name());
+    if (before == null && old.byReading.size() == 1) {
+      before = old.byReading.values().iterator().next();
+    } else if (before == null && old.byReading.size() > 1 && given == null && file.size() > 0) {
+      throw new Refused(
+          Refusal.Reason.INVALID,
+          ("the files in %s are read in different ways, and %s is new among them. Put it by itself,"
+                  + " with its options, or add --drop-options")
+              .formatted(old.base, file.name()));
+    }
+    if (before == null || !before.getManifest().hasReading()) {
+      return null;
+    }
+    TextOptions reading = before.getManifest().getReading();
+    boolean empty = file instanceof SourceFile.Regular && file.size() == 0;
+    return empty ? reading : asSaid(reading, before.getPath() + " is read with");
+  }
+
+  private @Nullable TextOptions asSaid(TextOptions before, String origin) {
+    if (earlier == Earlier.KEEP) {
+      return before;
+    }
+    String dropped = OptionWords.of(notGiven(before));
+    if (!dropped.isEmpty()) {
+      throw new Refused(
+          Refusal.Reason.INVALID,
+          ("%s %s, which this put doesn't give. Add --keep-options if the new content is saved in"
+                  + " the same way, or else --drop-options")
+              .formatted(origin, dropped));
+    }
+    return before.getLineBreakSigns() ? OptionsInForce.SIGNS_ALONE : null;
+  }
+
+  /** Without those whose loss can only cause a refusal, and what a job found out by itself. */
+  private TextOptions notGiven(TextOptions before) {
+    TextOptions.Builder rest = before.toBuilder().clearAllowed().clearHasHeader().clearShortRows();
+    if (before.hasOutput()) {
+      rest.clearDelimiter().clearQuoting();
+    }
+    if (given != null) {
+      given.getAllFields().keySet().forEach(rest::clearField);
+    }
+    return rest.build();
+  }
+
+  private TextOptions underGiven(TextOptions before) {
+    if (given == null) {
+      return before;
+    }
+    TextOptions.Builder both = before.toBuilder();
+    if (given.getHasHeader()) {
+      both.clearColumns().clearOutput();
+    } else if (given.getColumnsCount() > 0) {
+      both.clearHasHeader();
+    }
+    given.getAllFields().forEach(both::setField);
+    return both.build();
+  }
+
+  /** The replaced files that tell how anything is read: an empty one with no options doesn't. */
+  private static final class Replaced {
+    final String base;
+    final Map<String, NamedFile> byName = new HashMap<>();
+    final Map<TextOptions, NamedFile> byReading = new HashMap<>();
+
+    Replaced(OpenedFiles opened) {
+      base = opened.getBase();
+      for (NamedFile file : opened.getFilesList()) {
+        if (file.getManifest().hasReading() || file.getManifest().getSize() > 0) {
+          byName.put(Comparison.within(base, file.getPath()), file);
+          byReading.putIfAbsent(file.getManifest().getReading(), file);
+        }
+      }
+    }
+  }
+}
