@@ -31,7 +31,7 @@ final class Farm implements AutoCloseable {
   private final int peers;
   private final LocalCluster cluster;
 
-  private Farm(Path folder, int peers) throws IOException {
+  Farm(Path folder, int peers) throws IOException {
     this.folder = folder;
     this.peers = peers;
     this.cluster = new LocalCluster(folder.resolve("cluster"), _ -> {});

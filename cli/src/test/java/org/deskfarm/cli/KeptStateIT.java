@@ -1,6 +1,7 @@
 package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,9 +15,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** What each release left on a cluster's disks, kept by {@code tools/keep-state}, opens whole. */
 final class KeptStateIT {
-  /** These read some input by other rules, so nothing that their maps made may be used. */
-  private static final List<String> READ_BY_OTHER_RULES =
-      List.of("deskfarm-0.1.0.tar.gz", "deskfarm-0.2.0.tar.gz");
 
   @TempDir Path folder;
 
@@ -26,32 +24,37 @@ final class KeptStateIT {
     }
   }
 
+  /** Their seats' logs differ in length, and that of peer 0 ends with entries that no other has. */
+  static List<Path> powerCuts() throws IOException {
+    return archives().stream()
+        .filter(each -> each.toString().endsWith("-power-cut.tar.gz"))
+        .toList();
+  }
+
   @ParameterizedTest
   @MethodSource("archives")
   void filesTrashUsersAndJobsAreAllThere(Path archive) throws Exception {
-    boolean mapsAreVoid = READ_BY_OTHER_RULES.contains(archive.getFileName().toString());
-    tool("tar", "-xzf", archive);
-    try (Farm farm = Farm.start(folder, 6)) {
-      farm.ok("trash", "restore", "/trashed.txt");
-      for (String name : List.of("files", "risk", "trashed.txt")) {
-        farm.ok("get", "/" + name, name);
-        tool("diff", "-r", "expected/" + name, name);
-      }
-      assertThat(farm.ok("fsck", "--json").number("corrupt")).isZero();
-      assertThat(farm.ok("user", "list").out()).contains("analyst").doesNotContain("former");
-      assertThat(farm.ok("admin", "changes").out()).containsPattern("revoke.*former");
-      assertThat(farm.ok("job", "list").out()).containsPattern("committed.*nightly");
+    try (Farm farm = Farm.start(folder, unpack(archive))) {
+      requireFiles(farm);
+      requireLastChange(farm);
 
       Deskfarm.Result resumed = farm.ok("job", "wait", expected("unfinished-job"), "--json");
-      if (mapsAreVoid) {
-        assertThat(resumed.number("finished_maps_rerun")).isPositive();
-      }
+      // Another release may have read the input differently.
+      assertThat(resumed.number("finished_maps_rerun")).isPositive();
       assertThat(farm.ok("cat", "/lines").out().strip()).isEqualTo(expected("lines"));
 
       if (Files.exists(folder.resolve("expected/failed-job"))) {
         farm.ok("job", "retry", expected("failed-job"));
         assertThat(farm.ok("cat", "/retried").out().strip()).isEqualTo(expected("lines"));
         assertThat(farm.ok("ls", "/state").out()).startsWith("state");
+      }
+
+      if (Files.exists(folder.resolve("expected/reusing-job"))) {
+        Deskfarm.Result reusing = farm.ok("job", "wait", expected("reusing-job"), "--json");
+        assertThat(reusing.number("reused_input_bytes")).isZero();
+        assertThat(farm.ok("cat", "/second-night").out().strip()).isEqualTo(expected("lines"));
+        farm.ok("job", "wait", expected("waiting-job"));
+        assertThat(farm.ok("cat", "/follower").out().strip()).isEqualTo(expected("lines"));
       }
 
       Deskfarm.Result again =
@@ -67,13 +70,67 @@ final class KeptStateIT {
               "--incremental",
               "/state",
               "--json");
-      if (mapsAreVoid) {
-        assertThat(again.number("reused_input_bytes")).isZero();
-      }
+      assertThat(again.number("reused_input_bytes")).isZero();
       farm.ok("run", "risk", "--input", "/files/claims", "--output", "/plain", "--reducers", 2);
       assertThat(farm.lines("/plain")).isEqualTo(farm.lines("/risk"));
       assertThat(farm.lines("/again")).isEqualTo(farm.lines("/risk"));
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("powerCuts")
+  void aRecoveryOpensTheOneLogThatIsLeft(Path archive) throws Exception {
+    try (var farm = new Farm(folder, unpack(archive))) {
+      recoverWithout(farm, "[1-7]/seat 0/seat/catalogue-copy");
+      requireFiles(farm);
+      requireLastChange(farm);
+    }
+  }
+
+  /** The keeper was made a member before the last change. Those of 0.1.0 lagged much further. */
+  @ParameterizedTest
+  @MethodSource("powerCuts")
+  void aRecoveryOpensAKeepersCopy(Path archive) throws Exception {
+    assumeThat(archive.toString()).doesNotContain("0.1.0");
+    try (var farm = new Farm(folder, unpack(archive))) {
+      recoverWithout(farm, "*/seat/log");
+      requireFiles(farm);
+    }
+  }
+
+  private void recoverWithout(Farm farm, String destroyed) throws Exception {
+    tool("sh", "-c", "cd cluster/peers && rm -rf " + destroyed);
+    farm.launchAll();
+    Farm.eventually(
+        "all answer",
+        () -> farm.run("admin", "recover", "--dry-run").out().contains("8 peers answered"));
+    farm.ok("admin", "recover");
+  }
+
+  /** Returns the number of peers. */
+  private int unpack(Path archive) throws Exception {
+    tool("tar", "-xzf", archive);
+    try (Stream<Path> peers = Files.list(folder.resolve("cluster/peers"))) {
+      return (int) peers.count();
+    }
+  }
+
+  private void requireLastChange(Farm farm) throws Exception {
+    if (Files.exists(folder.resolve("expected/last-change"))) {
+      assertThat(farm.ok("cat", "/last-change").out().strip()).isEqualTo(expected("last-change"));
+    }
+  }
+
+  private void requireFiles(Farm farm) throws Exception {
+    farm.ok("trash", "restore", "/trashed.txt");
+    for (String name : List.of("files", "risk", "trashed.txt")) {
+      farm.ok("get", "/" + name, name);
+      tool("diff", "-r", "expected/" + name, name);
+    }
+    assertThat(farm.ok("fsck", "--json").number("corrupt")).isZero();
+    assertThat(farm.ok("user", "list").out()).contains("analyst").doesNotContain("former");
+    assertThat(farm.ok("admin", "changes").out()).containsPattern("revoke.*former");
+    assertThat(farm.ok("job", "list").out()).containsPattern("committed.*nightly");
   }
 
   private String expected(String name) throws IOException {

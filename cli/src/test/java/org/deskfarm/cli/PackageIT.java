@@ -52,7 +52,7 @@ class PackageIT {
     try (var office =
         new Rollout(folder.resolve("deskfarm"), Files.createDirectory(folder.resolve("office")))) {
       office.found("first");
-      assertThat(home.resolve("cache/cache.aot")).exists();
+      assertThat(home.resolve("lib/../cache/cache.aot")).exists();
       String token = office.invite("--seats", "--uses", 5);
       for (String name : List.of("second", "third", "fourth")) {
         office.add(name, token, "--desktop");

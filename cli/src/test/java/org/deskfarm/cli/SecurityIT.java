@@ -33,6 +33,7 @@ import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.CheckReport;
@@ -271,7 +272,7 @@ class SecurityIT {
 
   @Test
   void aPeerOfAnIncompatibleReleaseIsToldWhy() throws Exception {
-    Release future = Release.newBuilder().setVersion("9.9").setProtocol(9).build();
+    Release future = Release.newBuilder().setVersion("9.9").build();
     var info =
         PeerInfo.newBuilder().setContact(Contact.newBuilder().setName("laptop")).setRelease(future);
     Message hello = Message.newBuilder().setHello(Hello.newBuilder().setInfo(info)).build();
@@ -291,7 +292,11 @@ class SecurityIT {
       peers.forEach(peer -> transport.to(peer).send(hello));
       Farm.eventually(
           "the leader says why",
-          () -> reasons.stream().anyMatch(why -> why.contains("deskfarm 9.9")));
+          () ->
+              reasons.stream()
+                  .anyMatch(
+                      why ->
+                          why.contains("the office runs deskfarm " + Releases.own().getVersion())));
     }
   }
 

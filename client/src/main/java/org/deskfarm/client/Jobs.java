@@ -18,7 +18,6 @@ import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.jobs.leader.PendingOutputs;
 import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.format.Digests;
-import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.JobList;
 import org.deskfarm.format.wire.JobReply;
@@ -93,11 +92,10 @@ public final class Jobs {
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file);
     }
-    Requests heeding = requests.needing(OptionsInForce.levelNeeded(job.getProgram().getText()));
     for (int tries = 1; ; tries++) {
       try {
         var request = Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(submit));
-        return heeding.ask(request).getJob().getStatus();
+        return requests.ask(request).getJob().getStatus();
       } catch (Refused refused) {
         if (refused.reason() != Refusal.Reason.CHANGED
             || job.getReadCount() > 0

@@ -82,13 +82,12 @@ public final class Rescue implements AutoCloseable {
    *
    * @throws Unusable if the copy is damaged or forged, so that the next source should be tried
    */
-  public CatalogueCopy open(Source source, Survey survey) throws IOException, InterruptedException {
+  public CatalogueCopy open(Source source) throws IOException, InterruptedException {
     if (!source.sealed()) {
       return CatalogueCopy.getDefaultInstance();
     }
     if (source.isBlank()) {
       var empty = new Coordinator(loop);
-      empty.useLevel(survey.sharedLevel());
       return CatalogueCopy.newBuilder().addAllParts(empty.snapshot()).build();
     }
     SealOpener withKey = opener();

@@ -50,7 +50,7 @@ public final class BlockingRequests implements Requests {
                             })));
     Reply reply = answer.get();
     if (reply.hasRefusal()) {
-      throw new Refused(reply.getRefusal().getReason(), reply.getRefusal().getMessage());
+      throw new Refused(reply.getRefusal());
     }
     return reply;
   }

@@ -38,7 +38,7 @@ final class Seatless {
         var holdings =
             Holdings.newBuilder()
                 .setUnreadable(message.getHoldings().getUnreadable())
-                .setKnownLevel(message.getHoldings().getKnownLevel());
+                .setRelease(message.getHoldings().getRelease());
         if (message.getHoldings().getCopy().getInPieces()) {
           holdings.setCopy(message.getHoldings().getCopy());
         }

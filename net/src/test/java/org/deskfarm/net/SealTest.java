@@ -107,8 +107,8 @@ class SealTest {
   }
 
   @Test
-  void aSeatlessPeerMaySayWhichLevelItKnowsAndWhomARecoveryShouldAsk() {
-    assertThat(believed(Holdings.newBuilder().setKnownLevel(2)).getKnownLevel()).isEqualTo(2);
+  void aSeatlessPeerMaySayWhichReleaseItRunsAndWhomARecoveryShouldAsk() {
+    assertThat(believed(Holdings.newBuilder().setRelease("1.2.3")).getRelease()).isEqualTo("1.2.3");
 
     Contact seat = Contact.newBuilder().setName("7").build();
     var told = Seating.newBuilder().setEpoch(9).setLeader(seat).addSeats(seat);

@@ -47,9 +47,6 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
 
   private static final long POLL_MILLIS = 200;
 
-  /** Once the feature level has risen, the leader asks the peers again what they hold. */
-  private static final long INVENTORY_MILLIS = 1_000;
-
   @Option(names = "--dry-run", description = "Say what would be recovered, and change nothing.")
   private boolean dryRun;
 
@@ -131,7 +128,7 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     CatalogueCopy opened = null;
     while (opened == null) {
       try {
-        opened = rescue.open(source, survey);
+        opened = rescue.open(source);
       } catch (Rescue.Unusable unusable) {
         terminal().message("Passing over a source: " + unusable.getMessage());
         source = choice.insteadOf(source, survey);
@@ -166,19 +163,15 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
 
   private void salvageAfter(Rescue rescue, Survey survey) throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      if (awaitTags(cluster, survey.answers())) {
-        if (cluster.names().trash().stream().anyMatch(item -> item.getExpiresMillis() == 0)) {
-          terminal().result(SalvageReport.TRASH_IS_HELD);
-        }
-        Salvager salvager = rescue.salvager(cluster.requests());
-        Findings found = salvager.search();
-        bringBack(salvager);
-        if (SalvageReport.showsLoss(found)
-            || found.otherObjects() > 0
-            || !found.absent().isEmpty()) {
-          terminal()
-              .result(SalvageReport.of(found, true, incomplete) + "\n" + SalvageReport.ADVICE);
-        }
+      awaitPeers(cluster, survey.answers());
+      if (cluster.names().trash().stream().anyMatch(item -> item.getExpiresMillis() == 0)) {
+        terminal().result(SalvageReport.TRASH_IS_HELD);
+      }
+      Salvager salvager = rescue.salvager(cluster.requests());
+      Findings found = salvager.search();
+      bringBack(salvager);
+      if (SalvageReport.showsLoss(found) || found.otherObjects() > 0 || !found.absent().isEmpty()) {
+        terminal().result(SalvageReport.of(found, true, incomplete) + "\n" + SalvageReport.ADVICE);
       }
     }
   }
@@ -190,42 +183,21 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     }
   }
 
-  /** Waits for so many peers, and for the feature level at which their tags can be read. */
-  private static boolean awaitTags(Cluster cluster, int peers)
+  private static void awaitPeers(Cluster cluster, int peers)
       throws Unreachable, InterruptedException {
-    ClusterStatus status = cluster.status();
-    boolean lagged = false;
-    for (int polls = 0; polls < POLLS && (present(status) < peers || lags(status)); polls++) {
-      lagged |= status.getFeatureLevel() < 2;
+    for (int polls = 0; polls < POLLS && present(cluster.status()) < peers; polls++) {
       Thread.sleep(POLL_MILLIS);
-      status = cluster.status();
     }
-    if (lags(status)) {
-      throw new Refused(
-          Refusal.Reason.UNAVAILABLE,
-          "this catalogue is from before the office was upgraded, and later files can't come back"
-              + " while a PC runs the older release. Upgrade it or switch it off, then run this"
-              + " again");
-    }
-    if (lagged) {
-      Thread.sleep(INVENTORY_MILLIS);
-    }
-    return status.getFeatureLevel() >= 2;
   }
 
   private static long present(ClusterStatus status) {
     return status.getPeersList().stream().filter(peer -> peer.getPresence() == PRESENT).count();
   }
 
-  private static boolean lags(ClusterStatus status) {
-    return status.getFeatureLevel() < 2
-        && status.getPeersList().stream().anyMatch(peer -> peer.getDisk().getTagsDigest() != 0);
-  }
-
   /** The coordinator works, but PCs that an earlier recovery missed may be back. */
   private void salvageOnly(Rescue rescue, Survey survey) throws IOException, InterruptedException {
     try (Cluster cluster = connect(LEADER_PATIENCE)) {
-      if (!mayHaveUnnamed(cluster)) {
+      if (!leaderAnswers(cluster)) {
         throw working(survey);
       }
       Salvager salvager = rescue.salvager(cluster.requests());
@@ -247,9 +219,10 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
   }
 
   /** Only the administrator may be cut off from the leader. */
-  private static boolean mayHaveUnnamed(Cluster cluster) throws InterruptedException {
+  private static boolean leaderAnswers(Cluster cluster) throws InterruptedException {
     try {
-      return awaitTags(cluster, 0);
+      var _ = cluster.status();
+      return true;
     } catch (Unreachable _) {
       return false;
     }

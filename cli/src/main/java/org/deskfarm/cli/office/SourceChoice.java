@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.core.quorum.recovery.Survey.Source;
@@ -98,16 +99,17 @@ final class SourceChoice {
 
   private static String whyNoFounder(Survey survey, Source source) {
     String holder = "peer " + source.peer().getName();
-    if (!source.sealed()) {
+    if (!survey.ofOtherReleases().isEmpty()
+        && (source.sealed() || survey.ofOtherReleases().contains(source.peer().getName()))) {
+      return "%s has the catalogue, but this command is of deskfarm %s, and these peers run another release: %s"
+          .formatted(
+              holder, Releases.own().getVersion(), String.join(", ", survey.ofOtherReleases()));
+    } else if (!source.sealed()) {
       return holder + " has the log, but its disk is full or read-only. Mend that";
-    } else if (survey.desktops().isEmpty()) {
-      return holder
-          + " has a sealed copy, but no peer that answered may hold a seat and can write to its"
-          + " disk. Start a desktop, or make one with `deskfarm cluster add-desktop`";
     }
-    return "every desktop that answered has an older release, which may be unable to read this"
-        + " catalogue. Install this release on one, such as peer "
-        + survey.desktops().getFirst().getName();
+    return holder
+        + " has a sealed copy, but no peer that answered may hold a seat and can write to its"
+        + " disk. Start a desktop, or make one with `deskfarm cluster add-desktop`";
   }
 
   private static String option(Source source) {
@@ -158,8 +160,7 @@ final class SourceChoice {
     if (able.sources().isEmpty()) {
       throw new Refused(
           INVALID,
-          "entry %d can't be left out: it is inside a snapshot or a sealed copy, or on a peer of an older release"
-              .formatted(before));
+          "entry %d can't be left out: it is inside a snapshot or a sealed copy".formatted(before));
     }
     return able;
   }

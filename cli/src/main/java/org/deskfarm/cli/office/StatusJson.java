@@ -29,7 +29,7 @@ public final class StatusJson {
     json.addProperty("repair_bytes", status.getRepairBytes());
     json.addProperty("repair_backlog", status.getRepairBacklog());
     json.addProperty("objects", status.getObjects());
-    json.addProperty("feature_level", status.getFeatureLevel());
+    json.addProperty("release", status.getRelease());
     json.addProperty("paused", new OfficePolicy(status.getPolicy()).paused());
     json.addProperty("running_jobs", status.getRunningJobs());
     json.add("quarantined", JsonOption.array(status.getQuarantinedList(), StatusJson::of));
@@ -58,6 +58,7 @@ public final class StatusJson {
     json.addProperty("name", StatusText.name(peer));
     json.addProperty("state", StatusText.state(peer));
     json.addProperty("draining", peer.getInfo().getDraining());
+    json.addProperty("release", peer.getInfo().getRelease().getVersion());
     json.addProperty("removed", peer.getRemoved());
     json.addProperty("floor", peer.getInfo().getContact().getFloor());
     json.addProperty("slots", peer.getInfo().getSlots());

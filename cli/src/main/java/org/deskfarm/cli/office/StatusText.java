@@ -6,10 +6,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.quorum.log.QuorumStatus;
@@ -72,21 +69,7 @@ final class StatusText {
             + " copied, "
             + Units.count(status.getRepairBacklog(), "object")
             + " waiting");
-    Map<String, Long> releases =
-        status.getPeersList().stream()
-            .filter(peer -> peer.getPresence() != Presence.LOST)
-            .collect(
-                Collectors.groupingBy(
-                    peer -> peer.getInfo().getRelease().getVersion(),
-                    TreeMap::new,
-                    Collectors.counting()));
-    if (releases.size() > 1) {
-      String counts =
-          releases.entrySet().stream()
-              .map(each -> Units.count(each.getValue(), "PC") + " with " + each.getKey())
-              .collect(Collectors.joining(", "));
-      table.row("releases", counts + "; feature level " + status.getFeatureLevel());
-    }
+    ReleaseText.describe(status, table);
     for (QuarantinedPeer peer : status.getQuarantinedList()) {
       table.row(
           "quarantined",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.core.quorum.recovery.Survey.Source;
 import org.deskfarm.format.wire.Contact;
@@ -73,7 +74,6 @@ final class SourceChoiceTest {
   @Test
   void anEntryIsLeftOutOnlyOfALogThatCanDoWithoutIt() throws Exception {
     seat("compacted", 1, 20).setSnapshotIndex(15);
-    seat("older", 1, 20).clearSnapshotIndex().clearKnownLevel();
     assertThatThrownBy(() -> choose(null, 15)).hasMessageContaining("can't be left out");
     assertThatThrownBy(() -> choose("compacted", 15)).hasMessageContaining("can't be left out");
 
@@ -103,14 +103,10 @@ final class SourceChoiceTest {
   }
 
   @Test
-  void aDesktopOfAnOlderReleaseFoundsOnlyWhatThatReleaseHoldsAndOnlyIfNoOtherCan()
-      throws Exception {
-    desktop("a").clearKnownLevel();
-    Holdings.Builder keeper = laptop("keeper").setCopy(head(1, 20));
-    assertThatThrownBy(this::founder).hasMessageContainingAll("older release", "peer a");
-
-    keeper.clearKnownLevel();
-    assertThat(founder()).isEqualTo("a");
+  void aDesktopOfAnOlderReleaseFoundsNothing() throws Exception {
+    desktop("a").clearRelease();
+    laptop("keeper").setCopy(head(1, 20));
+    assertThatThrownBy(this::founder).hasMessageContaining("run another release: a");
 
     desktop("b");
     assertThat(founder()).isEqualTo("b");
@@ -125,7 +121,8 @@ final class SourceChoiceTest {
   }
 
   private Holdings.Builder laptop(String name) {
-    return peers.computeIfAbsent(name, _ -> Holdings.newBuilder().setKnownLevel(2));
+    return peers.computeIfAbsent(
+        name, _ -> Holdings.newBuilder().setRelease(Releases.own().getVersion()));
   }
 
   private Holdings.Builder desktop(String name) {

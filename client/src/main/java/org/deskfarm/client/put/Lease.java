@@ -45,7 +45,6 @@ final class Lease {
   private final Requests requests;
   private final int number;
   private final byte[] key;
-  private final boolean takesParts;
   private final AtomicLong nextId;
 
   /** The chunks of the put that this one resumes. */
@@ -63,7 +62,6 @@ final class Lease {
     number = begun.getLease();
     key = begun.getKey().toByteArray();
     nextId = new AtomicLong(ObjectIds.start(number, new SecureRandom().nextLong()));
-    takesParts = begun.getTakesParts();
     (begun.getArrivedInPages() ? listArrived() : begun.getArrivedList())
         .forEach(chunk -> arrived.put(place(chunk, chunk.getChunk()), chunk));
     holdsChunks = !arrived.isEmpty();
@@ -149,7 +147,7 @@ final class Lease {
       throws IOException, InterruptedException {
     var whole =
         CommitPut.newBuilder().setLease(number).addAllFiles(files).addAllEmptyFolders(emptyFolders);
-    List<CommitPut> parts = takesParts ? CommitParts.of(whole.build()) : List.of(whole.build());
+    List<CommitPut> parts = CommitParts.of(whole.build());
     for (CommitPut part : parts.subList(0, parts.size() - 1)) {
       ask(StoreRequest.newBuilder().setCommitPut(part));
     }

@@ -26,7 +26,6 @@ import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
-import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
@@ -97,8 +96,7 @@ public final class Upload {
             .setCode(options.code())
             .setReplace(options.replace())
             .build();
-    Requests heeding = requests.needing(OptionsInForce.levelNeeded(options.readings().given()));
-    Lease lease = RetryPacer.whileUnavailable(() -> new Lease(heeding, begin));
+    Lease lease = RetryPacer.whileUnavailable(() -> new Lease(requests, begin));
     // The catalogue also counts the copies of absent holders, whose disks may be gone.
     lease.keepOnly(transfers.checkCopies(lease.arrivedObjects()).soundOn(COPIES));
     try {

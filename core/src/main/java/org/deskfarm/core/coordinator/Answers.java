@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.client.Caller;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.format.wire.CallerImage;
 import org.deskfarm.format.wire.CoordinatorImage;
@@ -27,7 +26,7 @@ import org.deskfarm.format.wire.RequestId;
 final class Answers {
   static final int CALLERS = 10_000;
 
-  /** From feature level 2, callers are also dropped while the answers take more than this. */
+  /** Callers are also dropped while the answers take more than this. */
   static final long MOST_BYTES = 16_000_000;
 
   private static final long BYTES_BESIDES_AN_ANSWER = 50;
@@ -80,15 +79,12 @@ final class Answers {
   }
 
   /** Makes the change, unless it has been made: then gives the answer that it gave. */
-  Reply once(LogRecord record, Rules rules, Supplier<Reply.Builder> change) {
+  Reply once(LogRecord record, Supplier<Reply.Builder> change) {
     RequestId id = record.getRequest();
     Asker caller = callers.computeIfAbsent(id.getCaller(), _ -> new Asker(horizon));
     callers.putLast(id.getCaller(), caller);
-    if (rules.atLeast(2)) {
-      caller.last = ++changes;
-    }
-    while (callers.size() > CALLERS
-        || (rules.atLeast(2) && bytes > MOST_BYTES && callers.size() > 1)) {
+    caller.last = ++changes;
+    while (callers.size() > CALLERS || (bytes > MOST_BYTES && callers.size() > 1)) {
       Asker dropped = requireNonNull(callers.pollFirstEntry()).getValue();
       horizon = dropped.last;
       bytes -= dropped.answers.values().stream().mapToLong(Answers::bytes).sum();

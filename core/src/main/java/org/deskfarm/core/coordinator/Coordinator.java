@@ -2,11 +2,11 @@ package org.deskfarm.core.coordinator;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.access.leader.Authorizer;
 import org.deskfarm.core.access.state.Changes;
-import org.deskfarm.core.access.state.FeatureLevel;
 import org.deskfarm.core.access.state.LoggedPolicy;
 import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.env.Identity;
@@ -14,7 +14,6 @@ import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.quarantine.state.Quarantine;
 import org.deskfarm.core.quorum.log.Instalments;
@@ -27,13 +26,16 @@ import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.QuarantineImage;
-import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SnapshotHead;
 
 /** The state machine on every seat: the catalogue, the jobs, and the answers already given. */
 public final class Coordinator implements Replica {
-  private static final int SNAPSHOT_VERSION = 2;
+  private static final int SNAPSHOT_VERSION = 3;
+
+  /** That of 0.3.0, to which the converter brings every earlier snapshot. */
+  private static final int CONVERTED_VERSION = 2;
+
   private static final int PART_BYTES = 1 << 20;
 
   /** Time stands still rather than go back by less than this. It is part of the log's format. */
@@ -44,7 +46,6 @@ public final class Coordinator implements Replica {
 
   private final Loop loop;
   private final Notary notary;
-  private final Release release;
   private Catalogue catalogue = new Catalogue();
   private JobTable jobs = new JobTable(catalogue, CoordinatorImage.getDefaultInstance());
   private Answers answers = new Answers(CoordinatorImage.getDefaultInstance());
@@ -54,25 +55,15 @@ public final class Coordinator implements Replica {
   private Quarantine quarantine = new Quarantine(QuarantineImage.getDefaultInstance());
   private LoggedPolicy policy = new LoggedPolicy(AccessImage.getDefaultInstance());
   private Instalments instalments = new Instalments(List.of());
-  private FeatureLevel level;
   private long time;
 
   public Coordinator(Loop loop) {
-    this(loop, Notary.NONE, Releases.own());
+    this(loop, Notary.NONE);
   }
 
-  public Coordinator(Loop loop, Notary notary, Release release) {
+  public Coordinator(Loop loop, Notary notary) {
     this.loop = loop;
     this.notary = notary;
-    this.release = release;
-    level = new FeatureLevel(release, AccessImage.getDefaultInstance());
-    catalogue.rules().follow(level.current());
-  }
-
-  /** Only a record may do this, unless the catalogue is an empty one for a recovery. */
-  public void useLevel(int featureLevel) {
-    level.raise(featureLevel);
-    catalogue.rules().follow(level.current());
   }
 
   @Override
@@ -94,7 +85,7 @@ public final class Coordinator implements Replica {
     }
     time = wasAhead ? record.getTimeMillis() : Math.max(time, record.getTimeMillis());
     return record.hasRequest()
-        ? answers.once(record, catalogue.rules(), () -> recordedChange(record))
+        ? answers.once(record, () -> recordedChange(record))
         : change(record).build();
   }
 
@@ -106,7 +97,6 @@ public final class Coordinator implements Replica {
     answers.save(image);
     jobs.save(image.addAllInstalments(instalments.pieces()));
     register.save(image.getAccessBuilder());
-    level.save(image.getAccessBuilder());
     policy.save(image.getAccessBuilder());
     changes.save(image.getAccessBuilder());
     quarantine.save(image.getAccessBuilder().getQuarantineBuilder());
@@ -127,19 +117,30 @@ public final class Coordinator implements Replica {
   }
 
   @Override
+  public boolean needsConverter(List<ByteString> snapshot) {
+    return headOf(snapshot).getVersion() <= CONVERTED_VERSION;
+  }
+
+  private static SnapshotHead headOf(List<ByteString> snapshot) {
+    try {
+      return SnapshotHead.parseFrom(snapshot.getFirst());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
   public void restore(List<ByteString> snapshot) {
     try {
-      var head = SnapshotHead.parseFrom(snapshot.getFirst());
-      if (head.getVersion() < 1 || head.getVersion() > SNAPSHOT_VERSION) {
+      SnapshotHead head = headOf(snapshot);
+      if (head.getVersion() < CONVERTED_VERSION || head.getVersion() > SNAPSHOT_VERSION) {
         throw new IllegalStateException(
             "the catalogue has format " + head.getVersion() + ", which needs a newer deskfarm");
       }
       int rest = 1 + head.getStoreParts();
       var image =
           CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())));
-      level = new FeatureLevel(release, image.getAccess());
       catalogue = Catalogue.restore(snapshot.subList(1, rest));
-      catalogue.rules().follow(level.current());
       jobs = new JobTable(catalogue, image);
       answers = new Answers(image);
       register = new PrincipalRegistry(catalogue, image.getAccess());
@@ -169,7 +170,7 @@ public final class Coordinator implements Replica {
         new AgreedTimeLoop(loop, log),
         log,
         notary,
-        new Authorizer.Books(register, changes, catalogue, level, policy),
+        new Authorizer.Books(register, changes, catalogue, policy),
         jobs,
         quarantine,
         answers);
@@ -196,10 +197,7 @@ public final class Coordinator implements Replica {
 
   private Reply.Builder changeAccess(LogRecord record) {
     AccessRequest change = record.getAccess();
-    if (change.hasRaiseFeatureLevel()) {
-      useLevel(change.getRaiseFeatureLevel());
-      return Reply.newBuilder();
-    } else if (change.hasChangePolicy()) {
+    if (change.hasChangePolicy()) {
       policy.apply(change.getChangePolicy(), record.getTimeMillis());
       return Reply.newBuilder();
     }
@@ -209,8 +207,8 @@ public final class Coordinator implements Replica {
   }
 
   private Reply.Builder changeJob(JobRecord logged, Identity user) {
-    JobRecord record = catalogue.rules().atLeast(2) ? quarantine.screen(logged) : logged;
-    if (record.hasCommit() && catalogue.rules().atLeast(2)) {
+    JobRecord record = quarantine.screen(logged);
+    if (record.hasCommit()) {
       quarantine.reuses(record.getJob(), jobs.makersOfKeptRuns(record.getJob()));
     }
     Reply.Builder reply = jobs.apply(record, user, time);
@@ -221,9 +219,7 @@ public final class Coordinator implements Replica {
   private Reply.Builder changeQuarantine(QuarantineChange change) {
     if (quarantine.apply(change, time)) {
       jobs.discardWorkOf(change.getPeer());
-      if (catalogue.rules().atLeast(2)) {
-        jobs.doubt(quarantine.mayHaveWorkedOn(change.getPeer()), change.getPeer());
-      }
+      jobs.doubt(quarantine.mayHaveWorkedOn(change.getPeer()), change.getPeer());
     }
     return Reply.newBuilder();
   }

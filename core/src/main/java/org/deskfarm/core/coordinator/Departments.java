@@ -5,7 +5,6 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.jobs.leader.JobLeader;
 import org.deskfarm.core.quarantine.leader.QuarantineLeader;
 import org.deskfarm.core.quorum.log.Replica;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.core.store.leader.StoreLeader;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
@@ -20,8 +19,7 @@ record Departments(
     JobLeader jobs,
     Authorizer authorizer,
     QuarantineLeader quarantine,
-    Answers answers,
-    Rules rules) {
+    Answers answers) {
   Reply.Builder status() {
     Seating seating = log.seating();
     var status =

@@ -49,13 +49,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     sessionManager = new SessionManager(loop, log, this);
     store = new StoreLeader(loop, books.catalogue(), sessionManager, log);
     jobs = new JobLeader(loop, jobTable, books.register(), sessionManager, store, log);
-    authorizer = new Authorizer(loop, log, sessionManager, notary, books, jobs);
+    authorizer = new Authorizer(loop, log, sessionManager, notary, books);
     quarantine =
         new QuarantineLeader(
             loop, log, sessionManager, quarantined, books.catalogue().departures(), jobs::follow);
-    departments =
-        new Departments(
-            loop, log, store, jobs, authorizer, quarantine, answers, books.catalogue().rules());
+    departments = new Departments(loop, log, store, jobs, authorizer, quarantine, answers);
     loop.execute(this::tick);
   }
 
@@ -97,8 +95,8 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   }
 
   @Override
-  public Replica.Objection objectionTo(String peer) {
-    return authorizer.objectionTo(peer);
+  public boolean isRevoked(String peer) {
+    return authorizer.isOut(peer);
   }
 
   @Override

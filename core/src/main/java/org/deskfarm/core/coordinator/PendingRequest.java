@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.deskfarm.core.access.state.FeatureLevel;
 import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
@@ -48,7 +47,7 @@ final class PendingRequest implements Call {
   void handle() {
     PendingRequest first = inTurn.get(request.getId());
     if (request.getGreeting()) {
-      answer(Reply.newBuilder());
+      answer(Reply.newBuilder().setRelease(leader.log().release().getVersion()));
     } else if (first != null && first.caller().equals(caller())) {
       // Deciding and logging a repeat would only lengthen the wait that caused it.
       first.link = link;
@@ -142,10 +141,6 @@ final class PendingRequest implements Call {
   @Override
   public void answer(Reply.Builder reply) {
     inTurn.remove(request.getId(), this);
-    if (reply.getStore().hasMore() && request.getKnownLevel() == 0) {
-      // The first release would take the page for the whole, and the next one looks the same.
-      reply.setRefusal(FeatureLevel.outdatedClient().toMessage());
-    }
     reply
         .setId(request.getId())
         .setSeen(leader.log().position())
@@ -222,7 +217,7 @@ final class PendingRequest implements Call {
         .setStamp(request.getStamp())
         .setUser(caller().name())
         .setAdmin(caller().role() == Role.ADMIN);
-    Instalments.append(leader.log(), leader.rules(), record.build(), applied);
+    Instalments.append(leader.log(), record.build(), applied);
   }
 
   private boolean anyJobMayWait() {

@@ -4,18 +4,22 @@ import org.deskfarm.format.wire.Refusal;
 
 /** The coordinator's "no", with a reason that a user can read. Nothing was changed. */
 public final class Refused extends RuntimeException {
-  private final Refusal.Reason reason;
+  private final Refusal refusal;
 
   public Refused(Refusal.Reason reason, String message) {
-    super(message, null, false, false);
-    this.reason = reason;
+    this(Refusal.newBuilder().setReason(reason).setMessage(message).build());
+  }
+
+  public Refused(Refusal refusal) {
+    super(refusal.getMessage(), null, false, false);
+    this.refusal = refusal;
   }
 
   public Refusal.Reason reason() {
-    return reason;
+    return refusal.getReason();
   }
 
   public Refusal toMessage() {
-    return Refusal.newBuilder().setReason(reason).setMessage(getMessage()).build();
+    return refusal;
   }
 }

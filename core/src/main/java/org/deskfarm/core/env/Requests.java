@@ -14,11 +14,6 @@ public interface Requests {
    */
   Reply ask(Request.Builder request) throws Unreachable, InterruptedException;
 
-  /** The same, but refused by an office that is below this feature level. */
-  default Requests needing(int level) {
-    return request -> ask(request.setFeatureLevel(level));
-  }
-
   /** No leader could be reached in time. */
   final class Unreachable extends IOException {
     public Unreachable(String message) {

@@ -6,7 +6,6 @@ import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
-import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.core.quorum.log.MetadataBackupStore;
@@ -17,7 +16,6 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
-import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.StoreEvent;
 
 /** Everything that one peer decides, put together the same way in the product and the simulator. */
@@ -47,7 +45,6 @@ public final class Node implements Network.Receiver {
       Ports ports,
       UnaryOperator<Replica> observer) {
     Loop loop = ports.loop;
-    Release release = self.hasRelease() ? self.getRelease() : Releases.own();
     seats =
         new Seats(
             loop,
@@ -55,7 +52,7 @@ public final class Node implements Network.Receiver {
             self,
             ports.seatDisk,
             ports.copyShelf,
-            () -> observer.apply(new Coordinator(loop, ports.network.notary(), release)),
+            () -> observer.apply(new Coordinator(loop, ports.network.notary())),
             directory);
     sessionClient =
         new SessionClient(loop, ports.network, directory, self, ports.storage, ports.work);

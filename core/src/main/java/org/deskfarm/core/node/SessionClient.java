@@ -54,7 +54,6 @@ public final class SessionClient implements Network.Receiver {
   private boolean overdue;
   private boolean flushDue;
   private boolean gone;
-  private boolean leaderIsOlder;
 
   public SessionClient(
       Loop loop, Network network, Directory directory, PeerInfo self, Storage storage, Work work) {
@@ -82,13 +81,8 @@ public final class SessionClient implements Network.Receiver {
   /** The next session starts from the whole truth, so the leader needs no other word of it. */
   void resetSlots(int slots, long memoryBytes) {
     self = self.toBuilder().setSlots(slots).setTaskMemoryBytes(memoryBytes).build();
-    taskSlots.reset(offeredSlots(), memoryBytes);
+    taskSlots.reset(slots, memoryBytes);
     open();
-  }
-
-  /** The release before this one would mix this PC's results with its own, made by other rules. */
-  private int offeredSlots() {
-    return leaderIsOlder ? 0 : self.getSlots();
   }
 
   /** Without a session the event is dropped: the next one reconciles the disk anyway. */
@@ -139,14 +133,8 @@ public final class SessionClient implements Network.Receiver {
   private void obey(Orders orders) {
     if (orders.getNumber() > nextOrders) {
       open();
-    } else if (leaderIsOlder != (orders.getFeatureLevel() == 0)) {
-      leaderIsOlder = !leaderIsOlder;
-      resetSlots(self.getSlots(), TaskMemory.allowance(self));
     } else if (orders.getNumber() == nextOrders) {
-      storage.officeIsAt(orders.getFeatureLevel());
-      if (!leaderIsOlder) {
-        storage.noteQuarantine(orders.getQuarantined() ? orders.getSeen().getEpoch() : 0);
-      }
+      storage.noteQuarantine(orders.getQuarantined() ? orders.getSeen().getEpoch() : 0);
       nextOrders++;
       heardAt = loop.now();
       if (orders.hasPolicy()) {
@@ -243,7 +231,7 @@ public final class SessionClient implements Network.Receiver {
         Hello.newBuilder()
             .setBoot(boot)
             .setSession(session)
-            .setInfo(self.toBuilder().setSlots(offeredSlots()))
+            .setInfo(self)
             .setPolicyVersion(policyVersion)
             .setSeen(directory.seen())
             .setReport(takeReport());

@@ -25,9 +25,6 @@ public interface Storage {
   /** Roughly how many peers there are, which sets how long transfers wait for one. */
   default void officeHas(int peers) {}
 
-  /** The feature level in force, or 0 if the leader doesn't say. */
-  default void officeIsAt(int featureLevel) {}
-
   /**
    * Keeps this for the {@link #state}, through restarts. It is 0 if the PC is not in quarantine.
    */

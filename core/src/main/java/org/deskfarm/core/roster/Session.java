@@ -117,7 +117,6 @@ public final class Session {
             .addAllStore(storeOrders)
             .addAllJobs(jobOrders)
             .addAllSilent(silentPeers)
-            .setFeatureLevel(sessionManager.featureLevel)
             .setQuarantined(info().getQuarantined())
             .setTrunkAllowance(sessionManager.trunkAllowances.getOrDefault(floor(), 0L));
     if (!seating.equals(toldSeating)) {

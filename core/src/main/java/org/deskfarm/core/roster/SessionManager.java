@@ -82,7 +82,6 @@ public final class SessionManager {
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
   private int warningsLeft;
   double leniency = 1;
-  int featureLevel = 1;
   Policy policy = Policy.getDefaultInstance();
   final Map<String, Long> trunkAllowances = new HashMap<>();
 
@@ -229,8 +228,7 @@ public final class SessionManager {
   }
 
   /** Each peer that has another policy is sent it once, with its next orders or heartbeat. */
-  public void announce(Policy current, int level) {
-    featureLevel = level;
+  public void announce(Policy current) {
     policy = current;
   }
 

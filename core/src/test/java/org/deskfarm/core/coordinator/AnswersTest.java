@@ -2,10 +2,8 @@ package org.deskfarm.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.core.coordinator.LoneSeat.ADMIN;
-import static org.deskfarm.core.coordinator.LoneSeat.ANN;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.LogRecord;
@@ -13,7 +11,6 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.RequestId;
 import org.deskfarm.format.wire.RevokePeers;
-import org.deskfarm.format.wire.StatusRequest;
 import org.junit.jupiter.api.Test;
 
 /** A change is made at most once, and one that is refused is never made. */
@@ -45,7 +42,7 @@ class AnswersTest {
     large.getJobBuilder().getStatusBuilder().setName("n".repeat(100_000));
     LogRecord first = record(0, 1);
     for (int caller = 0; caller < 1_000; caller++) {
-      answers.once(record(caller, 1), new Rules(), large::clone);
+      answers.once(record(caller, 1), large::clone);
     }
 
     var image = CoordinatorImage.newBuilder();
@@ -70,15 +67,6 @@ class AnswersTest {
     assertThat(seat.coordinator.apply(copy).getRefusal()).isEqualTo(refusal.getRefusal());
   }
 
-  @Test
-  void aClientFromBeforeThisLevelIsToldWhatToInstall() {
-    var request =
-        Request.newBuilder()
-            .setStatus(StatusRequest.getDefaultInstance())
-            .setId(RequestId.newBuilder().setCaller(2));
-    assertThat(new LoneSeat(0).ask(ANN, request).getRefusal().getMessage()).contains("install");
-  }
-
   private LogRecord record(long caller, long serial) {
     return LogRecord.newBuilder()
         .setRequest(RequestId.newBuilder().setCaller(caller).setSerial(serial))
@@ -89,7 +77,6 @@ class AnswersTest {
   private Reply apply(LogRecord record) {
     return answers.once(
         record,
-        new Rules(),
         () -> {
           made.incrementAndGet();
           return Reply.newBuilder();

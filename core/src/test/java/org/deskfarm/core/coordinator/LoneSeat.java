@@ -67,7 +67,7 @@ final class LoneSeat extends FakeLog {
 
   LoneSeat(long memoryBytes, Notary notary) {
     super(new FakeLoop(1));
-    coordinator = new Coordinator(loop, notary, Releases.own());
+    coordinator = new Coordinator(loop, notary);
     var seats = Seating.newBuilder().setLeader(Contact.newBuilder().setName("0"));
     for (int seat = 0; seat < SEATS; seat++) {
       seats.addSeatsBuilder().setName("" + seat);
@@ -88,7 +88,6 @@ final class LoneSeat extends FakeLog {
   Line send(Identity caller, Request.Builder request) {
     if (!request.hasId()) {
       request.setId(RequestId.newBuilder().setCaller(1).setSerial(++serial));
-      request.setKnownLevel(Releases.own().getHighestFeatureLevel());
     }
     var line = new Line(caller, 0);
     leader.receive(line, Message.newBuilder().setRequest(request).build());
@@ -131,8 +130,8 @@ final class LoneSeat extends FakeLog {
         all, all.stream().filter(seat -> !stuck.contains(seat)).toList(), stuck);
   }
 
-  Replica.Objection objectionTo(String peer) {
-    return leader.objectionTo(peer);
+  boolean isRevoked(String peer) {
+    return leader.isRevoked(peer);
   }
 
   @Override

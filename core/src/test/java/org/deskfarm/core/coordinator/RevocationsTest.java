@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Notary;
-import org.deskfarm.core.quorum.log.Replica.Objection;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddUser;
 import org.deskfarm.format.wire.Contact;
@@ -73,8 +72,8 @@ class RevocationsTest {
     }
 
     for (int millis = 0; millis < 200; millis++) {
-      assertThat(seat.objectionTo("4")).isEqualTo(Objection.REVOKED);
-      assertThat(seat.objectionTo("3")).isEqualTo(Objection.NONE);
+      assertThat(seat.isRevoked("4")).isTrue();
+      assertThat(seat.isRevoked("3")).isFalse();
       seat.loop.run(1);
     }
   }
@@ -119,8 +118,7 @@ class RevocationsTest {
     seat.loop.run(1_000);
 
     assertThat(seat.members()).isEqualTo(members + (later && recovered ? 1 : 0));
-    assertThat(seat.objectionTo("9"))
-        .isEqualTo(later && recovered ? Objection.NONE : Objection.REVOKED);
+    assertThat(seat.isRevoked("9")).isEqualTo(!(later && recovered));
   }
 
   @Test

@@ -99,7 +99,7 @@ class SessionManagerTest implements SessionManager.Listener {
   @Test
   void eachPeerHearsAPolicyOnceWithItsHeartbeat() {
     Policy policy = Policy.newBuilder().setVersion(7).build();
-    sessionManager.announce(policy, 1);
+    sessionManager.announce(policy);
     var _ = new Pc(false);
     loop.run(5_000);
     assertThat(pcs).allSatisfy(pc -> assertThat(pc.policies).containsExactly(policy));

@@ -87,7 +87,7 @@ class EncodingsTest {
           kinds[file] |= kind;
           readers.reportLines(paths.get(file), false, (kind & 1) != 0, (kind & 2) != 0);
         }
-        assertThat(job.add(InputAgreement.judged(readers.traits(), true))).isNull();
+        assertThat(job.add(InputAgreement.judged(readers.traits()))).isNull();
       }
 
       assertThat(job.conclude(paths.iterator()) != null)

@@ -1,10 +1,8 @@
 package org.deskfarm.format.object;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** The first bytes of an object: magic, format version, kind, id and a checksum of them. */
@@ -35,12 +33,6 @@ public final class ObjectHeader {
       return true;
     }
     throw new DamagedObjectException(id, "it does not start with its header, of version 1 or 2");
-  }
-
-  /** Whether the first release doesn't know an object's version. Parity is of no use to tell. */
-  public static Optional<Boolean> isCurrent(long id, InputStream object) throws IOException {
-    byte[] header = object.readNBytes(BYTES);
-    return isParity(id, header) ? Optional.empty() : Optional.of(header[Integer.BYTES] == VERSION);
   }
 
   /** Parity keeps the first version, so that building it again gives the very same bytes. */

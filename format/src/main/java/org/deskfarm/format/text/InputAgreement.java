@@ -77,15 +77,8 @@ public final class InputAgreement {
         .build();
   }
 
-  /**
-   * A map's traits, for one of two ways to judge its lines.
-   *
-   * @param atEnd by {@link #conclude}; otherwise at once, as before feature level 2
-   */
-  public static InputTraits judged(InputTraits found, boolean atEnd) {
-    if (!atEnd) {
-      return found.toBuilder().clearUtf8Lines().clearUndecodedLines().clearGuessed().build();
-    }
+  /** A map's traits, with its lines left for {@link #conclude} to judge. */
+  public static InputTraits judged(InputTraits found) {
     return found.getUtf8LinesCount() + found.getUndecodedLinesCount() == 0
         ? found
         : found.toBuilder().clearUtf8File().clearUndecodedFile().build();

@@ -56,18 +56,6 @@ public final class OptionsInForce {
     return options.build();
   }
 
-  /**
-   * The feature level below which some PC would ignore one of these options, or 0. Ignoring what is
-   * {@code allowed} changes nothing, as such a PC refuses none of it.
-   */
-  public static int levelNeeded(@Nullable TextOptions options) {
-    boolean newer =
-        options != null
-            && options.toBuilder().clearAllowed().getAllFields().keySet().stream()
-                .anyMatch(field -> field.getNumber() > TextOptions.SKIP_PREFIXES_FIELD_NUMBER);
-    return newer ? 2 : 0;
-  }
-
   /** The reader may choose among the ways that fit all the output's lines, or any if none does. */
   private static void settleOutput(TextOptions.Builder options, TextOptions reader) {
     String fitting = options.getOutput().getDelimiters();

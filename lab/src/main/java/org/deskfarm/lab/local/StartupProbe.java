@@ -56,7 +56,7 @@ final class StartupProbe implements Network.Receiver, AutoCloseable {
       var request =
           Request.newBuilder()
               .setId(RequestId.newBuilder().setCaller(caller).setSerial(round))
-              .setKnownLevel(Releases.own().getHighestFeatureLevel())
+              .setRelease(Releases.own().getVersion())
               .setStatus(StatusRequest.getDefaultInstance());
       transport.to(newest.getLeader()).send(Message.newBuilder().setRequest(request).build());
     }

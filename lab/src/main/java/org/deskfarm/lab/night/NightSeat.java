@@ -17,9 +17,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.Replica;
-import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobStatus;
@@ -69,9 +67,6 @@ final class NightSeat implements Replica.Log, Loop {
     this.timeline = timeline;
     random = timeline.random().split();
     coordinator = new Coordinator(this);
-    var level =
-        AccessRequest.newBuilder().setRaiseFeatureLevel(Releases.own().getHighestFeatureLevel());
-    coordinator.apply(LogRecord.newBuilder().setAccess(level).build());
     Contact self = Contact.newBuilder().setName(NAME).build();
     seating = Seating.newBuilder().setTerm(1).setLeader(self).addSeats(self).setSize(peers).build();
   }
@@ -121,13 +116,7 @@ final class NightSeat implements Replica.Log, Loop {
     var id = RequestId.newBuilder().setCaller(1).setSerial(timeline.micros());
     receive(
         client,
-        Message.newBuilder()
-            .setRequest(
-                Request.newBuilder()
-                    .setId(id)
-                    .setKnownLevel(Releases.own().getHighestFeatureLevel())
-                    .setJob(request))
-            .build());
+        Message.newBuilder().setRequest(Request.newBuilder().setId(id).setJob(request)).build());
     timeline.runUntil(() -> !replies.isEmpty(), Duration.ofMinutes(1).toMillis());
     return accepted(replies.getFirst()).getJob().getStatus();
   }

@@ -225,7 +225,9 @@ final class ProductStore implements ModelledStore {
     var manifest = Manifest.newBuilder().setSize(chunks.size());
     chunks.forEach(object -> manifest.addChunks(chunk(object, manifest.getChunksCount())));
     var part = NamedFile.newBuilder().setPath("part-00000").setManifest(manifest).build();
-    catalogue.reserve(path, ModelLog.USER, true);
+    catalogue.reserve(
+        catalogue.planOutput(path, ModelLog.USER, true).toBuilder().setJob(1).build(),
+        ModelLog.USER);
     catalogue.publish(path, ModelLog.USER.name(), List.of(part));
     chunks.forEach(object -> catalogue.release(object.getId()));
   }

@@ -12,7 +12,6 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.core.quorum.log.MetadataBackupStore;
-import org.deskfarm.core.quorum.log.NewerWork;
 import org.deskfarm.core.quorum.log.SealedCopy;
 import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.format.wire.CatalogueCopy;
@@ -118,10 +117,6 @@ public final class VirtualSeatDisk {
     return Stream.concat(
         records.map(SeatRecord::toByteString),
         Stream.concat(copy.stream(), piecesSetAside.stream()));
-  }
-
-  public boolean barsLastRelease() {
-    return NewerWork.isIn(log);
   }
 
   public boolean holdsLog() {

@@ -120,14 +120,14 @@ class SeatsTest {
   }
 
   @Test
-  void aSeatOfAnotherProtocolCountsForNothingUntilItIsBackOnTheClusters() {
+  void aSeatOfAnotherReleaseCountsForNothingUntilItIsBackOnTheClusters() {
     var office = new Office(1, 3);
     Client client = office.client();
     List<Pc> followers = office.followers();
     Pc other = followers.getFirst();
     PeerInfo usual = other.info;
     other.crash();
-    other.info = usual.toBuilder().setRelease(Release.newBuilder().setProtocol(99)).build();
+    other.info = usual.toBuilder().setRelease(Release.newBuilder().setVersion("9.9")).build();
     other.start();
     office.timeline.runFor(3_000);
 

@@ -88,8 +88,7 @@ final class Tally implements Replica {
   }
 
   private Reply.Builder reply() {
-    return Reply.newBuilder()
-        .setStatus(ClusterStatus.newBuilder().setObjects(count).setFeatureLevel(1));
+    return Reply.newBuilder().setStatus(ClusterStatus.newBuilder().setObjects(count));
   }
 
   @Override
@@ -209,8 +208,8 @@ final class Tally implements Replica {
       }
 
       @Override
-      public Objection objectionTo(String peer) {
-        return office.revoked.contains(peer) ? Objection.REVOKED : Objection.NONE;
+      public boolean isRevoked(String peer) {
+        return office.revoked.contains(peer);
       }
 
       @Override

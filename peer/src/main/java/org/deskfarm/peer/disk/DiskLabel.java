@@ -12,11 +12,11 @@ import java.util.regex.Pattern;
 
 /** Names a store's disk. Its version keeps out the releases that would damage the peer's folder. */
 record DiskLabel(int version, long disk) {
-  /** The releases before feature level 2 know only version 1. */
-  static final int VERSION = 2;
+  /** Releases before 0.4.0 refuse it. They would misapply the log. */
+  static final int VERSION = 3;
 
   private static final Pattern TEXT =
-      Pattern.compile("deskfarm objects ([12])\ndisk ([0-9a-f]{16})\n");
+      Pattern.compile("deskfarm objects ([1-3])\ndisk ([0-9a-f]{16})\n");
 
   static DiskLabel fresh() {
     return new DiskLabel(VERSION, new SecureRandom().nextLong());

@@ -6,22 +6,18 @@ import static org.deskfarm.net.BusyFiles.retrying;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.object.ObjectHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +25,6 @@ import org.slf4j.LoggerFactory;
 final class ObjectFolder implements Closeable {
   private static final Logger log = LoggerFactory.getLogger(ObjectFolder.class);
 
-  private static final int NEWEST_OBJECTS = 100;
   private static final Pattern OBJECT_NAME = Pattern.compile("[0-9a-f]{16}");
 
   private final Path root;
@@ -38,7 +33,7 @@ final class ObjectFolder implements Closeable {
   private final Path damaged;
   private final Volume volume;
   private final FileChannel lockFile;
-  private volatile DiskLabel label;
+  private final DiskLabel label;
   private final AtomicLong temporaries = new AtomicLong();
   private final AtomicLong renames = new AtomicLong();
   private final AtomicLong failedSyncs = new AtomicLong();
@@ -199,45 +194,15 @@ final class ObjectFolder implements Closeable {
     throw new IOException("another peer is running on " + root);
   }
 
-  /** Once the office has moved on, no earlier release may start here. This blocks. */
-  synchronized void shutOutEarlierReleases() throws IOException, InterruptedException {
-    if (label.version() < DiskLabel.VERSION) {
-      write(label.raised());
-      volume.syncFolder(root);
-      label = label.raised();
-    }
-  }
-
-  /**
-   * The first release destroys objects of version 2, and shares its label with the second. A folder
-   * that the second has written to keeps that label, so that its PC can go back to it.
-   */
   private DiskLabel openLabel() throws IOException, InterruptedException {
     Path file = root.resolve("disk");
     boolean exists = Files.exists(file);
     DiskLabel found = exists ? DiskLabel.read(file) : DiskLabel.fresh();
-    if (exists && (found.version() == DiskLabel.VERSION || holdsSecondVersion())) {
+    if (exists && found.version() == DiskLabel.VERSION) {
       return found;
     }
     write(found.raised());
     return found.raised();
-  }
-
-  /** Goes by the newest objects but for parity, which is still written in the first version. */
-  private boolean holdsSecondVersion() throws IOException {
-    return list().stream()
-        .sorted(Comparator.reverseOrder())
-        .flatMap(id -> isOfSecondVersion(id).stream())
-        .limit(NEWEST_OBJECTS)
-        .anyMatch(second -> second);
-  }
-
-  private Optional<Boolean> isOfSecondVersion(long id) {
-    try (InputStream object = Files.newInputStream(fileOf(id))) {
-      return ObjectHeader.isCurrent(id, object);
-    } catch (IOException _) {
-      return Optional.empty();
-    }
   }
 
   private void write(DiskLabel next) throws IOException, InterruptedException {

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,7 +46,6 @@ public final class PeerStorage implements Storage, Closeable {
   private final TagStore tags;
   private final QuarantineNote quarantine;
   final Rechecker rechecker;
-  private final AtomicBoolean relabelling = new AtomicBoolean();
   private final ExecutorService background =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("store-", 0).daemon().factory());
 
@@ -161,22 +159,6 @@ public final class PeerStorage implements Storage, Closeable {
   @Override
   public void tasksAreRunning() {
     store.noteUse();
-  }
-
-  @Override
-  public void officeIsAt(int featureLevel) {
-    if (featureLevel >= 2 && relabelling.compareAndSet(false, true)) {
-      var _ =
-          background.submit(
-              () -> {
-                try {
-                  folder.shutOutEarlierReleases();
-                } catch (IOException _) {
-                  relabelling.set(false);
-                }
-                return null;
-              });
-    }
   }
 
   @Override

@@ -109,7 +109,7 @@ public final class CopyFile implements MetadataBackupStore {
     write(
         done,
         () -> {
-          try (LogFile copy = LogFile.open(file, false)) {
+          try (LogFile copy = LogFile.open(file)) {
             copy.append(framed(piece));
           }
         });

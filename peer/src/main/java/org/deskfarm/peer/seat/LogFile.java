@@ -36,7 +36,6 @@ final class LogFile implements AutoCloseable {
    * @param bookmark the one that its first record names, or empty
    * @param end where its last whole record ends
    * @param unsynced the bytes before that which are not known to be on the disk
-   * @param barred the last release takes it for damaged
    * @param unreadable the disk gave an error, which doesn't prove that the rest is gone
    */
   record Found(
@@ -46,13 +45,12 @@ final class LogFile implements AutoCloseable {
       String bookmark,
       long end,
       ByteString unsynced,
-      boolean barred,
       boolean unreadable) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final int MAGIC = 0x44465354; // "DFST"
 
-  /** The last release can read such a log for a recovery, but won't vote from it. */
+  /** What 0.3.0 wrote instead while it ran beside 0.2.0. */
   private static final int BARRED_MAGIC = 0x4446534e; // "DFSN"
 
   private static final int VERSION = 1;
@@ -62,7 +60,6 @@ final class LogFile implements AutoCloseable {
   private final Path path;
   private final FileChannel channel;
   private long length;
-  private boolean barred;
 
   private LogFile(Path path, long length) throws IOException {
     this.path = path;
@@ -100,13 +97,11 @@ final class LogFile implements AutoCloseable {
     long end = HEADER_BYTES;
     long generation = 0;
     String bookmark = "";
-    boolean barred = false;
     try (var in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 1 << 16))) {
       long size = Files.size(path);
       byte[] header = in.readNBytes(HEADER_BYTES);
       long synced = syncedLength(path, header);
-      barred = synced != Long.MAX_VALUE && ByteBuffer.wrap(header).getInt() == BARRED_MAGIC;
       FileIdentity identity = FileIdentity.getDefaultInstance();
       while (size - end >= FRAME_BYTES) {
         byte[] frame = in.readNBytes(FRAME_BYTES);
@@ -137,12 +132,11 @@ final class LogFile implements AutoCloseable {
           bookmark,
           end,
           unsynced.toByteString(),
-          barred,
           false);
     } catch (IOException e) {
       LOG.warn("Can't read {} beyond byte {}: {}", path, end, e.toString());
       return new Found(
-          Condition.DAMAGED, records, generation, bookmark, end, ByteString.EMPTY, barred, true);
+          Condition.DAMAGED, records, generation, bookmark, end, ByteString.EMPTY, true);
     }
   }
 
@@ -153,7 +147,6 @@ final class LogFile implements AutoCloseable {
    */
   static void mend(Path path, Found found) throws IOException {
     try (var file = new LogFile(path, found.end())) {
-      file.barred = found.barred();
       file.channel.truncate(found.end());
       ByteString unsynced = found.unsynced();
       file.write(unsynced.asReadOnlyByteBuffer().slice(), found.end() - unsynced.size());
@@ -175,19 +168,8 @@ final class LogFile implements AutoCloseable {
   }
 
   /** Opens a file that was installed or mended, for appending. */
-  static LogFile open(Path path, boolean barred) throws IOException {
-    var file = new LogFile(path, Files.size(path));
-    file.barred = barred;
-    return file;
-  }
-
-  /** Has the last release take the file for damaged, or not, from now on. */
-  void bar(boolean wanted) throws IOException {
-    if (barred != wanted) {
-      writeHeader(length, wanted);
-      channel.force(false);
-      barred = wanted;
-    }
+  static LogFile open(Path path) throws IOException {
+    return new LogFile(path, Files.size(path));
   }
 
   /** Adds the records and syncs them. After a failure, it may be called again with the same. */
@@ -205,12 +187,12 @@ final class LogFile implements AutoCloseable {
     end += write(buffer.flip(), end);
     channel.force(false);
     // The header reaches the disk with the next sync. Until then it claims too little, never more.
-    writeHeader(end, barred);
+    writeHeader(end);
     length = end;
   }
 
-  private void writeHeader(long synced, boolean barring) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(barring ? BARRED_MAGIC : MAGIC);
+  private void writeHeader(long synced) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC);
     header.putInt(VERSION).putLong(synced);
     write(header.putInt(checksum(header.array(), header.position())).flip(), 0);
   }

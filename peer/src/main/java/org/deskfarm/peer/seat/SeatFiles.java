@@ -1,7 +1,5 @@
 package org.deskfarm.peer.seat;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,7 +14,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.deskfarm.core.quorum.log.NewerWork;
 import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.SeatRecord;
@@ -65,7 +62,6 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   private @Nullable Compaction compaction;
   private long generation;
   private long lastGeneration;
-  private boolean barred;
   private Position reach = Position.getDefaultInstance();
 
   /** A compacted log that is being written, and the records that have been added since. */
@@ -108,7 +104,6 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       stops = replayNote.open(folder.resolve("replaying"));
       LogFile.Found found = LogFile.read(log);
       generation = found.generation();
-      barred = found.barred();
       reach = LogReach.of(found.records());
       lastGeneration = Math.max(lastGeneration, generation);
       return new Contents(
@@ -214,7 +209,6 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           compaction = null;
           long next = ++lastGeneration;
           reach = LogReach.of(records);
-          barred = NewerWork.isIn(records);
           persist(
               () -> {
                 LogFile draft = LogFile.draft(folder, records, next, bookmark.name());
@@ -305,31 +299,19 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
       return;
     }
     reach = LogReach.extend(reach, records);
-    boolean newerWork = NewerWork.isAfter(barred, records);
     persist(
         () -> {
           if (file == null) {
-            file = LogFile.open(log, barred);
+            file = LogFile.open(log);
           }
           bookmark.loosen();
-          file.bar(barred || newerWork);
           file.append(records);
           bookmark.move(log, generation, file.length(), reach);
         });
-    if (barred && !newerWork) {
-      persist(this::lift);
-    }
-    barred = newerWork;
     if (compaction != null) {
       compaction.tail.addAll(records);
     }
     records.clear();
-  }
-
-  private void lift() throws IOException {
-    bookmark.loosen();
-    requireNonNull(file).bar(false);
-    bookmark.move(log, generation, file.length(), reach);
   }
 
   private void draft(Compaction started, List<SeatRecord> records, String named) {
@@ -353,7 +335,6 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   }
 
   private void install(LogFile draft, long drafted) {
-    persist(() -> draft.bar(barred));
     persist(
         () -> {
           closeFile();

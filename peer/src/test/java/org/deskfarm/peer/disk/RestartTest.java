@@ -3,11 +3,8 @@ package org.deskfarm.peer.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.DiskState;
 import org.junit.jupiter.api.Test;
@@ -42,45 +39,12 @@ class RestartTest extends OfficeTest {
     open("aaa");
     Path label = peer(0).root.resolve("disk");
     String current = Files.readString(label);
-    String earlier = current.replace("objects 2", "objects 1");
+    String earlier = current.replace("objects 3", "objects 2");
     peer(0).close();
     Files.writeString(label, earlier);
     office.start(0, "a", Long.MAX_VALUE).close();
-    assertThat(label)
-        .as("with no object that the first release would destroy yet")
-        .hasContent(current);
+    assertThat(label).hasContent(current);
     assertThat(current).isNotEqualTo(earlier);
-  }
-
-  @Test
-  void aPcMayGoBackOneReleaseUntilTheOfficeHasMovedOn() throws Exception {
-    open("aaa");
-    office.put(Sample.of(10));
-    Path label = peer(0).root.resolve("disk");
-    String current = Files.readString(label);
-    String earlier = current.replace("objects 2", "objects 1");
-    peer(0).close();
-    Files.writeString(label, earlier);
-    addNewerParity(label.resolveSibling("objects"), 150);
-
-    TestPeer again = office.start(0, "a", Long.MAX_VALUE);
-    again.storage.officeIsAt(1);
-    assertThat(label).hasContent(earlier);
-    again.storage.officeIsAt(2);
-    while (!Files.readString(label).equals(current)) {
-      Thread.sleep(10);
-    }
-  }
-
-  /** Only their headers, which are of the first version. */
-  private static void addNewerParity(Path objects, int count) throws IOException {
-    for (long id = Long.MAX_VALUE - count; id < Long.MAX_VALUE; id++) {
-      var header = ByteBuffer.allocate(18).putInt(0x44464f42).putShort((short) 0x0101).putLong(id);
-      var checksum = new CRC32C();
-      checksum.update(header.array(), 0, header.position());
-      header.putInt((int) checksum.getValue());
-      Files.write(objects.resolve("%016x".formatted(id)), header.array());
-    }
   }
 
   @Test

@@ -318,7 +318,7 @@ class BookmarkTest {
   }
 
   private void appendWithNoBookmark(int number) throws IOException {
-    try (LogFile file = LogFile.open(log(), false)) {
+    try (LogFile file = LogFile.open(log())) {
       file.append(List.of(record(number)));
     }
   }

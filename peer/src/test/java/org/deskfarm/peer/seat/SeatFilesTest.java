@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,6 +25,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.core.quorum.log.SeatDisk.Condition;
@@ -164,30 +166,14 @@ class SeatFilesTest {
   }
 
   @Test
-  void theLastReleaseKnowsALogsHeaderOnlyWhileItsLastBatchHasNoNewerWork() throws Exception {
-    write(disk -> disk.replace(List.of(batch(false))));
-    assertThat(log()).binaryContent().startsWith("DFST".getBytes(US_ASCII));
+  void aLogThatWasBarredToTheSecondReleaseStillVotes() throws Exception {
+    write(disk -> disk.replace(records(0, 3)));
+    ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(log())).put("DFSN".getBytes(US_ASCII));
+    var checksum = new CRC32C();
+    checksum.update(file.array(), 0, 16);
+    Files.write(log(), file.putInt(16, (int) checksum.getValue()).array());
 
-    write(disk -> disk.append(batch(true)));
-    write(disk -> disk.append(record(1)));
-    try (var disk = new SeatFiles(folder, noBookmark(), Runnable::run, false)) {
-      assertThat(disk.load().condition()).isEqualTo(Condition.INTACT);
-      disk.compact(records(0, 1));
-      do {
-        sync(disk);
-      } while (LogFile.read(log()).records().size() > 1);
-    }
-    assertThat(log()).binaryContent().startsWith("DFSN".getBytes(US_ASCII));
-
-    write(disk -> disk.append(batch(false)));
-    assertThat(log()).binaryContent().startsWith("DFST".getBytes(US_ASCII));
-  }
-
-  private static SeatRecord batch(boolean newerWork) {
-    var record = SeatRecord.newBuilder();
-    var batch = record.getEntryBuilder().getOperationBuilder().getBatchBuilder();
-    batch.addRecords(ByteString.EMPTY).setNewerWork(newerWork);
-    return record.build();
+    assertThat(load(false)).isEqualTo(new Contents(Condition.INTACT, records(0, 3)));
   }
 
   @Test

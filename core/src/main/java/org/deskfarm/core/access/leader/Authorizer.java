@@ -8,12 +8,13 @@ import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.deskfarm.core.access.state.Changes;
-import org.deskfarm.core.access.state.FeatureLevel;
 import org.deskfarm.core.access.state.LoggedPolicy;
 import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.env.Identity;
@@ -24,7 +25,6 @@ import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.Replica;
-import org.deskfarm.core.quorum.log.Replica.Objection;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
@@ -42,6 +42,7 @@ import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.PolicyChange;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revocation;
@@ -51,15 +52,9 @@ import org.deskfarm.format.wire.Revoke;
 public final class Authorizer {
   private static final Duration CERTIFICATE_LIFETIME = Duration.ofDays(365);
 
-  private static final long LEVEL_REVIEW_MILLIS = 5_000;
-
   /** The replicated state that a porter consults. */
   public record Books(
-      PrincipalRegistry register,
-      Changes changes,
-      Catalogue catalogue,
-      FeatureLevel level,
-      LoggedPolicy policy) {}
+      PrincipalRegistry register, Changes changes, Catalogue catalogue, LoggedPolicy policy) {}
 
   private final Loop loop;
   private final Replica.Log log;
@@ -68,9 +63,7 @@ public final class Authorizer {
   private final PrincipalRegistry register;
   private final Changes changes;
   private final Departures departures;
-  private final FeatureLevel level;
   private final LoggedPolicy policy;
-  private final Rollout rollout;
 
   /** The peers whose revocation is on its way through the log. */
   private final List<String> beingRevoked = new ArrayList<>();
@@ -78,45 +71,29 @@ public final class Authorizer {
   /** Those whose revocation has been asked for, and may not have had its turn. */
   private final List<String> toBeRevoked = new ArrayList<>();
 
-  private long levelReviewAt;
-  private boolean raising;
+  /** What each peer that this leader has turned away for its release last said of itself. */
+  private final Map<String, PeerInfo> ofOtherReleases = new HashMap<>();
 
   public Authorizer(
-      Loop loop,
-      Replica.Log log,
-      SessionManager sessionManager,
-      Notary notary,
-      Books books,
-      Rollout.Jobs jobs) {
+      Loop loop, Replica.Log log, SessionManager sessionManager, Notary notary, Books books) {
     this.loop = loop;
     this.log = log;
     this.sessionManager = sessionManager;
     this.notary = notary;
     register = books.register();
     changes = books.changes();
-    level = books.level();
     policy = books.policy();
-    rollout =
-        new Rollout(loop, log, sessionManager, jobs, books.catalogue().departures().members());
-    sessionManager.announce(policy.current(), level.current());
-    log.markNewerWorkWhile(() -> level.current() < 2 && rollout.mayHoldNewerWork());
+    sessionManager.announce(policy.current());
     sessionManager.bar(peer -> toBeRevoked.contains(peer) || isOut(peer));
-    levelReviewAt = loop.now();
     departures = books.catalogue().departures();
     // The last leader may have died between logging a revocation and spreading it.
     publish();
-    // A recovery may begin with an empty catalogue, among PCs that have yet to be upgraded.
-    if (!departures.knowsAny() && log.position().getEpoch() <= 1) {
-      raiseLevel(level.sharedWith(Stream.of(Releases.own())));
-    }
   }
 
   /** Throws {@link Refused} unless the caller may make some request of this kind. */
   public void screen(Link from, Request request) {
     requireUnrevoked(from);
     Identity caller = from.remote();
-    level.checkRequest(request, rollout.newerWorks());
-    level.checkClient(request.getKnownLevel());
     boolean allowed =
         switch (caller.role()) {
           case GUEST -> request.getAccess().hasEnrol() || request.getAccess().hasShowPolicy();
@@ -136,17 +113,18 @@ public final class Authorizer {
   public Hello screen(Link from, Hello hello) {
     requireUnrevoked(from);
     Identity peer = from.remote();
-    if (hello.getInfo().hasRelease()) {
-      level.checkPeer(hello.getInfo().getRelease());
+    if (hello.getInfo().hasRelease() && !isOwn(hello.getInfo().getRelease())) {
+      ofOtherReleases.put(peer.name(), hello.getInfo());
+      throw Releases.mismatch(log.release().getVersion());
     }
+    ofOtherReleases.remove(peer.name());
     Hello.Builder screened = hello.toBuilder();
     PeerInfo.Builder info = screened.getInfoBuilder();
     Holder holder = register.holder(peer);
     if (holder != null && !holder.getMayHoldSeat()) {
       info.setMayHoldSeat(false);
     }
-    if (info.setDraining(departures.isDraining(peer.name())).getDraining()
-        || !rollout.mayWork(hello.getInfo())) {
+    if (info.setDraining(departures.isDraining(peer.name())).getDraining()) {
       info.setSlots(0);
     }
     return screened.build();
@@ -172,7 +150,7 @@ public final class Authorizer {
       case RENEW -> log.read(() -> renew(call));
       case LIST_HOLDERS -> read(call, reply -> reply.addAllHolders(register.holders()));
       case LIST_CHANGES -> read(call, reply -> reply.addAllChanges(changes.all()));
-      case QUARANTINE, RELIANCE_ON, RAISE_FEATURE_LEVEL, READMITTED, KIND_NOT_SET ->
+      case QUARANTINE, RELIANCE_ON, READMITTED, KIND_NOT_SET ->
           throw new Refused(INVALID, "this version doesn't know that request");
     }
   }
@@ -181,9 +159,8 @@ public final class Authorizer {
   public AccessRequest toLog(AccessRequest request) {
     boolean asked =
         request.getRevoke().getEvenIfUnlisted() || request.getRevokePeers().getEvenIfUnlisted();
-    boolean anyName = (asked || log.position().getEpoch() > 1) && level.current() >= 2;
-    AccessRequest.Builder logged =
-        request.toBuilder().setBarredBelow(level.current() >= 2 ? barredBelow(request) : 0);
+    boolean anyName = asked || log.position().getEpoch() > 1;
+    AccessRequest.Builder logged = request.toBuilder().setBarredBelow(barredBelow(request));
     if (request.hasRevoke()) {
       logged.getRevokeBuilder().setEvenIfUnlisted(anyName);
     } else if (request.hasRevokePeers()) {
@@ -212,55 +189,29 @@ public final class Authorizer {
     return named.mapToLong(notary::barredBelow).max().orElse(0);
   }
 
-  public Objection objectionTo(String peer) {
-    if (isOut(peer)) {
-      return Objection.REVOKED;
-    }
-    return level.current() >= 2 ? Objection.NONE : rollout.objectionTo(peer);
+  private boolean isOwn(Release release) {
+    return release.getVersion().equals(log.release().getVersion());
   }
 
-  private boolean isOut(String peer) {
+  /** Whether a peer is revoked, or about to be. */
+  public boolean isOut(String peer) {
     return beingRevoked.contains(peer) || register.isRevoked(new Identity(Role.PEER, peer));
   }
 
   public void tick() {
-    sessionManager.announce(policy.current(), level.current());
-    rollout.review();
-    reviewLevel();
-  }
-
-  /** Raises the feature level once every PC that is present or expected back knows a higher one. */
-  private void reviewLevel() {
-    if (raising || loop.now() < levelReviewAt || !sessionManager.settled()) {
-      return;
-    }
-    levelReviewAt = loop.now() + LEVEL_REVIEW_MILLIS;
-    Stream<PeerInfo> present = sessionManager.present().stream().map(Session::info);
-    // Tags show that the office was upgraded, whatever an old catalogue says of the PCs that are
-    // off.
-    boolean lags =
-        level.current() < 2
-            && sessionManager.present().stream().anyMatch(peer -> peer.disk().getTagsDigest() != 0);
-    Stream<PeerInfo> awaited = lags ? present : Stream.concat(present, departures.members());
-    raiseLevel(level.sharedWith(awaited.map(PeerInfo::getRelease)));
-  }
-
-  private void raiseLevel(int to) {
-    if (to > level.current()) {
-      raising = true;
-      var raise = AccessRequest.newBuilder().setRaiseFeatureLevel(to);
-      log.append(
-          LogRecord.newBuilder().setTimeMillis(loop.wallClock()).setAccess(raise).build(),
-          _ -> raising = false);
-    }
+    sessionManager.announce(policy.current());
   }
 
   public void describe(ClusterStatus.Builder status) {
-    status.setFeatureLevel(level.current()).setPolicy(policy.current());
+    status.setRelease(log.release().getVersion()).setPolicy(policy.current());
     status.addAllRetiringSeats(log.voters().retiring());
     for (var peer : status.getPeersBuilderList()) {
       String name = peer.getInfo().getContact().getName();
       peer.setRemoved(register.isRevoked(new Identity(Identity.Role.PEER, name)));
+      PeerInfo said = ofOtherReleases.get(name);
+      if (said != null) {
+        peer.getInfoBuilder().setRelease(said.getRelease());
+      }
     }
   }
 
@@ -273,7 +224,9 @@ public final class Authorizer {
   }
 
   private void enrol(Enrol enrol, Call call, Consumer<Consumer<Reply>> logged) {
-    level.checkPeer(enrol.getRelease());
+    if (!isOwn(enrol.getRelease())) {
+      throw Releases.mismatch(log.release().getVersion());
+    }
     boolean replacing = register.wouldReplace(call.caller(), enrol);
     List<String> replaced = replacing ? List.of(enrol.getName()) : List.of();
     if (replacing && !sessionManager.settled()) {
@@ -386,7 +339,7 @@ public final class Authorizer {
     if (!register.isRevoked(caller)) {
       return;
     }
-    if (level.current() < 2 || !register.outdatesRevocation(caller, from.generation())) {
+    if (!register.outdatesRevocation(caller, from.generation())) {
       throw new Refused(FORBIDDEN, "these credentials have been revoked");
     }
     var shown =

@@ -141,9 +141,7 @@ public final class PrincipalRegistry {
   }
 
   public void recovered() {
-    if (catalogue.rules().atLeast(2)) {
-      revocations.replaceAll((_, old) -> old.toBuilder().setBeforeRecovery(true).build());
-    }
+    revocations.replaceAll((_, old) -> old.toBuilder().setBeforeRecovery(true).build());
   }
 
   /**
@@ -214,8 +212,7 @@ public final class PrincipalRegistry {
       revokePeers(List.of(enrol.getName()), false, when);
     }
     Holder.Builder peer = admit(Role.PEER, enrol.getName(), enrol.getPublicKey(), when);
-    // 0.1.0 had no feature level, and its records must replay to what its snapshots hold.
-    peer.setInvitation(enrol.getRelease().getHighestFeatureLevel() > 0 ? guest : "");
+    peer.setInvitation(guest);
     put(invitation.toBuilder().setUsesLeft(invitation.getUsesLeft() - 1).build());
     return put(peer.setMayHoldSeat(enrol.getMayHoldSeat() && invitation.getMayHoldSeat()).build());
   }
@@ -251,7 +248,6 @@ public final class PrincipalRegistry {
     // A lost history may have given the name the other role, or both in turn.
     boolean bothRoles =
         revoke.getEvenIfUnlisted()
-            && catalogue.rules().atLeast(2)
             && (target == null
                 ? Identity.NAME.matcher(name).matches()
                 : target.role() != Role.GUEST);
@@ -272,7 +268,7 @@ public final class PrincipalRegistry {
 
   /** Nothing would end the drain of a revoked name, and the next PC to take it would inherit it. */
   private void drain(String name) {
-    if (catalogue.rules().atLeast(2) && isRevoked(new Identity(Role.PEER, name))) {
+    if (isRevoked(new Identity(Role.PEER, name))) {
       throw new Refused(NOT_FOUND, name + " has been drained or revoked already");
     }
     catalogue.departures().drain(name);
@@ -282,7 +278,7 @@ public final class PrincipalRegistry {
     List<String> names = revoke.getNamesList();
     List<String> forgotten =
         names.stream()
-            .filter(_ -> revoke.getEvenIfUnlisted() && catalogue.rules().atLeast(2))
+            .filter(_ -> revoke.getEvenIfUnlisted())
             .filter(name -> !isPeer(name) && Identity.NAME.matcher(name).matches())
             .toList();
     if (!forgotten.isEmpty() && !revoke.getForce()) {
@@ -312,14 +308,12 @@ public final class PrincipalRegistry {
   /** Answers are part of the state, so at level 1 they are the last release's. */
   private Refused unlisted(String kind, String name) {
     String advice = "; if a restore from backups has forgotten it, add --unlisted";
-    return new Refused(
-        NOT_FOUND,
-        "there is no " + kind + " named " + name + (catalogue.rules().atLeast(2) ? advice : ""));
+    return new Refused(NOT_FOUND, "there is no " + kind + " named " + name + advice);
   }
 
   private void bar(Identity target, Occasion when) {
     generation = nextGeneration(when.now());
-    long lead = when.afterLoss() && catalogue.rules().atLeast(2) ? BEYOND_ANY_CLOCK.toMillis() : 0;
+    long lead = when.afterLoss() ? BEYOND_ANY_CLOCK.toMillis() : 0;
     // A lost history may have admitted the name just above the revocation that the peers remember.
     long latest = Math.max(latestOf(target), when.barredBelow() == 0 ? 0 : when.barredBelow() + 1);
     long below = Math.max(generation + lead, latest + 1);

@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.log.Instalments;
 import org.deskfarm.core.quorum.log.Replica;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Reply;
@@ -40,8 +39,8 @@ public final class JobRecordBatcher {
   }
 
   /** For a {@linkplain Replica.Log#decide decision}, whose record no waiting one may precede. */
-  public void appendDecided(JobRecord.Builder record, Rules rules, Consumer<Reply> applied) {
-    Instalments.append(log, rules, dated(record), applied);
+  public void appendDecided(JobRecord.Builder record, Consumer<Reply> applied) {
+    Instalments.append(log, dated(record), applied);
   }
 
   private LogRecord dated(JobRecord.Builder record) {

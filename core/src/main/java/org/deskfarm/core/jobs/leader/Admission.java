@@ -58,12 +58,14 @@ public final class Admission {
   private static final int LONGEST_SUMMARY_TEXT = 300;
 
   private final JobTable jobs;
+  private final String release;
   private final JobStorage storage;
   private final JobMemoryLimit memory;
   private boolean memoryWanted;
   private @Nullable Refused lastForMemory;
 
-  public Admission(JobTable jobs, JobMemoryLimit memory) {
+  public Admission(JobTable jobs, JobMemoryLimit memory, String release) {
+    this.release = release;
     this.memory = memory;
     this.jobs = jobs;
     storage = jobs.storage();
@@ -200,7 +202,7 @@ public final class Admission {
     boolean even = job.getEvenPartitions() && sizing.evenEnough(reducers);
     boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1 && !even;
     admitted
-        .setBanded(true)
+        .setRelease(release)
         .setReducers(reducers)
         .setSliceBytes(sizing.sliceBytes())
         .setWantedRanges(splittable ? sizing.ranges() : 0);

@@ -118,7 +118,6 @@ final class Chains {
     }
     context.records.appendDecided(
         record,
-        jobs.storage().rules(),
         reply -> {
           if (reply.hasRefusal()) {
             refusals.put(id, reply.getRefusal().getMessage());

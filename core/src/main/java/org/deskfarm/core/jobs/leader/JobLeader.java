@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.deskfarm.core.access.leader.Rollout;
 import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
@@ -19,7 +17,6 @@ import org.deskfarm.core.jobs.schedule.JobStatusView;
 import org.deskfarm.core.jobs.schedule.Scheduler;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobTable;
-import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
@@ -45,7 +42,7 @@ import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.WatchJob;
 
 /** The leader's side of jobs: answers requests about them, and feeds the scheduler its events. */
-public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
+public final class JobLeader implements SessionManager.Listener {
   private static final long LONGEST_HOLD_MILLIS = 1_000;
 
   /** A request that is answered when there is news, or at its deadline. */
@@ -70,9 +67,9 @@ public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
       ObjectLocations store,
       Replica.Log log) {
     this.jobs = jobs;
-    admission = new Admission(jobs, store.jobMemoryLimit());
+    admission = new Admission(jobs, store.jobMemoryLimit(), log.release().getVersion());
     context = new SchedulerContext(loop, sessionManager, store, log);
-    scheduler = new Scheduler(context, jobs, this::follow);
+    scheduler = new Scheduler(context, jobs, log.release().getVersion(), this::follow);
     this.principals = principals;
     retries = new Retries(jobs, principals, context, this::follow);
     chains = new Chains(jobs, admission, principals, retries, context, this::follow);
@@ -124,28 +121,6 @@ public final class JobLeader implements SessionManager.Listener, Rollout.Jobs {
   /** Whether a job has yet to choose its input, so that changes of names must wait their turn. */
   public boolean anyWaiting() {
     return !jobs.waiting().isEmpty();
-  }
-
-  @Override
-  public boolean anyRunning() {
-    return !jobs.running().isEmpty();
-  }
-
-  @Override
-  public boolean anyHoldsNewerWork() {
-    return Stream.concat(jobs.running().stream(), jobs.suspended().stream())
-        .anyMatch(JobLeader::holdsNewerWork);
-  }
-
-  @Override
-  public void abandonNewerWork() {
-    retries.abandonOne(
-        JobLeader::holdsNewerWork,
-        "its work was the newer release's, and an older PC needed a seat");
-  }
-
-  private static boolean holdsNewerWork(LoggedJob job) {
-    return job.winners.all().anyMatch(job.kept::byLevelTwo);
   }
 
   /** To be called when a job's record has been applied. */

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -97,18 +96,10 @@ final class Retries {
     }
   }
 
-  void abandonOne(Predicate<LoggedJob> unwanted, String why) {
-    if (!awaitingLog) {
-      jobs.suspended().stream().filter(unwanted).findFirst().ifPresent(job -> abandon(job, why));
-    }
-  }
-
   /** Within a decision of the log: gives up one suspended job's work. */
   void giveWay() {
     context.records.appendDecided(
-        JobRecord.newBuilder().setJob(leastMissed().id()).setAbandon(FOR_ROOM),
-        jobs.storage().rules(),
-        _ -> changed.run());
+        JobRecord.newBuilder().setJob(leastMissed().id()).setAbandon(FOR_ROOM), _ -> changed.run());
   }
 
   private boolean disksFull() {

@@ -86,9 +86,6 @@ final class ReusePlanner {
     if (admitted.getReducers() == 0 || job.getInputsCount() == 0) {
       planner.plan.setKeepsNothing(true);
       planner.plan.setNote("only a job with input and reducers has sorted runs to keep");
-    } else if (!storage.rules().atLeast(2)) {
-      planner.plan.setKeepsNothing(true);
-      planner.plan.setNote("nothing is kept or reused until every PC has been upgraded");
     } else {
       planner.choose(states.find(path), admitted);
       planner.group();

@@ -47,7 +47,7 @@ final class AttemptLease {
   JobRecord.@Nullable Builder dueRecord(Collection<Attempt> attempts) {
     var record = JobRecord.newBuilder();
     if (hasRoom()) {
-      LeaseRenewal renewal = job.atLevelTwo() ? voidWork.dueRenewal(attempts) : null;
+      LeaseRenewal renewal = voidWork.dueRenewal(attempts);
       if (renewal == null) {
         return null;
       }

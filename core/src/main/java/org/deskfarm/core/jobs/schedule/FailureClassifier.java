@@ -69,11 +69,10 @@ final class FailureClassifier {
         failure.getBlame() == Blame.CORRUPTION && failure.getDamagedObject() != 0
             ? writerOf(failure)
             : null;
-    boolean excused = job.atLevelTwo();
-    if (excused && foundDamage(task, failure, writer)) {
+    boolean excused = true;
+    if (foundDamage(task, failure, writer)) {
       blocklist.gaveUp(task, peer);
-    } else if (excused
-        && failure.getBlame() == Blame.HOST
+    } else if (failure.getBlame() == Blame.HOST
         && !blocklist.able(peer)
         && !blocklist.failsAnywhere(task)
         && (contested || othersMayDoBetter(attempt.task))) {

@@ -201,7 +201,7 @@ public final class JobExecution implements Winners.Listener {
 
   /** Whether this leader has a lease with room to number another attempt. */
   boolean leased() {
-    return lease.hasRoom() && !job.shuffle.legacy();
+    return lease.hasRoom();
   }
 
   boolean mayOrder() {
@@ -214,7 +214,6 @@ public final class JobExecution implements Winners.Listener {
 
   void start(TaskName task, WorkerState worker) {
     servedAt = context.now();
-    oustOtherRelease(worker);
     Winner old = task.getSample() ? null : job.winners.of(task);
     Attempt attempt = enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt());
     unheard.add(attempt.id);
@@ -338,11 +337,7 @@ public final class JobExecution implements Winners.Listener {
       return;
     }
     BandMove move = planner.dueMove();
-    if (job.shuffle.legacy()) {
-      awaitingLog = true;
-      append(JobRecord.newBuilder().setRevoke(planner.release.beforeRestart()), () -> {});
-      append(JobRecord.newBuilder().setRestart(true), () -> awaitingLog = false);
-    } else if (move != null) {
+    if (move != null) {
       awaitingLog = true;
       append(
           JobRecord.newBuilder().setMove(move),
@@ -423,7 +418,7 @@ public final class JobExecution implements Winners.Listener {
   }
 
   private void openFeeds() {
-    if (job.shuffle.laidOut() && !job.shuffle.legacy() && job.spec.getReducers() > 0) {
+    if (job.shuffle.laidOut() && job.spec.getReducers() > 0) {
       job.shuffle
           .bands()
           .forEach(band -> feeds.add(new MapOutputFeed(job, context, band.getNumber())));
@@ -439,7 +434,7 @@ public final class JobExecution implements Winners.Listener {
       attempt.worker = worker;
       return attempt.reported ? null : attempt;
     }
-    if (joining && !job.shuffle.legacy() && job.winners.open(task) && job.mayWin(id)) {
+    if (joining && job.winners.open(task) && job.mayWin(id)) {
       lease.voidWork.adopted(id);
       return enter(id, task, worker, 0);
     }
@@ -458,7 +453,6 @@ public final class JobExecution implements Winners.Listener {
 
   /** The host keeps the result until it is retired, in case this leader falls before the commit. */
   private void propose(Attempt attempt, AttemptDone done) {
-    oustOtherRelease(attempt.worker);
     attempt.reported = true;
     pastComputing.add(attempt);
     attempt.worker.attempts.remove(attempt);
@@ -488,13 +482,6 @@ public final class JobExecution implements Winners.Listener {
           feeds.forEach(MapOutputFeed::publishIfDue);
           commit.advance();
         });
-  }
-
-  private void oustOtherRelease(WorkerState next) {
-    Ousting ousting = planner.release.before(next, attempts.values());
-    if (ousting != null) {
-      append(JobRecord.newBuilder().setRevoke(ousting), roomMade);
-    }
   }
 
   private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {

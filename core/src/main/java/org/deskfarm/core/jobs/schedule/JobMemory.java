@@ -56,7 +56,7 @@ public final class JobMemory {
   /** Returns whether memory is wanted that suspended jobs have. */
   public boolean review() {
     expected.keySet().removeIf(id -> jobs.running(id) == null && jobs.suspended(id) == null);
-    if (awaitingLog || !jobs.storage().rules().atLeast(2)) {
+    if (awaitingLog) {
       return false;
     }
     if (context.now() >= historyReviewAt) {

@@ -55,10 +55,6 @@ public final class JobStatusView {
     } else if (context.eligible.of(run.job).isEmpty()) {
       return "its tasks may need %d MB, and only PCs that are away or have no slots allow that much"
           .formatted(TaskMemory.megabytes(run.job.taskMemory()));
-    } else if (context.eligible.of(run.job).stream()
-        .allMatch(run.planner.release::ignoresOptions)) {
-      return "it has a reading option that the older release would ignore, and that release runs"
-          + " the tasks while one of its PCs has a seat or stands by for one; upgrade those PCs";
     }
     return "";
   }

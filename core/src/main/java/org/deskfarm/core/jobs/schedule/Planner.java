@@ -70,7 +70,6 @@ final class Planner {
   final PurityCheck purity;
   final RangeSizes sizes;
   final MapSizer sizer;
-  final OneRelease release;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -93,7 +92,6 @@ final class Planner {
   Planner(LoggedJob job, SchedulerContext context) {
     this.job = job;
     this.context = context;
-    release = new OneRelease(job);
     backlog = new Backlog(job);
     index = new SplitIndex(job, context);
     index.survey(backlog, FIRST_SURVEY);
@@ -246,7 +244,7 @@ final class Planner {
 
   @Nullable TaskName next(WorkerState worker, Search search) {
     long now = context.now();
-    if (blocklist.barred(worker.name(), now) || release.ignoresOptions(worker)) {
+    if (blocklist.barred(worker.name(), now)) {
       return null;
     } else if (!job.shuffle.laidOut()) {
       return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,8 @@ public final class Scheduler {
   private final SchedulerContext context;
   private final JobTable jobs;
   private final Runnable changed;
+  private final String release;
+  private final Set<Long> restarting = new HashSet<>();
   private final Map<Long, JobExecution> runs = new LinkedHashMap<>();
 
   public final JobMemory memory;
@@ -91,7 +95,8 @@ public final class Scheduler {
   private int work;
 
   /** {@code changed} is called whenever a record that the scheduler logged has been applied. */
-  public Scheduler(SchedulerContext context, JobTable jobs, Runnable changed) {
+  public Scheduler(SchedulerContext context, JobTable jobs, String release, Runnable changed) {
+    this.release = release;
     this.context = context;
     this.jobs = jobs;
     this.changed = changed;
@@ -121,7 +126,7 @@ public final class Scheduler {
 
   /** Whether a job waits for memory that only suspended jobs can give up. */
   public boolean heldUpBySuspended() {
-    return jobs.running().size() > runs.size()
+    return jobs.running().size() > runs.size() + restarting.size()
         && runs.values().stream().allMatch(run -> memory.of(run.job) == 0);
   }
 
@@ -131,6 +136,8 @@ public final class Scheduler {
     for (LoggedJob job : jobs.running()) {
       if (runs.containsKey(job.id())) {
         taken += memory.of(job);
+      } else if (!job.release.equals(release)) {
+        restart(job);
       } else if (job.winners.mapped() > 0) {
         // It began under an earlier leader, or before a retry.
         taken += memory.of(job);
@@ -144,6 +151,19 @@ public final class Scheduler {
     grant.jobs().forEach(id -> begin(requireNonNull(jobs.running(id))));
     context.store.reserveMemoryForJobs(grant.reservedBytes());
     context.store.shuffling(runs.values().stream().anyMatch(this::large));
+  }
+
+  /** Releases may read input differently, so no output mixes the work of two. */
+  private void restart(LoggedJob job) {
+    if (restarting.add(job.id())) {
+      context.records.append(
+          JobRecord.newBuilder().setJob(job.id()).setRestartUnder(release),
+          false,
+          _ -> {
+            restarting.remove(job.id());
+            changed.run();
+          });
+    }
   }
 
   private void begin(LoggedJob job) {

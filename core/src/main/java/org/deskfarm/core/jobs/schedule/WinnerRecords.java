@@ -14,13 +14,8 @@ final class WinnerRecords {
   private WinnerRecords() {}
 
   static TaskWon.Builder of(LoggedJob job, Attempt attempt, AttemptDone done) {
-    AttemptDone.Builder logged = forLedger(job, done);
-    logged
-        .getResultBuilder()
-        .getOutputBuilder()
-        .setByLevelTwo(OneRelease.knowsLevelTwo(attempt.worker));
     return TaskWon.newBuilder()
-        .setAttempt(logged)
+        .setAttempt(forLedger(job, done))
         .setPeer(attempt.worker.name())
         .setReplaces(attempt.replaces)
         .setLocalInputBytes(attempt.localBytes);

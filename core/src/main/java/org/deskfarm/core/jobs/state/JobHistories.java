@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * output is still stored. Those are archived, which keeps all but their tasks' logs.
  */
 public final class JobHistories {
-  /** The log's records of release 0.1.0 join a job by its token, so this may never change. */
   private static final int ENDED_KEPT = 500;
 
   /** Finding the stored outputs means walking the whole tree, so it is done seldom. */
@@ -90,10 +89,8 @@ public final class JobHistories {
     List<Long> ended = recent.keySet().stream().filter(job -> !inUse.test(job)).toList();
     if (ended.size() > ENDED_KEPT) {
       long first =
-          storage.rules().atLeast(2)
-              ? Collections.min(
-                  ended, Comparator.comparingLong(job -> requireNonNull(recent.get(job)).endedAt()))
-              : ended.getFirst();
+          Collections.min(
+              ended, Comparator.comparingLong(job -> requireNonNull(recent.get(job)).endedAt()));
       JobHistory oldest = requireNonNull(recent.remove(first));
       oldest.logs().clear();
       archived.put(oldest.id(), oldest);

@@ -2,7 +2,6 @@ package org.deskfarm.core.jobs.state;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -22,7 +21,6 @@ import org.deskfarm.format.wire.JobReply;
 import org.deskfarm.format.wire.JobStart;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.ShuffleImage;
@@ -50,18 +48,6 @@ public final class JobTable {
   public JobTable(JobStorage storage, CoordinatorImage image) {
     this.storage = storage;
     lastJob = image.getLastJob();
-    Map<Long, List<NamedFile>> copies = new TreeMap<>();
-    for (JobImage job : image.getJobsList()) {
-      JobStatus status = job.getStatus();
-      if (status.getState() == JobState.RUNNING
-          && !status.getWaiting()
-          && !job.getInputInCatalogue()) {
-        copies.put(job.getStatus().getJob(), job.getInputsList());
-      }
-    }
-    if (!copies.isEmpty()) {
-      storage.adoptInputs(copies);
-    }
     image.getJobsList().forEach(this::enter);
   }
 
@@ -71,10 +57,7 @@ public final class JobTable {
     for (JobHistory history : histories.recent()) {
       LoggedJob job = running.getOrDefault(history.id(), suspended.get(history.id()));
       WaitingJob next = waiting.get(history.id());
-      image.addJobs(
-          job != null
-              ? job.image().setInputInCatalogue(true)
-              : next != null ? next.image() : history.image());
+      image.addJobs(job != null ? job.image() : next != null ? next.image() : history.image());
     }
   }
 
@@ -118,7 +101,9 @@ public final class JobTable {
       advanceSuspended(failed, record, user, time);
     }
     LoggedJob job = running.get(id);
-    if (job != null) {
+    if (job != null && record.hasRestartUnder()) {
+      running.put(id, job.restartedUnder(record.getRestartUnder()));
+    } else if (job != null) {
       advance(job, record, user, time);
     }
     return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(history.status()));
@@ -230,12 +215,11 @@ public final class JobTable {
       case LAYOUT -> job.layOut(record.getLayout());
       case MOVE -> job.shuffle.move(record.getMove());
       case REVOKE -> job.revoke(record.getRevoke());
-      case RESTART -> job.restart();
       case PURITY -> job.judge(record.getPurity());
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
       case PRIORITY -> setPriority(job, record.getPriority());
       case STOP -> job.end(JobState.FAILED, record.getStop(), time);
-      case COMMIT, SUBMIT, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
+      case COMMIT, SUBMIT, RESTART_UNDER, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
     }
     if (job.history.state() == JobState.RUNNING
         && job.ready()
@@ -320,10 +304,7 @@ public final class JobTable {
       case REFUSAL ->
           throw new Refused(
               submission.getRefusal().getReason(), submission.getRefusal().getMessage());
-      case OUTCOME_NOT_SET ->
-          LegacyAdmission.joined(submission.getJob(), user, histories.recent())
-              .map(JobHistory::id)
-              .orElseGet(() -> legacy(submission, user, time));
+      case OUTCOME_NOT_SET -> throw new Refused(Reason.INVALID, "the submit has no outcome");
     };
   }
 
@@ -346,17 +327,6 @@ public final class JobTable {
     }
     reserve(submission.getDeferred(), user);
     waiting.put(lastJob + 1, new WaitingJob(create(spec, submission, user, time), spec));
-    return numbered();
-  }
-
-  private long legacy(Submission submission, Identity user, long time) {
-    LegacyAdmission.check(submission.getJob(), running.size());
-    FileList input = storage.legacyInput(submission.getJob().getInputsList());
-    SubmitJob.Builder spec = withCode(submission.getJob());
-    spec.setOutput(storage.reserve(spec.getOutput(), user, spec.getReplace()));
-    Admitted admitted = LegacyAdmission.size(submission, input);
-    JobHistory history = create(spec.build(), submission, user, time);
-    start(history, spec.build(), admitted, input, submission.getLeader(), time);
     return numbered();
   }
 
@@ -433,10 +403,8 @@ public final class JobTable {
         JobImage.newBuilder()
             .setSpec(spec.toBuilder().setReducers(admitted.getReducers()))
             .setSliceBytes(admitted.getSliceBytes())
-            .setShuffle(
-                ShuffleImage.newBuilder()
-                    .setWantedRanges(admitted.getWantedRanges())
-                    .setBanded(admitted.getBanded()));
+            .setRelease(admitted.getRelease())
+            .setShuffle(ShuffleImage.newBuilder().setWantedRanges(admitted.getWantedRanges()));
     var job = new LoggedJob(image.build(), history, storage);
     running.put(job.id(), job);
     job.openLease(leader);

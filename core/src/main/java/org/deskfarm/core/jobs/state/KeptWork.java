@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.KeptStates;
 import org.deskfarm.core.store.state.StateRuns;
@@ -305,11 +304,15 @@ public final class KeptWork {
     job.history.keeps(plan().getPath(), why);
   }
 
-  /** State is kept only once every PC has the release that names it. */
-  public boolean byLevelTwo(Winner winner) {
-    return winner.getKeptFrom() == 0
-        ? winner.getOutput().getByLevelTwo()
-        : plan().getName().getRelease().equals(Releases.own().getVersion());
+  /** For the same job as a full run under another release, once its winners have gone. */
+  KeptWorkImage restartedUnder(String release) {
+    if (!active()) {
+      return KeptWorkImage.getDefaultInstance();
+    }
+    note("another release of deskfarm began the job");
+    KeptWorkImage.Builder fresh = image().clearInherited().clearImpure();
+    fresh.getPlanBuilder().getNameBuilder().setRelease(release);
+    return fresh.build();
   }
 
   /** The PCs that made the kept runs which the job still uses. */

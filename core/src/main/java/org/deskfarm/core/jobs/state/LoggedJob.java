@@ -33,6 +33,7 @@ import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ReusePlan;
 import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.ShuffleImage;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Suspension;
@@ -57,6 +58,9 @@ public final class LoggedJob {
   public final JobHistory history;
   public final KeptWork kept;
 
+  /** The release that its winners were made by. */
+  public final String release;
+
   private final JobStorage storage;
   private final List<Integer> leases;
   private final RetryBudget retryBudget;
@@ -70,13 +74,14 @@ public final class LoggedJob {
     this.history = history;
     this.storage = storage;
     spec = image.getSpec();
+    release = image.getRelease();
     splits = new JobInput(storage.input(history.id()), spec, image.getSliceBytes());
     shuffle = new Shuffle(spec.getReducers(), image.getShuffle());
     winners = new Winners(splits.count(), shuffle, image.getShuffle().getSplitHashesList());
     agreement = new InputAgreement(spec.getProgram().getRecords());
     var _ = agreement.add(image.getInputTraits());
     for (Winner winner : image.getWinnersList()) {
-      winners.add(winner.toBuilder().setOutput(LegacyRanges.withRuns(winner.getOutput())).build());
+      winners.add(winner);
     }
     leases = new ArrayList<>(image.getLeasesList());
     leaseHolder = image.getLeaseHolder();
@@ -93,6 +98,7 @@ public final class LoggedJob {
     return image
         .setSpec(spec)
         .setKept(kept.image())
+        .setRelease(release)
         .setInputTraits(agreement.traits())
         .setSliceBytes(splits.sliceBytes())
         .addAllLeases(leases)
@@ -138,7 +144,7 @@ public final class LoggedJob {
             .setProgram(ScriptFacts.programOf(spec, splits.count()))
             .addAllShipped(spec.getShippedList())
             .setKey(spec.getKey())
-            .setOutputColumns(storage.rules().atLeast(2) ? spec.getOutputColumnsCount() : 0)
+            .setOutputColumns(spec.getOutputColumnsCount())
             .setReducers(spec.getReducers());
     if (name.hasRange()) {
       task.setReduce(shuffle.reduce(name.getRange()));
@@ -205,9 +211,6 @@ public final class LoggedJob {
     Purpose purpose = winner.getOutput().getRunsCount() > 0 ? Purpose.MAP_OUTPUT : Purpose.FILE;
     done.getStoredList().forEach(object -> storage.add(object, purpose));
     oust(winners.add(winner), done.getTask());
-    if (done.getResult().getOutput().hasMap()) {
-      shuffle.legacyMapWon(done.getResult().getOutput().getMap(), winners.mapped());
-    }
     boolean pure = kept.entered(winner);
     history.count(winner, splits.bytes(winner.getTask()), share(winner), 1);
     history.won(done, won.getPeer(), input(done.getTask()), winners, time);
@@ -234,14 +237,19 @@ public final class LoggedJob {
                 || (shuffle.mapsOnce() && winner.getTask().getBands() != 0));
   }
 
-  /**
-   * Carries on a job of release 0.1.0. What it has written of its output stands if it has no
-   * reducers.
-   */
-  void restart() {
-    revoke(_ -> spec.getReducers() > 0);
-    shuffle.restart();
-    history.tasksChanged(winners);
+  /** Gives up all that its tasks have done and found, and returns the job that takes its place. */
+  LoggedJob restartedUnder(String next) {
+    revoke(_ -> true);
+    JobImage.Builder fresh =
+        image()
+            .setRelease(next)
+            .setKept(kept.restartedUnder(next))
+            .clearInputTraits()
+            .clearStrikes()
+            .setShuffle(ShuffleImage.newBuilder().setWantedRanges(shuffle.wantedAfresh()));
+    var restarted = new LoggedJob(fresh.build(), history, storage);
+    history.tasksChanged(restarted.winners);
+    return restarted;
   }
 
   /** Has all that a PC won done again. */
@@ -251,11 +259,6 @@ public final class LoggedJob {
       kept.note("PC " + peer + " made kept runs, and was then put in quarantine");
     }
     revoke(winner -> kept.isWorkOf(winner, peer));
-  }
-
-  /** Whether every seat knows the records of that feature level. */
-  public boolean atLevelTwo() {
-    return storage.rules().atLeast(2);
   }
 
   void fail(TaskFailed setback, long time) {
@@ -280,7 +283,7 @@ public final class LoggedJob {
 
   /** Only the leader knows whether the parts' holders are present. */
   boolean awaitsCommitOrder() {
-    return storage.rules().atLeast(2) && !winners.parts().isEmpty();
+    return !winners.parts().isEmpty();
   }
 
   public LongStream outputObjects() {
@@ -407,11 +410,7 @@ public final class LoggedJob {
     code().forEach(chunk -> storage.unpin(chunk.getObject().getId()));
     var written = new LongArrayList();
     winners.all().forEach(winner -> written.addAll(Tasks.objects(winner.getOutput())));
-    if (shuffle.legacy()) {
-      written.forEach((long object) -> storage.release(object));
-    } else {
-      storage.releaseSoon(written);
-    }
+    storage.releaseSoon(written);
     leases.forEach(storage::closeLease);
   }
 
@@ -430,8 +429,7 @@ public final class LoggedJob {
     return Winner.newBuilder()
         .setAttempt(done.getAttempt())
         .setTask(done.getTask())
-        .setOutput(
-            LegacyRanges.withRuns(done.getResult().getOutput()).toBuilder().clearInputTraits())
+        .setOutput(done.getResult().getOutput().toBuilder().clearInputTraits())
         .setMillis(done.getTimes().getRunMillis())
         .setPeer(won.getPeer())
         .setLocalInputBytes(won.getLocalInputBytes())
@@ -439,8 +437,7 @@ public final class LoggedJob {
   }
 
   private @Nullable String agree(TaskOutput output) {
-    return agreement.add(
-        InputAgreement.judged(output.getInputTraits(), storage.rules().atLeast(2)));
+    return agreement.add(InputAgreement.judged(output.getInputTraits()));
   }
 
   private void dropKeptRuns() {

@@ -39,13 +39,8 @@ public final class Shuffle {
     return image.clone();
   }
 
-  /** Whether release 0.1.0 began the job. Its records are replayed, and then it restarts. */
-  public boolean legacy() {
-    return !image.getBanded();
-  }
-
   public boolean laidOut() {
-    return partitions == 0 || legacy() || image.getBandRangesCount() > 0;
+    return partitions == 0 || image.getBandRangesCount() > 0;
   }
 
   /** About how many ranges a sample of the keys should give; 0 if the partitions will do. */
@@ -103,23 +98,13 @@ public final class Shuffle {
     }
   }
 
-  void restart() {
-    int wanted = ranges.boundaries().isEmpty() ? wantedRanges() : ranges.count();
-    image.clear().setBanded(true).setWantedRanges(wanted);
-    ranges = new KeyRanges(partitions, List.of());
-    bands = cut(ranges, List.of());
+  /** As {@link #wantedRanges}, for a job that is to be laid out again. */
+  int wantedAfresh() {
+    return ranges.boundaries().isEmpty() ? wantedRanges() : ranges.count();
   }
 
   void move(BandMove move) {
     image.setFloors(move.getBand(), move.getFloor());
-  }
-
-  void legacyMapWon(MapOutput output, double mapped) {
-    if (wantedRanges() > 0) {
-      LegacyRanges.won(image, output, mapped, partitions);
-      ranges = new KeyRanges(partitions, image.getBoundariesList());
-      bands = cut(ranges, List.of());
-    }
   }
 
   void instruct(MapTask.Builder map, TaskName name) {

@@ -12,7 +12,6 @@ import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.KeptStates;
 import org.deskfarm.core.store.state.StateRuns;
 import org.deskfarm.format.text.InputAgreement;
-import org.deskfarm.format.wire.InputTraits;
 import org.deskfarm.format.wire.KeptBase;
 import org.deskfarm.format.wire.KeptFile;
 import org.deskfarm.format.wire.KeptState;
@@ -35,17 +34,15 @@ public final class StateWriter {
 
   /** Null if it would be too large. */
   static @Nullable KeptState write(LoggedJob job, KeptWorkImage work, JobStorage storage) {
-    boolean bounded = storage.rules().atLeast(2);
-    KeptState state = write(job, work, storage.states(), bounded);
-    if (bounded && state.getSerializedSize() > MOST_BYTES) {
+    KeptState state = write(job, work, storage.states());
+    if (state.getSerializedSize() > MOST_BYTES) {
       job.kept.note("no state is kept, since its list of files and maps would be too large");
       return null;
     }
     return state;
   }
 
-  private static KeptState write(
-      LoggedJob job, KeptWorkImage work, KeptStates states, boolean levelTwo) {
+  private static KeptState write(LoggedJob job, KeptWorkImage work, KeptStates states) {
     ReusePlan plan = work.getPlan();
     ShuffleImage.Builder shuffle = job.shuffle.image();
     var state =
@@ -62,21 +59,18 @@ public final class StateWriter {
                     .addAllBandRanges(shuffle.getBandRangesList())
                     .addAllFloors(shuffle.getFloorsList()))
             .addAllSplitHashes(work.getSplitHashesList());
-    if (levelTwo) {
-      state.addAllCounterNames(new TreeSet<>(job.history.counterNames()));
-    }
+    state.addAllCounterNames(new TreeSet<>(job.history.counterNames()));
     List<Winner> inBase = new ArrayList<>();
     for (Winner map : job.winners.maps()) {
       if (map.getAttempt() == KeptWork.BASE
           || (plan.getFold() && job.kept.cohort(map.getTask().getSplits(0)) == 0)) {
         inBase.add(map);
       } else {
-        state.addMaps(kept(job, map, levelTwo));
+        state.addMaps(kept(job, map));
       }
     }
     if (!inBase.isEmpty()) {
-      state.setBase(
-          plan.getFold() ? folded(job, work.getBase(), inBase, levelTwo) : work.getBase());
+      state.setBase(plan.getFold() ? folded(job, work.getBase(), inBase) : work.getBase());
     }
     var baseSplits = new BitSet();
     inBase.forEach(map -> map.getTask().getSplitsList().forEach(baseSplits::set));
@@ -95,20 +89,13 @@ public final class StateWriter {
     return StateRuns.withoutFiles(state.build(), file -> !states.inPlace(files, file));
   }
 
-  private static Winner.Builder kept(LoggedJob job, Winner map, boolean namesOnce) {
-    Winner.Builder kept = map.toBuilder().clearLocalInputBytes();
-    if (namesOnce) {
-      kept.setOutput(Counters.hashed(map.getOutput()));
-    } else {
-      kept.getOutputBuilder()
-          .clearCounterHashes()
-          .clearCounterAmounts()
-          .putAllCounters(new TreeMap<>(Counters.of(map.getOutput(), job.history.counterNames())));
-    }
+  private static Winner.Builder kept(LoggedJob job, Winner map) {
+    Winner.Builder kept =
+        map.toBuilder().clearLocalInputBytes().setOutput(Counters.hashed(map.getOutput()));
     return map.getKeptFrom() == 0 ? kept.setKeptFrom(job.id()) : kept;
   }
 
-  private static KeptBase folded(LoggedJob job, KeptBase old, List<Winner> maps, boolean levelTwo) {
+  private static KeptBase folded(LoggedJob job, KeptBase old, List<Winner> maps) {
     var base = KeptBase.newBuilder();
     Set<String> peers = new TreeSet<>(old.getPeersList());
     for (Winner reduce : job.winners.reduces()) {
@@ -119,9 +106,7 @@ public final class StateWriter {
     Map<String, Long> counters = new TreeMap<>();
     long records = 0;
     for (Winner map : maps) {
-      // Below feature level 2, some seats drop the traits that they don't know.
-      InputTraits traits = map.getOutput().getInputTraits();
-      var _ = agreement.add(levelTwo ? traits : InputAgreement.judged(traits, false));
+      var _ = agreement.add(map.getOutput().getInputTraits());
       if (map.getAttempt() != KeptWork.BASE) {
         peers.add(map.getPeer());
       }

@@ -16,6 +16,7 @@ import org.deskfarm.core.quorum.log.RequestKinds;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.RequestId;
@@ -49,6 +50,7 @@ public final class Caller implements Network.Receiver {
   private final Network network;
   private final Directory directory;
   private final long id;
+  private final String release;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
 
   /** Those that have never been sent, in order. */
@@ -57,6 +59,7 @@ public final class Caller implements Network.Receiver {
   private final ChangeStamps stamps;
   private boolean greeting;
   private boolean greetFirst;
+  private boolean everHeard;
   private long serial;
   private boolean ticking;
   private @Nullable Reply verdict;
@@ -87,6 +90,11 @@ public final class Caller implements Network.Receiver {
   }
 
   public Caller(Loop loop, Network network, Directory directory) {
+    this(loop, network, directory, Releases.own());
+  }
+
+  public Caller(Loop loop, Network network, Directory directory, Release release) {
+    this.release = release.getVersion();
     this.loop = loop;
     this.network = network;
     this.directory = directory;
@@ -96,7 +104,8 @@ public final class Caller implements Network.Receiver {
   }
 
   /**
-   * Sends nothing until the office is known not to be of the first release, which drops options.
+   * Sends nothing until the office is known not to be of a release before 0.4.0, which might act on
+   * it.
    */
   public void checkOfficeFirst() {
     greetFirst = true;
@@ -129,7 +138,7 @@ public final class Caller implements Network.Receiver {
     request
         .setId(RequestId.newBuilder().setCaller(id).setSerial(++serial))
         .clearStamp()
-        .setKnownLevel(Releases.own().getHighestFeatureLevel());
+        .setRelease(release);
     var call = new Pending(request.build(), patienceMillis, answered, expired);
     pending.put(serial, call);
     if (RequestKinds.isChange(call.request) || (greetFirst && !call.request.getGreeting())) {
@@ -189,7 +198,11 @@ public final class Caller implements Network.Receiver {
                 + " it twice");
       } else if (reply.getUnheard() && call.request.getStamp() != 0 && call.copies > 1) {
         call.expired.accept(reply.getRefusal().getMessage() + MAY_BE_MADE);
+      } else if (!reply.getRefusal().getOfficeRelease().isEmpty()) {
+        var refusal = reply.getRefusal().toBuilder().setMidway(everHeard);
+        call.answered.accept(reply.toBuilder().setRefusal(refusal).build());
       } else {
+        everHeard |= !call.request.getGreeting();
         call.answered.accept(reply);
       }
       sendHeld();
@@ -248,12 +261,13 @@ public final class Caller implements Network.Receiver {
         held.getFirst().patience,
         reply -> {
           greeting = false;
+          boolean first = greetFirst;
           greetFirst = false;
-          if (reply.hasStatus() && reply.getStatus().getFeatureLevel() == 0) {
+          if (first && !reply.hasRefusal() && reply.getRelease().isEmpty()) {
             refuseAll(
                 new Refused(
                     Refusal.Reason.INVALID,
-                    "the office runs the first release of deskfarm, which would misread this one's"
+                    "the office runs an earlier release of deskfarm, which would misread this one's"
                         + " requests; upgrade the office first"));
           }
         },

@@ -28,9 +28,8 @@ public final class Instalments {
   }
 
   /** As {@link Replica.Log#append}. Each piece waits for the last, and nothing comes between. */
-  public static void append(
-      Replica.Log log, Rules rules, LogRecord record, Consumer<Reply> applied) {
-    if (record.getSerializedSize() <= BYTES || !rules.atLeast(2)) {
+  public static void append(Replica.Log log, LogRecord record, Consumer<Reply> applied) {
+    if (record.getSerializedSize() <= BYTES) {
       log.append(record, applied);
     } else {
       append(log, record.toBuilder().clearKind().build(), record.toByteString(), 0, applied);

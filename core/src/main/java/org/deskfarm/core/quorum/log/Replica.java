@@ -2,10 +2,10 @@ package org.deskfarm.core.quorum.log;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
@@ -13,6 +13,7 @@ import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Seating;
 
@@ -37,6 +38,11 @@ public interface Replica {
   /** A hash of running totals, which any deletion changes. It is taken after each entry. */
   default long summary() {
     return 0;
+  }
+
+  /** Whether a release before 0.4.0 took this snapshot, and may have logged records after it. */
+  default boolean needsConverter(List<ByteString> snapshot) {
+    return false;
   }
 
   /** Replaces the whole state. */
@@ -65,8 +71,10 @@ public interface Replica {
       decision.run();
     }
 
-    /** It is asked as each batch of records is proposed. See {@link NewerWork}. */
-    default void markNewerWorkWhile(BooleanSupplier held) {}
+    /** The one that this leader runs, and so the office's. */
+    default Release release() {
+      return Releases.own();
+    }
 
     /** Runs {@code read} once the state holds everything that was committed before this call. */
     void read(Runnable read);
@@ -124,17 +132,6 @@ public interface Replica {
    */
   record Voters(List<String> all, List<String> working, List<String> retiring) {}
 
-  /** What the coordinator has against a peer's holding a seat. */
-  enum Objection {
-    NONE,
-    /** It may stand by, but must not be given a vote just now. */
-    NO_VOTE,
-    /** Jobs wait for as long as it has its vote, and it has been away for long. */
-    HOLDS_UP_JOBS,
-    /** It is revoked, or about to be, so its vote can't be counted on. */
-    REVOKED
-  }
-
   /** One spell of leading. */
   interface Leadership {
     /** Takes a Request, a Hello or a Report. */
@@ -154,7 +151,8 @@ public interface Replica {
     /** How many peers of any kind do. */
     int members();
 
-    Objection objectionTo(String peer);
+    /** Whether it is revoked, or about to be, so that its vote can't be counted on. */
+    boolean isRevoked(String peer);
 
     void depose();
   }

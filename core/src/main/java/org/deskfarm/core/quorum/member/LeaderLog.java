@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.log.Barrier;
@@ -20,6 +19,7 @@ import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftBatch;
 import org.deskfarm.format.wire.RaftOperation;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Seating;
 
@@ -39,7 +39,6 @@ final class LeaderLog implements Replica.Log {
   private final Deque<ByteString> unproposed = new ArrayDeque<>();
   private final Deque<Consumer<Reply>> unapplied = new ArrayDeque<>();
   private List<Runnable> reads = new ArrayList<>();
-  private BooleanSupplier newerWork = () -> false;
   private boolean confirming;
   private boolean over;
 
@@ -77,8 +76,8 @@ final class LeaderLog implements Replica.Log {
   }
 
   @Override
-  public void markNewerWorkWhile(BooleanSupplier held) {
-    newerWork = held;
+  public Release release() {
+    return machine.release;
   }
 
   private void enqueue(LogRecord record, Consumer<Reply> applied) {
@@ -143,7 +142,7 @@ final class LeaderLog implements Replica.Log {
 
   private void propose() {
     while (!over && !unproposed.isEmpty()) {
-      var batch = RaftBatch.newBuilder().setNewerWork(newerWork.getAsBoolean());
+      var batch = RaftBatch.newBuilder();
       long bytes = 0;
       while (!unproposed.isEmpty()
           && (bytes == 0 || bytes + unproposed.getFirst().size() <= BATCH_BYTES)) {

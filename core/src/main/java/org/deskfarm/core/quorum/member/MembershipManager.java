@@ -398,7 +398,7 @@ final class MembershipManager {
         leadership.eligible(),
         leadership::candidates,
         invitations::keepsIgnoring,
-        leadership::objectionTo);
+        leadership::isRevoked);
   }
 
   private void plan() {
@@ -452,7 +452,7 @@ final class MembershipManager {
   }
 
   private static boolean isRevoked(Member member, Replica.Leadership leadership) {
-    return leadership.objectionTo(member.getName()) == Replica.Objection.REVOKED;
+    return leadership.isRevoked(member.getName());
   }
 
   private void invite(SeatPlan plan) {

@@ -12,13 +12,13 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.log.Lineages;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.quorum.raft.LoggedState;
 import org.deskfarm.core.quorum.raft.RaftStateMachine;
 import org.deskfarm.core.quorum.raft.StoredSeat;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.CopyPull;
 import org.deskfarm.format.wire.Holdings;
-import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftBatch;
@@ -154,7 +154,7 @@ final class Refounder {
         (freeze != null ? freeze.leadership : leadership(seen))
             .toBuilder()
                 .setMayHoldSeat(self.getMayHoldSeat() && ports.disk().writable())
-                .setKnownLevel(self.getRelease().getHighestFeatureLevel())
+                .setRelease(ports.raftTransport().release().getVersion())
                 .setFatalEntry(lifecycle.fatalEntry())
                 .setSeen(ports.directory().seen())
                 .setUnreadable(copy.getUnreadable() || lifecycle.onDisk().damaged());
@@ -230,7 +230,7 @@ final class Refounder {
       if (log != null) {
         attempt.origin = describe(log);
         // Entries not known to be committed are kept too: they may have been, and do no harm.
-        attempt.state = replay(RaftStateMachine.stateIn(log.parts()), log.changes());
+        attempt.state = replay(RaftStateMachine.stateIn(log.parts()), log.batches());
       }
     }
     if (attempt.state != null) {
@@ -246,22 +246,23 @@ final class Refounder {
   private List<ByteString> replay(CatalogueCopy opened) {
     List<ByteString> parts = opened.getPartsList();
     int state = parts.size() - opened.getHead().getBatches();
-    return replay(
-        parts.subList(0, state), parts.stream().skip(state).flatMap(Refounder::recordsIn));
+    return replay(parts.subList(0, state), parts.stream().skip(state).map(Refounder::parse));
   }
 
-  private static Stream<LogRecord> recordsIn(ByteString batch) {
+  private static RaftBatch parse(ByteString batch) {
     try {
-      return StoredSeat.recordsIn(RaftBatch.parseFrom(batch));
+      return RaftBatch.parseFrom(batch);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private List<ByteString> replay(List<ByteString> state, Stream<LogRecord> changes) {
+  private List<ByteString> replay(List<ByteString> state, Stream<RaftBatch> batches) {
     Replica replica = ports.replicas().get();
-    replica.restore(state);
-    changes.forEach(replica::apply);
+    var replayed = new LoggedState(replica, ports.raftTransport().release());
+    replayed.restore(state);
+    batches.forEach(batch -> replayed.follow(batch.getLogFormat(), batch, _ -> {}));
+    replayed.finishConverting();
     replica.recovered();
     return replica.snapshot();
   }

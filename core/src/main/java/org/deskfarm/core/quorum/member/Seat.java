@@ -83,7 +83,9 @@ final class Seat {
     probe = new LeaderProbe(loop, ports.network(), directory::size);
     charter = stored.charter();
     self = charter.getMember();
-    machine = new RaftStateMachine(loop, ports.replicas().get(), charter.getEpoch());
+    machine =
+        new RaftStateMachine(
+            loop, ports.replicas().get(), raftTransport.release(), charter.getEpoch());
     machine.onReplay(stored.end().getIndex(), ports.disk()::replaying);
     consensus = new Consensus(loop, ports.disk(), stored, machine, this::sendRaft, this::observe);
     elections = new Elections(loop, consensus, self, this::mayStand);

@@ -12,13 +12,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.quorum.log.FailureDomains;
-import org.deskfarm.core.quorum.log.Replica.Objection;
 import org.deskfarm.core.quorum.member.FollowerProgress.Health;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
@@ -44,7 +42,7 @@ final class SeatPlan {
   private final Map<Member, Health> health;
   private final int wanted;
   private final Predicate<String> unwilling;
-  private final Function<String, Objection> objections;
+  private final Predicate<String> revoked;
   private final Supplier<List<PeerInfo>> source;
   private @Nullable Map<String, PeerInfo> candidates;
 
@@ -56,8 +54,8 @@ final class SeatPlan {
       int eligiblePeers,
       Supplier<List<PeerInfo>> candidates,
       Predicate<String> unwilling,
-      Function<String, Objection> objections) {
-    this.objections = objections;
+      Predicate<String> revoked) {
+    this.revoked = revoked;
     this.unwilling = unwilling;
     this.leader = leader;
     this.health = health;
@@ -153,21 +151,15 @@ final class SeatPlan {
             candidates().keySet().stream()
                 .filter(name -> !isMember(name) && !skipped.contains(name))
                 .toList());
+    left.removeIf(revoked);
     while (invitees.size() < needed && !left.isEmpty()) {
-      boolean seatIsEmpty = needed - invitees.size() > STANDBYS;
       // Of equals the first is taken, and the candidates that tend to stay come first.
       String best =
           Collections.min(
               left,
-              Comparator.comparing((String name) -> !mayVote(name) && !seatIsEmpty)
-                  .thenComparing(unwilling::test)
-                  .thenComparing(name -> !mayVote(name))
+              Comparator.comparing(unwilling::test)
                   .thenComparingInt(name -> 2 * crowding(name, seated) + crowding(name, chosen)));
       left.remove(best);
-      // Merely to stand by, it isn't worth the jobs' work that its membership would undo.
-      if (!mayVote(best) && !seatIsEmpty) {
-        break;
-      }
       chosen.add(Member.newBuilder().setName(best).build());
       invitees.add(requireNonNull(candidates().get(best)).getContact());
     }
@@ -192,14 +184,6 @@ final class SeatPlan {
             .findFirst();
     if (lapsed.isPresent() && voters.size() >= fewest) {
       return lapsed;
-    }
-    // Jobs can go on without it, and the others are no worse off while it is away.
-    Optional<Member> awaited =
-        vacant.stream()
-            .filter(voter -> objections.apply(voter.getName()) == Objection.HOLDS_UP_JOBS)
-            .findFirst();
-    if (awaited.isPresent()) {
-      return awaited;
     }
     // With nobody left to invite, seven seats would need four of the few peers that remain.
     boolean shortage = only(standbys, Health.BEHIND).isEmpty() && outsiders().findAny().isEmpty();
@@ -234,7 +218,7 @@ final class SeatPlan {
   }
 
   private boolean mayVote(String name) {
-    return objections.apply(name) == Objection.NONE;
+    return !revoked.test(name);
   }
 
   private boolean quarantined(Member member) {

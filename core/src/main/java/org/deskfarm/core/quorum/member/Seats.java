@@ -9,6 +9,7 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.core.quorum.log.MetadataBackupStore;
 import org.deskfarm.core.quorum.log.Positions;
@@ -25,6 +26,7 @@ import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RecoveryMessage;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +177,11 @@ public final class Seats implements Network.Receiver {
     boolean founding = lifecycle.lone() != null && !isSelf(from) && !message.hasReport();
     if (seat == null || lead == null || (founding && seen.getEpoch() < lifecycle.epoch())) {
       redirect(from, message);
+    } else if (message.hasRequest() && !message.getRequest().getRelease().equals(release())) {
+      refuse(
+          from,
+          message.getRequest(),
+          Reply.newBuilder().setRefusal(Releases.mismatch(release()).toMessage()).setUnheard(true));
     } else if (seat.includes(seen) && !(message.hasRequest() && lead.backupSender().disowned())) {
       if (founding && (message.hasHello() || RequestKinds.isChange(message.getRequest()))) {
         lifecycle.establish();
@@ -207,11 +214,18 @@ public final class Seats implements Network.Receiver {
     }
   }
 
+  private String release() {
+    return raftTransport.release().getVersion();
+  }
+
+  private static void refuse(Link from, Request request, Reply.Builder refusal) {
+    from.send(Message.newBuilder().setReply(refusal.setId(request.getId())).build());
+  }
+
   private static void refuse(Link from, Message message) {
     if (message.hasRequest()) {
       Refusal refusal = new Refused(Refusal.Reason.INVALID, LOST_HISTORY).toMessage();
-      var reply = Reply.newBuilder().setId(message.getRequest().getId()).setRefusal(refusal);
-      from.send(Message.newBuilder().setReply(reply).build());
+      refuse(from, message.getRequest(), Reply.newBuilder().setRefusal(refusal));
     } else {
       Hello hello = message.getHello();
       var dismissal =

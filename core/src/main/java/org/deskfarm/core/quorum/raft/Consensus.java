@@ -200,7 +200,7 @@ public final class Consensus {
 
   /** False if the entry must be offered again later. */
   public boolean propose(RaftOperation operation) {
-    Object entry = RaftModels.decode(operation);
+    Object entry = RaftModels.decode(machine.marked(operation));
     long before = lastIndex();
     step(() -> node.replicate(entry).isDone());
     return lastIndex() > before;

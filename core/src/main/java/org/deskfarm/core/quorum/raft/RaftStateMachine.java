@@ -11,14 +11,13 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.quorum.log.ClientChanges;
 import org.deskfarm.core.quorum.log.Lineages;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.Replica;
-import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftOperation;
 import org.deskfarm.format.wire.Reigns;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
 
 /**
@@ -32,6 +31,8 @@ public final class RaftStateMachine implements StateMachine {
   public final RecentLog recent = new RecentLog();
   public final RetainedEntries tail = new RetainedEntries();
   public final StateDigests digests;
+  public final Release release;
+  private final LoggedState state;
 
   private final Loop loop;
   private final Replica replica;
@@ -47,11 +48,13 @@ public final class RaftStateMachine implements StateMachine {
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
-  public RaftStateMachine(Loop loop, Replica replica, long epoch) {
+  public RaftStateMachine(Loop loop, Replica replica, Release release, long epoch) {
     this.loop = loop;
     this.replica = replica;
     this.epoch = epoch;
-    digests = new StateDigests(replica);
+    this.release = release;
+    state = new LoggedState(replica, release);
+    digests = new StateDigests(state);
     position = Positions.of(epoch, 0, 0);
   }
 
@@ -164,22 +167,20 @@ public final class RaftStateMachine implements StateMachine {
     tail.applied(entry.getSerializedSize());
     position = position.toBuilder().setChange(change).build();
     outputsKept = Math.max(outputsKept, entry.getBatch().getOutputsKept());
-    entry.getBatch().getRecordsList().forEach(this::apply);
+    state.follow(entry.getLogFormat(), entry.getBatch(), this::applied);
     recent.applied(position, held);
     digests.applied(index);
   }
 
-  private void apply(ByteString bytes) {
-    LogRecord record = StoredSeat.parse(bytes);
-    Reply reply = replica.apply(record);
-    if (ClientChanges.isOne(record, reply)) {
+  private void applied(LoggedState.Effect effect) {
+    if (effect.changesForClient()) {
       position = position.toBuilder().setChange(position.toBuilder().clearChange()).build();
     }
-    if (ClientChanges.commitsJob(record, reply)) {
+    if (effect.commitsJob()) {
       lastOutput = position.getIndex();
     }
     if (reigning()) {
-      listener.accept(reply);
+      listener.accept(effect.reply());
     }
   }
 
@@ -195,7 +196,7 @@ public final class RaftStateMachine implements StateMachine {
                   .setOutputsKept(outputsKept)
                   .build();
           List<Checksummed> snapshot =
-              snapshotOf(head, replica.snapshot()).stream().map(Checksummed::new).toList();
+              snapshotOf(head, state.snapshot()).stream().map(Checksummed::new).toList();
           recent.snapshotTaken(weigh(snapshot));
           tail.snapshotTaken();
           snapshot.forEach(parts);
@@ -227,12 +228,17 @@ public final class RaftStateMachine implements StateMachine {
     position = positionOf(head, epoch, index);
     lastOutput = head.getLastOutput();
     outputsKept = head.getOutputsKept();
-    replica.restore(stateIn(parts));
+    state.restore(stateIn(parts));
     digests.installed(index);
   }
 
   @Override
   public Object getNewTermOperation() {
-    return RaftModels.decode(RaftOperation.newBuilder().setReign(claim).build());
+    return RaftModels.decode(marked(RaftOperation.newBuilder().setReign(claim).build()));
+  }
+
+  /** An entry as this release writes it. */
+  RaftOperation marked(RaftOperation operation) {
+    return operation.toBuilder().setLogFormat(release.getLogFormat()).build();
   }
 }

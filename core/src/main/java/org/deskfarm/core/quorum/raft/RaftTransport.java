@@ -5,11 +5,13 @@ import java.util.Map;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.client.AddressBook;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.SeatMessage;
 
 /**
@@ -27,7 +29,7 @@ public final class RaftTransport {
   private final AddressBook addresses;
   private final Contact contact;
   private final long boot;
-  private final int protocol;
+  private final Release release;
   private final Map<Member, Speaker> speakers = new HashMap<>();
 
   public RaftTransport(Loop loop, Network network, AddressBook addresses, PeerInfo self) {
@@ -35,7 +37,7 @@ public final class RaftTransport {
     this.network = network;
     this.addresses = addresses;
     contact = self.getContact();
-    protocol = self.getRelease().getProtocol();
+    release = self.hasRelease() ? self.getRelease() : Releases.own();
     boot = loop.random().nextLong();
   }
 
@@ -47,9 +49,13 @@ public final class RaftTransport {
     return boot;
   }
 
+  public Release release() {
+    return release;
+  }
+
   /** False for a message from a release that might apply the log differently. */
   public boolean understands(SeatMessage message) {
-    return message.getProtocol() == protocol;
+    return message.getRelease().equals(release.getVersion());
   }
 
   /** False if another process is speaking as this member. */
@@ -85,7 +91,11 @@ public final class RaftTransport {
   }
 
   public void send(Link link, SeatMessage.Builder message) {
-    message.setSender(contact).setBoot(boot).setProtocol(protocol).setClockMillis(loop.wallClock());
+    message
+        .setSender(contact)
+        .setBoot(boot)
+        .setRelease(release.getVersion())
+        .setClockMillis(loop.wallClock());
     link.send(Message.newBuilder().setSeat(message).build());
     if (message.hasBeat() || message.hasEcho()) {
       link.pulseIfLate();

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftBatch;
+import org.deskfarm.format.wire.RaftOperation;
 
 /**
  * The last snapshot and the entries applied since, from which keepers are served without a pause
@@ -67,16 +68,22 @@ public final class RecentLog {
     return position.getIndex() >= floor;
   }
 
-  /** The next megabyte or so of records. */
+  /** The next megabyte or so of records, all of one format. */
   public Stretch after(Position start) {
     var records = RaftBatch.newBuilder();
     Position end = start;
     long bytes = 0;
     for (Entry entry : entries.tailMap(start.getIndex(), false).values()) {
-      if (bytes >= STRETCH_BYTES) {
+      RaftOperation next = entry.held().checked();
+      if (bytes >= STRETCH_BYTES
+          || (next.hasBatch()
+              && records.getRecordsCount() > 0
+              && records.getLogFormat() != next.getLogFormat())) {
         break;
       }
-      records.mergeFrom(entry.held().checked().getBatch());
+      if (next.hasBatch()) {
+        records.mergeFrom(next.getBatch()).setLogFormat(next.getLogFormat());
+      }
       bytes += entry.bytes();
       end = entry.position();
     }

@@ -13,7 +13,7 @@ public final class StateDigests {
   /** A member that is further behind than this is not compared until it has caught up. */
   private static final int SUMMARIES_KEPT = 4_096;
 
-  private final Replica replica;
+  private final LoggedState state;
 
   /** By the index at which each began to hold. */
   private final NavigableMap<Long, Long> summaries = new TreeMap<>();
@@ -23,8 +23,8 @@ public final class StateDigests {
   private StateDigest whole = StateDigest.getDefaultInstance();
   private long wholeBytes;
 
-  StateDigests(Replica replica) {
-    this.replica = replica;
+  StateDigests(LoggedState state) {
+    this.state = state;
   }
 
   /** Asks for a digest of the whole state as of an index. It is too late once that has passed. */
@@ -35,15 +35,15 @@ public final class StateDigests {
   /** Every entry up to this index has been applied, and none after it. */
   public void reached(long index) {
     if (wanted > whole.getIndex() && applied <= wanted && wanted <= index) {
-      Replica.Digest taken = replica.digest();
+      Replica.Digest taken = state.digest();
       wholeBytes = taken.bytes();
-      whole = digest(wanted, taken.value() + replica.summary());
+      whole = digest(wanted, taken.value() + state.summary());
     }
   }
 
   void applied(long index) {
     applied = index;
-    long summary = replica.summary();
+    long summary = state.summary();
     if (summaries.isEmpty() || summaries.lastEntry().getValue() != summary) {
       summaries.put(index, summary);
     }

@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftBatch;
 import org.deskfarm.format.wire.RaftEntry;
+import org.deskfarm.format.wire.RaftOperation;
 import org.deskfarm.format.wire.RaftSnapshotHead;
 import org.deskfarm.format.wire.Reigns;
 import org.deskfarm.format.wire.SeatCharter;
@@ -138,8 +139,11 @@ public record StoredSeat(
   }
 
   /** The coordinator's records since the snapshot, committed or not. */
-  public Stream<LogRecord> changes() {
-    return entries.stream().flatMap(entry -> recordsIn(entry.getOperation().getBatch()));
+  public Stream<RaftBatch> batches() {
+    return entries.stream()
+        .map(RaftEntry::getOperation)
+        .filter(RaftOperation::hasBatch)
+        .map(entry -> entry.getBatch().toBuilder().setLogFormat(entry.getLogFormat()).build());
   }
 
   /** The date of the last record, or 0 if there is none since the snapshot. */

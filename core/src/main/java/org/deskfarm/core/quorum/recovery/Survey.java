@@ -41,7 +41,6 @@ public record Survey(
     boolean allAnswered,
     List<Contact> desktops,
     List<String> silentHolders) {
-  private static final int OWN_LEVEL = Releases.own().getHighestFeatureLevel();
 
   /**
    * The newest state of the catalogue that a peer holds.
@@ -88,7 +87,7 @@ public record Survey(
         (name, held) -> {
           Contact peer = requireNonNull(contacts.get(name));
           seen.add(held.getSeen());
-          if (held.getMayHoldSeat()) {
+          if (held.getMayHoldSeat() && isOfThisRelease(held)) {
             desktops.add(peer);
           }
           if (held.hasLog()) {
@@ -168,7 +167,7 @@ public record Survey(
         sources.stream().filter(source -> commits.stream().allMatch(source::holds)).toList();
     return complete.stream()
         .filter(source -> complete.stream().allMatch(source::covers))
-        .max(Comparator.comparingInt(source -> founder(source).map(this::levelOf).orElse(0)));
+        .max(Comparator.comparing(source -> founder(source).isPresent()));
   }
 
   /** An empty catalogue, for when no other is left. It stands for a sealed copy. */
@@ -176,13 +175,6 @@ public record Survey(
     return desktops.stream()
         .findFirst()
         .map(desktop -> new Source(desktop, CopyHead.getDefaultInstance(), true));
-  }
-
-  /** The highest feature level that all who answered know. */
-  public int sharedLevel() {
-    return holdings.values().stream()
-        .mapToInt(held -> Math.max(1, held.getKnownLevel()))
-        .reduce(OWN_LEVEL, Math::min);
   }
 
   /** One source for each history that has changes of its own. */
@@ -237,8 +229,7 @@ public record Survey(
         source.sealed()
             ? source.head().getPosition().getIndex()
             : heldBy(source.peer().getName()).getSnapshotIndex();
-    // An older release tells of no snapshot, and would leave nothing out.
-    return fixed != 0 && fixed < index;
+    return fixed < index;
   }
 
   /** Whether it is a log that somebody has put in the place of the one that its peer wrote. */
@@ -252,15 +243,16 @@ public record Survey(
     if (!source.sealed()) {
       return holder;
     }
-    // A catalogue's feature level is no higher than the peer that holds it knows.
-    int needed = source.isBlank() ? OWN_LEVEL : Math.min(OWN_LEVEL, levelOf(source.peer()));
-    return Stream.concat(holder.stream(), desktops.stream())
-        .max(Comparator.comparingInt(this::levelOf))
-        .filter(desktop -> levelOf(desktop) >= needed);
+    return holder.or(() -> desktops.stream().findFirst());
   }
 
-  private int levelOf(Contact peer) {
-    return Math.max(1, heldBy(peer.getName()).getKnownLevel());
+  /** Those that answered, but can't begin an epoch that this release could work with. */
+  public List<String> ofOtherReleases() {
+    return holdings.keySet().stream().filter(peer -> !isOfThisRelease(heldBy(peer))).toList();
+  }
+
+  private static boolean isOfThisRelease(Holdings held) {
+    return held.getRelease().equals(Releases.own().getVersion());
   }
 
   private Holdings heldBy(String peer) {

@@ -84,7 +84,7 @@ final class Decisions {
         case EMPTY_TRASH -> respell(asked.getEmptyTrashBuilder());
         default -> {}
       }
-      return asked.setOwned(true);
+      return asked;
     } catch (Refused refused) {
       // The record stays in every seat's memory for a while, so it keeps only what names it.
       if (asked.hasCommitPut()) {

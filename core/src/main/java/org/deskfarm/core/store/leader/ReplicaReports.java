@@ -49,7 +49,6 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   final Repairer repairer;
   final Tagger tagger;
   final UnnamedRepairer unnamedRepairer;
-  private boolean atLevelTwo;
 
   ReplicaReports(
       Catalogue catalogue,
@@ -64,7 +63,6 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
     this.sessionManager = sessionManager;
     this.recorder = recorder;
     this.members = members;
-    atLevelTwo = catalogue.rules.atLeast(2);
     this.moreCopiesCount = moreCopiesCount;
     tagger = new Tagger(catalogue, sessionManager, members, recorder, this::suspect);
     repairer =
@@ -200,16 +198,6 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
             logIfChanged(name);
           }
         });
-  }
-
-  /** What was reconciled by the rules of a lower feature level is looked at again. */
-  void followLevel() {
-    if (!atLevelTwo && catalogue.rules.atLeast(2)) {
-      atLevelTwo = true;
-      members.everyReconciled().stream()
-          .filter(member -> member.session.disk().getTagsDigest() != 0)
-          .forEach(member -> reconciler(member).lookAgain());
-    }
   }
 
   private void suspect(long object) {

@@ -122,8 +122,6 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     if (request.hasUnnamed() || request.hasSalvage() || request.hasDiscardUnnamed()) {
       if (call.caller().role() != Identity.Role.ADMIN) {
         throw new Refused(FORBIDDEN, "only an administrator may do that");
-      } else if (!catalogue.rules.atLeast(2)) {
-        throw new Refused(INVALID, "that needs feature level 2; first upgrade every PC");
       }
     }
     replicaReports.tagger.beginEra();
@@ -176,7 +174,6 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     tickedAt = now;
     queries.retryHeld();
     replicaReports.deleteDiscarded();
-    replicaReports.followLevel();
     replicaReports.tagger.tick();
     if (!sessionManager.settled()) {
       return;
@@ -186,10 +183,8 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       absent(catalogue.peers.all().stream()).forEach(replicaReports.repairer.monitor::suspect);
     }
     placer.balance.tick(now);
-    if (catalogue.rules.atLeast(2)) {
-      // It goes first, or a long queue of extra copies would leave it no share of the links.
-      replicaReports.unnamedRepairer.tick();
-    }
+    // It goes first, or a long queue of extra copies would leave it no share of the links.
+    replicaReports.unnamedRepairer.tick();
     replicaReports.repairer.tick();
     unloggedMillis += passed;
     // Deferred work advances by one batch with each record of time.

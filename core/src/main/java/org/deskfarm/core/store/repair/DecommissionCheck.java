@@ -100,7 +100,7 @@ public final class DecommissionCheck {
     if (wanting == 0 && mayHaveUnlisted(peer)) {
       wanting = withFewerCopies(COPIES, handover);
     }
-    if (wanting == 0 && catalogue.rules.atLeast(2)) {
+    if (wanting == 0) {
       if (handover.tags == null) {
         handover.tags = new TagHandover(table, members, reader, peer);
       }

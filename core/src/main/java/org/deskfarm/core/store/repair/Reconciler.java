@@ -129,11 +129,9 @@ public final class Reconciler {
         member.strays.add(id);
       }
     }
-    if (catalogue.rules.atLeast(2)) {
-      excusedLeases.keySet().stream()
-          .filter(catalogue.leases::isNewlyForeign)
-          .forEach(change::addForeignLeases);
-    }
+    excusedLeases.keySet().stream()
+        .filter(catalogue.leases::isNewlyForeign)
+        .forEach(change::addForeignLeases);
     deleteUnlessDoubted(garbage);
     unseen
         .longStream()

@@ -26,7 +26,7 @@ public final class Regrouper {
 
   /** Looks for such groups, unless it is still busy with the last that it found. */
   public void look() {
-    if (catalogue.rules.atLeast(2) && due.isEmpty() && checking == 0 && sound.isEmpty()) {
+    if (due.isEmpty() && checking == 0 && sound.isEmpty()) {
       due.addAll(catalogue.holdings.groups.dueForPlanning());
     }
   }

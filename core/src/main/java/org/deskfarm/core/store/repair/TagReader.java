@@ -47,14 +47,12 @@ public final class TagReader {
   /**
    * For objects that no name refers to. Seats that were put back to a backup go on to close leases
    * under which files had been committed, so a tag of a lost history outweighs a closed lease. Such
-   * objects are logged as doubted, and {@code own} is given the others, if the holder answers. A
-   * catalogue from before the office had tags must first rise to their feature level.
+   * objects are logged as doubted, and {@code own} is given the others, if the holder answers.
    */
   public void screen(Member holder, LongList objects, Consumer<LongList> own, Runnable doubted) {
-    boolean levelLags = !catalogue.rules.atLeast(2) && holder.session.disk().getTagsDigest() != 0;
-    if (objects.isEmpty() || levelLags) {
+    if (objects.isEmpty()) {
       return;
-    } else if (!catalogue.rules.atLeast(2) || !holder.session.disk().hasTagsDigest()) {
+    } else if (!holder.session.disk().hasTagsDigest()) {
       own.accept(objects);
       return;
     }

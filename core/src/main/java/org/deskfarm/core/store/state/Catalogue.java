@@ -7,15 +7,12 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.ClockFact;
@@ -33,20 +30,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated half of the store: peers, objects and their holders, names, puts and trash. */
 public final class Catalogue implements JobStorage {
-  public final Rules rules = new Rules();
   public final StoreClock clock = new StoreClock();
   public final Leases leases = new Leases();
   public final Peers peers = new Peers(clock);
   public final AvailabilityHistory habits = new AvailabilityHistory(clock, peers);
   public final ObjectTable objects = new ObjectTable(peers);
-  public final ObjectLifecycle holdings = new ObjectLifecycle(objects, peers, leases, rules);
+  public final ObjectLifecycle holdings = new ObjectLifecycle(objects, peers, leases);
   private final FrozenInputs inputs = new FrozenInputs(holdings);
-  private final Trash trash = new Trash(rules, clock, holdings, inputs);
-  public final Namespace names = new Namespace(rules, clock, trash);
+  private final Trash trash = new Trash(clock, holdings, inputs);
+  public final Namespace names = new Namespace(clock, trash);
   private final Outputs outputs = new Outputs(clock, objects, holdings, names);
   private final KeptStates states = new KeptStates(clock, objects, holdings, names);
   private final CodeShelf code = new CodeShelf(clock, objects, holdings);
-  public final Puts puts = new Puts(rules, clock, leases, objects, holdings, names, code);
+  public final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
 
   private LongSupplier footprintBesides = () -> 0;
 
@@ -106,8 +102,7 @@ public final class Catalogue implements JobStorage {
 
   /** Changes whenever an object or a copy comes or goes. */
   public long summary() {
-    // Earlier releases leave the ids out, and their summaries are compared with this one.
-    long ids = rules.atLeast(2) ? objects.totalDigest() : 0;
+    long ids = objects.totalDigest();
     return ObjectIds.hash(objects.dataBytes()) + 31 * objects.storedBytes() + objects.count() + ids;
   }
 
@@ -175,15 +170,15 @@ public final class Catalogue implements JobStorage {
       case BEGIN_PUT -> reply.getStoreBuilder().setPutBegun(puts.begin(record.getBeginPut(), user));
       case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
       case COMMIT_PUT -> {
-        long number = puts.commit(record.getCommitPut(), user, record.getOwned());
+        long number = puts.commit(record.getCommitPut(), user);
         if (number != 0) {
           reply.getStoreBuilder().setCommitted(number);
         }
       }
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
-      case MOVE -> names.move(record.getMove(), user, record.getOwned());
+      case MOVE -> names.move(record.getMove(), user);
       case REMOVE -> names.remove(record.getRemove(), user);
-      case RESTORE -> names.restore(record.getRestore(), user, record.getOwned());
+      case RESTORE -> names.restore(record.getRestore(), user);
       case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash().getPath(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
       case DISCARD_UNNAMED -> {
@@ -208,11 +203,6 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public Rules rules() {
-    return rules;
-  }
-
-  @Override
   public KeptStates states() {
     return states;
   }
@@ -228,16 +218,8 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public FileList legacyInput(List<String> paths) {
-    var named = new TreeMap<String, Inode>();
-    paths.stream().map(Paths::tidy).forEach(path -> named.put(path, names.get(path)));
-    return TreeWalk.files(named, (_, name) -> !name.startsWith("_") && !name.startsWith("."));
-  }
-
-  @Override
   public void freezeInput(long job, FileList files) {
-    // Protocol 1, whose reservations name no job, pinned all at once.
-    inputs.freeze(job, files, names.reservations.anyOf(job));
+    inputs.freeze(job, files);
   }
 
   @Override
@@ -253,11 +235,6 @@ public final class Catalogue implements JobStorage {
   @Override
   public void releaseInput(long job) {
     inputs.release(job);
-  }
-
-  @Override
-  public void adoptInputs(Map<Long, List<NamedFile>> byJob) {
-    inputs.adopt(byJob, names.files().toList());
   }
 
   @Override
@@ -283,11 +260,6 @@ public final class Catalogue implements JobStorage {
   @Override
   public void release(long object) {
     holdings.release(object);
-  }
-
-  @Override
-  public String reserve(String path, Identity user, boolean replace) {
-    return outputs.reserveAnything(Paths.tidy(path), user, replace);
   }
 
   @Override
@@ -381,7 +353,7 @@ public final class Catalogue implements JobStorage {
   }
 
   private void beginEra(long mark) {
-    // A recovery at feature level 1 could not hold the trash.
+    // A recovery before 0.3.0 could not hold the trash.
     if (!holdings.eras.anyBegun() && leases.anyUndecided()) {
       trash.hold();
     }
@@ -395,10 +367,7 @@ public final class Catalogue implements JobStorage {
     }
     boolean tooFew = peers.members() < RedundancyPolicy.FEWEST_PEERS_FOR_PARITY;
     // The record may have been logged before a drain was applied.
-    peers.join(
-        known != null && rules.atLeast(2)
-            ? info.toBuilder().setDraining(!known.stays()).build()
-            : info);
+    peers.join(known != null ? info.toBuilder().setDraining(!known.stays()).build() : info);
     if (tooFew && peers.members() == RedundancyPolicy.FEWEST_PEERS_FOR_PARITY) {
       holdings.groups.groupLoneChunks();
     }
@@ -418,7 +387,7 @@ public final class Catalogue implements JobStorage {
     code.expire();
     puts.expire();
     Set<Long> read = Set.copyOf(passed.getSoundGroupsList());
-    Predicate<ParityGroup> sound = group -> !rules.atLeast(2) || read.contains(group.key());
+    Predicate<ParityGroup> sound = group -> read.contains(group.key());
     holdings.groups.regroup(sound);
     holdings.groups.widen(sound);
   }

@@ -2,16 +2,12 @@ package org.deskfarm.core.store.state;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.InputFact;
 import org.deskfarm.format.wire.JobInputFact;
-import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.StoreFact;
 
 /**
@@ -30,16 +26,8 @@ final class FrozenInputs {
   /** A submit or a commit has much else to do. */
   private static final int FIRST_STEP_CHUNKS = 20_000;
 
-  /** Where a file starts, which no other file does. */
-  private record Start(long object, int bodyStart) {
-    Start(Chunk first) {
-      this(first.getObject().getId(), first.getBodyStart());
-    }
-  }
-
   private static final class Input {
     final FileList files;
-    final boolean inSteps;
     final long footprint;
 
     /** How many of the files, the first, this job keeps. */
@@ -52,9 +40,8 @@ final class FrozenInputs {
 
     boolean ended;
 
-    Input(FileList files, boolean inSteps) {
+    Input(FileList files) {
       this.files = files;
-      this.inSteps = inSteps;
       footprint = Footprint.ofJob(files);
     }
   }
@@ -74,16 +61,16 @@ final class FrozenInputs {
     return byJob.values().stream().mapToLong(input -> input.footprint).sum();
   }
 
-  void freeze(long job, FileList files, boolean inSteps) {
-    var input = new Input(files, inSteps);
+  void freeze(long job, FileList files) {
+    var input = new Input(files);
     byJob.put(job, input);
-    advance(job, input, inSteps ? FIRST_STEP_CHUNKS : Long.MAX_VALUE);
+    advance(job, input, FIRST_STEP_CHUNKS);
   }
 
   void release(long job) {
     Input input = requireNonNull(byJob.get(job));
     input.ended = true;
-    advance(job, input, input.inSteps ? FIRST_STEP_CHUNKS : Long.MAX_VALUE);
+    advance(job, input, FIRST_STEP_CHUNKS);
   }
 
   void setIdle(long job, boolean idle) {
@@ -151,36 +138,6 @@ final class FrozenInputs {
     return file.packed().chunkCount();
   }
 
-  /**
-   * Takes over from a snapshot of version 1, in which each job has a copy of every manifest and a
-   * pin of its own on every object.
-   *
-   * @param stored the files in the tree and the trash
-   */
-  void adopt(Map<Long, List<NamedFile>> copies, List<Inode> stored) {
-    Map<Start, Inode> nodes = new HashMap<>();
-    stored.stream()
-        .filter(node -> node.packed().chunkCount() > 0)
-        .forEach(node -> nodes.put(new Start(node.packed().chunk(0)), node));
-    copies.forEach(
-        (job, named) -> {
-          var files = new FileList.Builder();
-          for (NamedFile file : named) {
-            if (file.getManifest().getChunksCount() > 0) {
-              Inode node =
-                  nodes.computeIfAbsent(
-                      new Start(file.getManifest().getChunks(0)),
-                      _ -> Inode.file(Inode.SHARED, 0, file.getManifest()));
-              files.add(Paths.parent(file.getPath()), Paths.name(file.getPath()), node);
-            }
-          }
-          freeze(job, files.build(), false);
-          named.stream()
-              .flatMap(file -> file.getManifest().getChunksList().stream())
-              .forEach(chunk -> holdings.unpin(chunk.getObject().getId()));
-        });
-  }
-
   /** Follows the tree and the trash, and names their files by number. */
   void save(Snapshot.Writer out) {
     byJob.forEach(
@@ -194,11 +151,7 @@ final class FrozenInputs {
           var head = JobInputFact.newBuilder().setJob(job).setPinned(input.pinned);
           out.add(
               StoreFact.newBuilder()
-                  .setJobInput(
-                      head.setIdle(input.idle)
-                          .setHeld(input.held)
-                          .setInSteps(input.inSteps)
-                          .setEnded(input.ended)));
+                  .setJobInput(head.setIdle(input.idle).setHeld(input.held).setEnded(input.ended)));
           for (int run = 0; run < files.runs(); run++) {
             for (int from = files.start(run); from < files.start(run + 1); from += FILES_PER_FACT) {
               int to = Math.min(files.start(run + 1), from + FILES_PER_FACT);
@@ -224,7 +177,7 @@ final class FrozenInputs {
           files.add(fact.getFolder(), fact.getNamesOrDefault(i, in.name(number)), in.file(number));
         }
       }
-      var input = new Input(files.build(), head.getInSteps());
+      var input = new Input(files.build());
       input.ended = head.getEnded();
       input.idle = head.getIdle();
       input.held = head.getHeld();

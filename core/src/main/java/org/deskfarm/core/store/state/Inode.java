@@ -39,7 +39,7 @@ public final class Inode {
 
   /**
    * Of a file, the number that {@link Eras} gave its commit. Of a folder, its {@link #folderId} if
-   * it has ever been moved or removed. Otherwise 0, as it always is before feature level 2.
+   * it has ever been moved or removed. Otherwise 0, as it always is before release 0.3.0.
    */
   public long birth;
 

@@ -3,10 +3,8 @@ package org.deskfarm.core.store.state;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.Map;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
@@ -20,18 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Refused} has changed nothing.
  */
 public interface JobStorage {
-  Rules rules();
 
   /** For the leader: the files that these names and patterns mean now. Changes nothing. */
   Selection.Input select(List<String> typed);
 
   /** The files that the leader chose, or null unless each still has its path. */
   @Nullable FileList find(ChosenFiles chosen);
-
-  /**
-   * The files at and under these paths by the rules of protocol 1, for the records that it logged.
-   */
-  FileList legacyInput(List<String> paths);
 
   /** For the leader: whether a name or pattern still has this {@link OpenedVersion}. */
   boolean stillOpensAs(String typed, long version);
@@ -57,9 +49,6 @@ public interface JobStorage {
 
   void releaseInput(long job);
 
-  /** Takes over the jobs' own copies of their inputs, from a snapshot of version 1. */
-  void adoptInputs(Map<Long, List<NamedFile>> byJob);
-
   /** The manifest of a file of job code. */
   Manifest code(String path);
 
@@ -82,11 +71,6 @@ public interface JobStorage {
 
   /** Keeps everyone else from creating this name, or any above or below it. */
   void reserve(Reservation reservation, Identity user);
-
-  /**
-   * Reserves by the rules of protocol 1, which let a job replace anything; returns the tidy path.
-   */
-  String reserve(String path, Identity user, boolean replace);
 
   /** Whether this job's output is at this path, with the files that the job gave it. */
   boolean holdsOutput(String path, long job);

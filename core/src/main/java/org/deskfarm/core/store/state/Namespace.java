@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.Match;
@@ -26,15 +25,13 @@ import org.jspecify.annotations.Nullable;
 public final class Namespace {
   private static final String LONGEST_PART = "part-0000000.csv";
 
-  private final Rules rules;
   private final StoreClock clock;
   public final Trash trash;
   final Reservations reservations = new Reservations();
   private Inode root = Inode.folder(Inode.SHARED, 0);
   private Namings namings = new Namings(null);
 
-  Namespace(Rules rules, StoreClock clock, Trash trash) {
-    this.rules = rules;
+  Namespace(StoreClock clock, Trash trash) {
     this.clock = clock;
     this.trash = trash;
   }
@@ -77,7 +74,7 @@ public final class Namespace {
       if (node != null && !node.owner.equals(Inode.SHARED)) {
         return node.owner;
       }
-      if (node == null && rules.atLeast(2)) {
+      if (node == null) {
         var claim = claims(at).findFirst();
         if (claim.isPresent()) {
           return claim.get().getOwner();
@@ -117,12 +114,12 @@ public final class Namespace {
     if (find(path) != null) {
       trash.add(path, detach(path), output);
     }
-    Naming naming = rules.atLeast(2) ? namings.give(clock.date) : null;
+    Naming naming = namings.give(clock.date);
     root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
   }
 
   Inode detach(String path) {
-    if (rules.atLeast(2) && get(path).isFolder()) {
+    if (get(path).isFolder()) {
       get(path).birth = folderId(path);
     }
     namings.takeAway();
@@ -137,9 +134,7 @@ public final class Namespace {
 
   /** Refuses a job's output whose parts would be past the limits of a path. */
   void checkRoomForParts(String output) {
-    if (rules.atLeast(2)) {
-      Paths.tidy(Paths.join(output, LONGEST_PART));
-    }
+    Paths.tidy(Paths.join(output, LONGEST_PART));
   }
 
   /** Gives up what has this name, if anything has, with no stay in the trash. */
@@ -155,7 +150,7 @@ public final class Namespace {
     trash.rewriteStates(change);
   }
 
-  void move(Move move, Identity user, boolean owned) {
+  void move(Move move, Identity user) {
     String from = Paths.tidy(move.getFrom());
     String typed = Paths.tidy(move.getTo());
     Inode node = removable(from, user);
@@ -163,9 +158,9 @@ public final class Namespace {
     if (node.isFolder() && to.startsWith(Paths.prefix(from))) {
       throw new Refused(INVALID, from + " can't be moved into itself");
     }
-    String parentOwner = parentOwner(to, node, user, owned);
+    String parentOwner = parentOwner(to, node, user);
     checkFits(to, node, user, parentOwner);
-    attach(to, renamed(detach(from), owned), parentOwner, false);
+    attach(to, renamed(detach(from)), parentOwner, false);
   }
 
   /** Removes all that was matched, or nothing. */
@@ -197,7 +192,7 @@ public final class Namespace {
         });
   }
 
-  void restore(Restore restore, Identity user, boolean owned) {
+  void restore(Restore restore, Identity user) {
     String path = Paths.tidy(restore.getPath());
     String typed = restore.getTo().isEmpty() ? path : Paths.tidy(restore.getTo());
     var versions = trashedBy(user, path).stream().filter(item -> item.path().equals(path)).toList();
@@ -206,17 +201,17 @@ public final class Namespace {
     }
     Trash.Item item = versions.getLast();
     String to = restore.getToFolder() ? inFolder(typed, path, item.node()) : typed;
-    String parentOwner = parentOwner(to, item.node(), user, owned);
+    String parentOwner = parentOwner(to, item.node(), user);
     checkFits(to, item.node(), user, parentOwner);
     trash.take(item);
-    Inode node = to.equals(path) ? item.node() : renamed(item.node(), owned);
+    Inode node = to.equals(path) ? item.node() : renamed(item.node());
     attach(to, node, parentOwner, false);
   }
 
   void emptyTrash(String typed, Identity user) {
     String path = Paths.tidy(typed);
     List<Trash.Item> items = trashedBy(user, path);
-    if (items.isEmpty() && !path.equals(Paths.ROOT) && rules.atLeast(2)) {
+    if (items.isEmpty() && !path.equals(Paths.ROOT)) {
       throw new Refused(
           NOT_FOUND, "the trash holds nothing of yours from " + path + hintFor(path, user));
     }
@@ -261,17 +256,17 @@ public final class Namespace {
     return node.isFolder() && find(folder) == null ? folder : Paths.join(folder, Paths.name(from));
   }
 
-  /** The folders of one put share a date, so one could pass for another. Protocol 1 let it. */
-  private Inode renamed(Inode node, boolean owned) {
-    if (owned && node.isFolder()) {
+  /** The folders of one put share a date, so one could pass for another. */
+  private Inode renamed(Inode node) {
+    if (node.isFolder()) {
       node.createdMillis = clock.date;
     }
     return node;
   }
 
-  private String parentOwner(String path, Inode node, Identity user, boolean owned) {
+  private String parentOwner(String path, Inode node, Identity user) {
     String owner = node.owner.equals(Inode.SHARED) ? user.name() : node.owner;
-    return owned ? ownerAt(path, owner) : Inode.SHARED;
+    return ownerAt(path, owner);
   }
 
   /** Checks all that could stand in a name's way, except for what is at the name itself. */
@@ -288,7 +283,7 @@ public final class Namespace {
       if (parent != null && !parent.changeableBy(user)) {
         throw foreign(Paths.parent(at));
       }
-      if (parent == null && rules.atLeast(2)) {
+      if (parent == null) {
         checkUnclaimed(Paths.parent(at), user, parentOwner);
       }
     }

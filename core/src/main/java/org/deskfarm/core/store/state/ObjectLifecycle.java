@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
@@ -32,7 +31,6 @@ public final class ObjectLifecycle {
   private final ObjectTable table;
   private final Peers peers;
   private final Leases leases;
-  private final Rules rules;
   public final ParityGroups groups;
   public final DeferredWork deferred;
   public final Eras eras = new Eras();
@@ -40,12 +38,11 @@ public final class ObjectLifecycle {
   private long repairBytes;
   private @Nullable Watcher watcher;
 
-  ObjectLifecycle(ObjectTable table, Peers peers, Leases leases, Rules rules) {
-    this.rules = rules;
+  ObjectLifecycle(ObjectTable table, Peers peers, Leases leases) {
     this.leases = leases;
     this.table = table;
     this.peers = peers;
-    groups = new ParityGroups(table, peers, leases, rules, this::changed, this::discard);
+    groups = new ParityGroups(table, peers, leases, this::changed, this::discard);
     deferred = new DeferredWork(table, groups, this::release);
   }
 
@@ -70,16 +67,10 @@ public final class ObjectLifecycle {
     changed(object.getId());
   }
 
-  /** Takes chunks as committed. Records of protocol 1 planned all their parity at once. */
-  void protect(LongList chunks, ObjectPurpose kind, boolean legacy) {
-    if (rules.atLeast(2)) {
-      chunks.forEach(leases::adopt);
-    }
-    if (legacy) {
-      groups.protect(chunks, kind);
-    } else {
-      deferred.protect(chunks, kind);
-    }
+  /** Takes chunks as committed. */
+  void protect(LongList chunks, ObjectPurpose kind) {
+    chunks.forEach(leases::adopt);
+    deferred.protect(chunks, kind);
   }
 
   /**
@@ -96,7 +87,7 @@ public final class ObjectLifecycle {
       }
     }
     for (long id : ids) {
-      if (id != 0 && table.kind(id) != ObjectPurpose.UNCOMMITTED && rules.atLeast(2)) {
+      if (id != 0 && table.kind(id) != ObjectPurpose.UNCOMMITTED) {
         leases.adopt(id);
       }
     }
@@ -150,8 +141,8 @@ public final class ObjectLifecycle {
   }
 
   /**
-   * The tag of a file from before feature level 2 has no number, by which to tell that this history
-   * had the file. So its objects are remembered, or an absent holder's copy could pass for lost.
+   * The tag of a file from before 0.3.0 has no number, by which to tell that this history had the
+   * file. So its objects are remembered, or an absent holder's copy could pass for lost.
    */
   void release(Inode file) {
     if (file.birth == 0 && !file.isKeptState() && eras.anyBegun()) {
@@ -177,7 +168,7 @@ public final class ObjectLifecycle {
       if (table.heldBy(id, peer)) {
         table.setDamaged(id, true);
         lose(id, peer);
-        if (change.getFailedSeal() && rules.atLeast(2)) {
+        if (change.getFailedSeal()) {
           groups.doubtParityOf(id);
         }
       }
@@ -263,7 +254,7 @@ public final class ObjectLifecycle {
 
   /** Or holders that are being drained could leave no place for the copies that they wait for. */
   private Optional<PeerRecord> displacedBy(PeerRecord peer, long id) {
-    return rules.atLeast(2) && peer.stays()
+    return peer.stays()
         ? table.holders(id).stream().filter(holder -> !holder.stays()).findFirst()
         : Optional.empty();
   }

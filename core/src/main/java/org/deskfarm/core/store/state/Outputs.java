@@ -57,14 +57,9 @@ final class Outputs {
     names.reservations.add(planned);
   }
 
-  String reserveAnything(String path, Identity user, boolean replace) {
-    checkWritable(path, user, replace);
-    names.reservations.add(Reservation.newBuilder().setPath(path).build());
-    return path;
-  }
-
   void publish(String path, String submitter, List<NamedFile> files) {
     Reservation reservation = names.reservations.remove(path);
+    // Release 0.1.0 noted only the path.
     boolean legacy = reservation.getJob() == 0;
     String owner = legacy ? submitter : reservation.getOwner();
     Inode folder = Inode.folder(owner, clock.date);
@@ -76,7 +71,7 @@ final class Outputs {
     }
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
     chunks.forEach(holdings::hold);
-    holdings.protect(chunks, ObjectPurpose.OUTPUT, legacy);
+    holdings.protect(chunks, ObjectPurpose.OUTPUT);
     long number = holdings.eras.countCommit(folder.files());
     holdings.untagged.add(number, reservation.getJob(), path, folder);
     names.attach(path, folder, legacy ? Inode.SHARED : owner, true);

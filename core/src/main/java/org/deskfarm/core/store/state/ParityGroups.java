@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.GroupFact;
@@ -28,7 +27,6 @@ public final class ParityGroups {
   private final ObjectTable table;
   private final Peers peers;
   private final Leases leases;
-  private final Rules rules;
   private final LongConsumer changed;
   private final LongConsumer discard;
   private final NavigableMap<Long, ParityGroup> groups = new TreeMap<>();
@@ -43,16 +41,10 @@ public final class ParityGroups {
   private final NavigableMap<Long, ParityGroup> narrow = new TreeMap<>();
 
   ParityGroups(
-      ObjectTable table,
-      Peers peers,
-      Leases leases,
-      Rules rules,
-      LongConsumer changed,
-      LongConsumer discard) {
+      ObjectTable table, Peers peers, Leases leases, LongConsumer changed, LongConsumer discard) {
     this.table = table;
     this.peers = peers;
     this.leases = leases;
-    this.rules = rules;
     this.changed = changed;
     this.discard = discard;
   }
@@ -178,7 +170,7 @@ public final class ParityGroups {
     leases.close(lease);
     var planned = new ArrayList<ParityGroup>();
     List<LongList> split = Grouping.split(table, chunks, width);
-    long next = rules.atLeast(2) ? Grouping.startOfParity(lease, split) : ObjectIds.first(lease);
+    long next = Grouping.startOfParity(lease, split);
     for (LongList data : split) {
       var sizes = data.longStream().map(table::size).summaryStatistics();
       long paritySize = ObjectWriter.paritySize(sizes.getMax());

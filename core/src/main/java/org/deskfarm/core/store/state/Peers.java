@@ -142,9 +142,8 @@ public final class Peers {
     }
   }
 
-  /** 0.1.0 had no feature level, and its records must replay to what its snapshots hold. */
   private void see(PeerRecord peer) {
-    if (!peer.away && peer.info.getRelease().getHighestFeatureLevel() > 0) {
+    if (!peer.away) {
       peer.seenMillis = clock.date;
     }
   }

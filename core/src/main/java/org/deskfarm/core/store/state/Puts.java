@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
@@ -47,7 +46,6 @@ public final class Puts {
 
   private static final int CHUNKS_PER_PAGE = 10_000;
 
-  private final Rules rules;
   private final StoreClock clock;
   private final Leases leases;
   private final ObjectTable table;
@@ -57,14 +55,12 @@ public final class Puts {
   private final NavigableMap<Integer, Put> byLease = new TreeMap<>();
 
   Puts(
-      Rules rules,
       StoreClock clock,
       Leases leases,
       ObjectTable table,
       ObjectLifecycle holdings,
       Namespace names,
       CodeShelf code) {
-    this.rules = rules;
     this.clock = clock;
     this.leases = leases;
     this.table = table;
@@ -96,13 +92,12 @@ public final class Puts {
         drop(put, chunk);
       }
     }
-    boolean inPages = rules.atLeast(2) && put.chunks.size() > MOST_CHUNKS_IN_ANSWER;
+    boolean inPages = put.chunks.size() > MOST_CHUNKS_IN_ANSWER;
     return PutBegun.newBuilder()
         .setLease(put.lease)
         .setKey(put.request.getKey())
         .addAllArrived(inPages ? List.of() : put.chunks)
         .setArrivedInPages(inPages)
-        .setTakesParts(rules.atLeast(2))
         .build();
   }
 
@@ -145,7 +140,7 @@ public final class Puts {
   }
 
   /** Returns the number of the commit, or 0 if it has none. */
-  long commit(CommitPut request, Identity user, boolean owned) {
+  long commit(CommitPut request, Identity user) {
     Put put = live(request.getLease(), user);
     if (request.getEarlierParts() != put.parts.size()) {
       throw new Refused(INVALID, "the names of the put of " + put.path() + " came out of turn");
@@ -157,12 +152,12 @@ public final class Puts {
     }
     var whole = CommitPut.newBuilder();
     put.partsOf(request).forEach(part -> whole.clearReading().mergeFrom(part));
-    return commit(put, whole.build(), user, owned);
+    return commit(put, whole.build(), user);
   }
 
-  private long commit(Put put, CommitPut request, Identity user, boolean owned) {
+  private long commit(Put put, CommitPut request, Identity user) {
     checkVacant(put.request, user);
-    String owner = owned ? names.ownerAt(put.path(), put.owner) : put.owner;
+    String owner = names.ownerAt(put.path(), put.owner);
     Inode node = put.assemble(request, owner, clock.date);
     Inode old = names.find(put.path());
     if (old != null && old.isFolder() != node.isFolder()) {
@@ -193,8 +188,8 @@ public final class Puts {
     if (put.request.getCode()) {
       code.add(put.path(), node.manifest());
     } else {
-      names.attach(put.path(), node, owned ? owner : Inode.SHARED, false);
-      holdings.protect(ids, ObjectPurpose.PUT, !owned);
+      names.attach(put.path(), node, owner, false);
+      holdings.protect(ids, ObjectPurpose.PUT);
       number = holdings.eras.countCommit(node.files());
       holdings.untagged.add(number, 0, put.path(), node);
     }

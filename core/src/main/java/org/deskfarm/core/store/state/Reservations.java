@@ -27,10 +27,6 @@ final class Reservations {
     return byPath.getOrDefault(path, Reservation.getDefaultInstance()).getJob();
   }
 
-  boolean anyOf(long job) {
-    return byPath.values().stream().anyMatch(each -> each.getJob() == job);
-  }
-
   Stream<Reservation> below(String folder) {
     String prefix = Paths.prefix(folder);
     return byPath.subMap(prefix, prefix + Character.MAX_VALUE).values().stream();
@@ -54,9 +50,6 @@ final class Reservations {
   }
 
   void load(Snapshot.Reader in) {
-    while (in.at(StoreFact.KindCase.RESERVED)) {
-      add(Reservation.newBuilder().setPath(in.next().getReserved()).build());
-    }
     while (in.at(StoreFact.KindCase.RESERVATION)) {
       add(in.next().getReservation());
     }

@@ -70,8 +70,8 @@ public final class Salvages {
       catalogue.holdings.apply(found.addAllGained(held.getObjectsList()).build());
     }
     catalogue.puts.forgetThoseWith(new LongOpenHashSet(puts));
-    catalogue.holdings.protect(puts, ObjectPurpose.PUT, false);
-    catalogue.holdings.protect(outputs, ObjectPurpose.OUTPUT, false);
+    catalogue.holdings.protect(puts, ObjectPurpose.PUT);
+    catalogue.holdings.protect(outputs, ObjectPurpose.OUTPUT);
     salvage.getFoundList().forEach(folders::name);
   }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.deskfarm.core.quorum.log.Rules;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.TrashFact;
@@ -27,7 +26,6 @@ public final class Trash {
 
   public record Item(String path, Inode node, long expires, boolean replaced) {}
 
-  private final Rules rules;
   private final StoreClock clock;
   private final ObjectLifecycle holdings;
   private final FrozenInputs inputs;
@@ -43,8 +41,7 @@ public final class Trash {
   private long changes;
   private long rewrites;
 
-  Trash(Rules rules, StoreClock clock, ObjectLifecycle holdings, FrozenInputs inputs) {
-    this.rules = rules;
+  Trash(StoreClock clock, ObjectLifecycle holdings, FrozenInputs inputs) {
     this.clock = clock;
     this.holdings = holdings;
     this.inputs = inputs;
@@ -56,7 +53,7 @@ public final class Trash {
       var versions =
           items.stream()
               .filter(item -> item.replaced && item.path.equals(path))
-              .filter(item -> item.node.owner.equals(node.owner) || !rules.atLeast(2))
+              .filter(item -> item.node.owner.equals(node.owner))
               .toList();
       if (versions.size() > REPLACED_VERSIONS) {
         purge(versions.getFirst());
@@ -115,7 +112,7 @@ public final class Trash {
   /** Has the listener hear once of all that these steps destroy, since hearing is slow. */
   <T> void inOneSweep(List<T> things, Consumer<T> step) {
     List<Inode> gone = new ArrayList<>();
-    swept = rules.atLeast(2) ? gone : null;
+    swept = gone;
     things.forEach(step);
     swept = null;
     destroyed.accept(gone);
@@ -142,7 +139,7 @@ public final class Trash {
 
   /** A lost history may have restored any of this, so only a user may discard it. */
   void hold() {
-    if (rules.atLeast(2) && items.stream().anyMatch(item -> item.expires != HELD)) {
+    if (items.stream().anyMatch(item -> item.expires != HELD)) {
       renew(item -> new Item(item.path, item.node, HELD, false));
     }
   }

@@ -106,7 +106,7 @@ final class TagRings {
     return carried.computeIfAbsent(commit, _ -> new ArrayDeque<>(1));
   }
 
-  /** Commits from before feature level 2 have no number, but each has its own key or date. */
+  /** Commits from before release 0.3.0 have no number, but each has its own key or date. */
   private static long commitOf(Inode file) {
     long commit = ObjectIds.hash(file.birth) + file.createdMillis;
     for (byte part : file.packed().head().getKey().toByteArray()) {

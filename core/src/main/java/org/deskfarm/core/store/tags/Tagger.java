@@ -17,7 +17,6 @@ import org.deskfarm.format.wire.TagEvent;
  * TagSweep} sees to all others.
  */
 public final class Tagger {
-  private final Catalogue catalogue;
   private final SessionManager sessionManager;
   private final Recorder recorder;
   private final TagCourier courier;
@@ -34,7 +33,6 @@ public final class Tagger {
       Members members,
       Recorder recorder,
       LongConsumer repair) {
-    this.catalogue = catalogue;
     this.sessionManager = sessionManager;
     this.recorder = recorder;
     courier = new TagCourier(catalogue, recorder);
@@ -84,14 +82,13 @@ public final class Tagger {
     reader.tick();
     beginEra();
     confirmations.tick();
-    if (catalogue.rules.atLeast(2) && sessionManager.settled()) {
+    if (sessionManager.settled()) {
       sweep.tick();
     }
   }
 
   private boolean anyoneKeepsTags() {
-    return catalogue.rules.atLeast(2)
-        && (sessionManager.present().isEmpty()
-            || sessionManager.present().stream().anyMatch(peer -> peer.disk().hasTagsDigest()));
+    return (sessionManager.present().isEmpty()
+        || sessionManager.present().stream().anyMatch(peer -> peer.disk().hasTagsDigest()));
   }
 }

@@ -59,9 +59,6 @@ public final class UnnamedObjects {
    * may have every copy of a file that nothing else shows.
    */
   public void requireSpare(List<String> leaving, int copies) {
-    if (!catalogue.rules.atLeast(2)) {
-      return;
-    }
     List<Member> others = new ArrayList<>(members.everyReconciled());
     List<Member> present = others.stream().filter(peer -> leaving.contains(peer.name())).toList();
     others.removeIf(peer -> leaving.contains(peer.name()) || !peer.peer.stays());

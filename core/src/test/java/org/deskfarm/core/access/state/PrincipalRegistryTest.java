@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
-import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessRequest;
@@ -16,7 +15,6 @@ import org.deskfarm.format.wire.Enrol;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Invite;
 import org.deskfarm.format.wire.Issuer;
-import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Revoke;
 import org.deskfarm.format.wire.RevokePeers;
 import org.junit.jupiter.api.BeforeEach;
@@ -202,13 +200,6 @@ class PrincipalRegistryTest {
     assertThatThrownBy(() -> apply(AccessRequest.newBuilder().setRevokePeers(both), "admin", NOW))
         .hasMessageContaining("no peer named typo");
     assertThat(register.revocations()).isEmpty();
-  }
-
-  @Test
-  void aReleaseWithAnotherProtocolIsRefusedByName() {
-    Releases.check(Releases.own().toBuilder().setVersion("9.9").build());
-    Release other = Release.newBuilder().setVersion("9.9").setProtocol(9).build();
-    assertThatThrownBy(() -> Releases.check(other)).hasMessageContaining("deskfarm 9.9");
   }
 
   private String invite(int uses, boolean seats) {

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +13,12 @@ import java.util.stream.IntStream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.OnAJobLog;
-import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.CoordinatorImage;
-import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
-import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Move;
-import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.StoreRecord;
@@ -270,54 +263,6 @@ class AdmissionTest extends OnAJobLog {
     assertThatThrownBy(() -> put(BOB, "/risk/mine", 0)).hasMessage("/risk belongs to ann");
     submit(ANN, job);
     remove("/claims");
-  }
-
-  @Test
-  void aSubmitOfProtocolOneGivesTheJobThatItGaveThen() {
-    put(ANN, "/in/a", 40);
-    put(ANN, "/in/Thumbs.db", 1);
-    SubmitJob.Builder job = job("/in", "/in").setReplace(true).setIndependentKeys(true);
-    long id = apply(ANN, Submission.newBuilder().setJob(job).setSlots(4));
-    JobStatus status = jobs.history(id).status();
-    assertThat(status.getInputFiles()).isEqualTo(2);
-    assertThat(status.getReducers()).isEqualTo(2);
-    assertThat(input(id).sliceBytes()).isEqualTo(10_250_000);
-  }
-
-  @Test
-  void aSnapshotWithCopiedInputsLoadsAsItsLogWouldReplay() {
-    put(ANN, "/in/a", 3);
-    put(ANN, "/in/b", 2);
-    List<ByteString> beforeJobs = catalogue.snapshot();
-    for (String output : List.of("/x", "/y")) {
-      apply(ANN, Submission.newBuilder().setJob(job("/in", output)).setSlots(4));
-    }
-    List<NamedFile> copies = new ArrayList<>();
-    for (int file = 0; file < 2; file++) {
-      var packed = input(1).files().manifest(file);
-      Manifest.Builder manifest = packed.head().addAllChunks(packed.chunks());
-      copies.add(
-          NamedFile.newBuilder()
-              .setPath(input(1).files().path(file))
-              .setManifest(manifest)
-              .build());
-    }
-    remove("/in/b");
-    List<ByteString> replayed = catalogue.snapshot();
-
-    catalogue = Catalogue.restore(beforeJobs);
-    CoordinatorImage.Builder old = image().toBuilder();
-    for (JobImage.Builder job : old.getJobsBuilderList()) {
-      job.clearInputInCatalogue().addAllInputs(copies);
-      catalogue.reserve(job.getSpec().getOutput(), ANN, false);
-      catalogue.openLease();
-      copies.stream()
-          .flatMap(file -> file.getManifest().getChunksList().stream())
-          .forEach(chunk -> catalogue.pin(chunk.getObject().getId()));
-    }
-    remove("/in/b");
-    jobs = new JobTable(catalogue, old.build());
-    assertThat(catalogue.snapshot()).isEqualTo(replayed);
   }
 
   @Test

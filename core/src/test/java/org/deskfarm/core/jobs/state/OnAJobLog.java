@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.jobs.leader.Admission;
 import org.deskfarm.core.store.leader.JobMemoryLimit;
 import org.deskfarm.core.store.state.Catalogue;
@@ -133,7 +134,8 @@ public abstract class OnAJobLog {
           public boolean holdsJob(long waitingBytes, long workBytes) {
             return true;
           }
-        });
+        },
+        Releases.own().getVersion());
   }
 
   public long submit(Identity user, SubmitJob.Builder job) {
@@ -217,6 +219,6 @@ public abstract class OnAJobLog {
   }
 
   public Reply.Builder store(Identity user, StoreRecord.Builder record) {
-    return catalogue.apply(record.setOwned(true).build(), user, date);
+    return catalogue.apply(record.build(), user, date);
   }
 }

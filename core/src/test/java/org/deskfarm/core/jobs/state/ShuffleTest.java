@@ -11,7 +11,6 @@ import org.deskfarm.core.jobs.shuffle.SampledKeys;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.Boundary;
-import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.ShuffleImage;
 import org.deskfarm.format.wire.ShuffleLayout;
@@ -19,13 +18,12 @@ import org.deskfarm.format.wire.TaskName;
 import org.junit.jupiter.api.Test;
 
 class ShuffleTest {
-  private static final long MB = 1_000_000;
 
   private Shuffle shuffle = new Shuffle(2, ShuffleImage.newBuilder().setWantedRanges(4).build());
 
   @Test
   void aJobIsLaidOutOnceAndItsMapsAreToldOfTheirOwnBands() {
-    shuffle = new Shuffle(2, ShuffleImage.newBuilder().setBanded(true).build());
+    shuffle = new Shuffle(2, ShuffleImage.getDefaultInstance());
     assertThat(shuffle.laidOut()).isFalse();
     var layout =
         ShuffleLayout.newBuilder()
@@ -74,42 +72,6 @@ class ShuffleTest {
       long width = Long.parseLong(to.isEmpty() ? "1000000000" : to) - Long.parseLong("0" + from);
       assertThat(width).isLessThan(from.equals("500000000") ? 20_000_000 : 240_000_000);
     }
-  }
-
-  @Test
-  void theFirstReleasesRecordsGiveTheRangesThatTheyGaveThen() {
-    sample();
-
-    assertThat(shuffle.ranges().boundaries()).isEqualTo(inSecond("d", "h"));
-    assertThat(shuffle.reduce(0).getTo()).isEmpty();
-    assertThat(shuffle.reduce(2).getPartition()).isOne();
-    assertThat(shuffle.reduce(2).getFrom().toStringUtf8()).isEqualTo("d");
-    assertThat(shuffle.reduce(2).getTo().toStringUtf8()).isEqualTo("h");
-    assertThat(shuffle.reduce(3).getTo()).isEmpty();
-  }
-
-  @Test
-  void theFirstReleaseDidNotCutASmallShuffle() {
-    shuffle.legacyMapWon(early(1_000, "c", "f"), 1);
-
-    assertThat(shuffle.wantedRanges()).isZero();
-    assertThat(shuffle.ranges().count()).isEqualTo(2);
-  }
-
-  /** Two maps win, with a snapshot after each. */
-  private void sample() {
-    shuffle.legacyMapWon(early(MB, "c", "f"), 0.25);
-    shuffle = new Shuffle(2, shuffle.image().build());
-    shuffle.legacyMapWon(early(MB, "d", "h"), 0.5);
-    shuffle = new Shuffle(2, shuffle.image().build());
-  }
-
-  /** Equal sections: the first partition, and the second cut at these keys. */
-  private static MapOutput early(long sectionBytes, String... keys) {
-    return MapOutput.newBuilder()
-        .addAllBoundaries(inSecond(keys))
-        .addAllSectionBytes(Collections.nCopies(2 + keys.length, sectionBytes))
-        .build();
   }
 
   private static List<Boundary> inSecond(String... keys) {

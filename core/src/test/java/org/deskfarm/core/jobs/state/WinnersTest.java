@@ -177,7 +177,7 @@ class WinnersTest {
   }
 
   private static Winners ledger(int splits, ShuffleLayout.Builder layout) {
-    var shuffle = new Shuffle(2, ShuffleImage.newBuilder().setBanded(true).build());
+    var shuffle = new Shuffle(2, ShuffleImage.getDefaultInstance());
     shuffle.layOut(layout.build());
     return new Winners(splits, shuffle, List.of());
   }

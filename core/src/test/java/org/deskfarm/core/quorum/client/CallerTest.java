@@ -11,6 +11,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
@@ -83,7 +84,7 @@ class CallerTest implements Network, Link, Directory.Memory {
   }
 
   @Test
-  void nothingIsAskedOfTheFirstRelease() {
+  void nothingIsAskedOfAnEarlierRelease() {
     caller.checkOfficeFirst();
     ask(JobRequest.newBuilder().setLogs(1));
     cancel(1);
@@ -94,12 +95,10 @@ class CallerTest implements Network, Link, Directory.Memory {
   }
 
   @Test
-  void theReleaseBeforeThisOneIsServed() {
+  void anOfficeOfThisReleaseIsServed() {
     caller.checkOfficeFirst();
     cancel(1);
-    answer(
-        sent.removeFirst(),
-        Reply.newBuilder().setStatus(ClusterStatus.newBuilder().setFeatureLevel(1)));
+    answer(sent.removeFirst(), Reply.newBuilder().setRelease(Releases.own().getVersion()));
     answer(sent.removeFirst(), Reply.newBuilder());
 
     assertThat(told).containsExactly("done");

@@ -80,7 +80,7 @@ class BarrierTest {
         () -> {
           LogRecord record = large(sent.size(), 1 + loop.random().nextInt(4));
           sent.add(record);
-          Instalments.append(new FakeLog(loop, barrier), new Rules(), record, _ -> {});
+          Instalments.append(new FakeLog(loop, barrier), record, _ -> {});
         };
     for (int step = 0; step < 3; step++) {
       send.run();
@@ -104,8 +104,8 @@ class BarrierTest {
   void aMixtureOfTwoRecordsPiecesIsRefused() {
     var loop = new FakeLoop(1);
     Replica.Log log = new FakeLog(loop, barrier(loop));
-    Instalments.append(log, new Rules(), large(1, 2), _ -> {});
-    Instalments.append(log, new Rules(), large(2, 2), _ -> {});
+    Instalments.append(log, large(1, 2), _ -> {});
+    Instalments.append(log, large(2, 2), _ -> {});
     loop.run(1_000);
     var instalments = new Instalments(List.of());
 

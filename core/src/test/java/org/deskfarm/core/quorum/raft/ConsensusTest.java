@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.core.quorum.log.SeatDisk.Contents;
@@ -200,7 +201,7 @@ class ConsensusTest {
         loop,
         new Disk(number),
         stored,
-        new RaftStateMachine(loop, new Blank(), 1),
+        new RaftStateMachine(loop, new Blank(), Releases.own(), 1),
         (to, message) -> post.add(new Letter(number, (int) to.getId(), message.build())),
         () -> {});
   }

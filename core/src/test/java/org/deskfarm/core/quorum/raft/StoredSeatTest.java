@@ -32,7 +32,12 @@ class StoredSeatTest {
 
   @Test
   void aRecoveryParsesEachRecordInItsTurn() {
-    assertThat(logOf(CHANGE.toByteString(), UNPARSABLE).changes().findFirst()).contains(CHANGE);
+    assertThat(
+            logOf(CHANGE.toByteString(), UNPARSABLE)
+                .batches()
+                .flatMap(StoredSeat::recordsIn)
+                .findFirst())
+        .contains(CHANGE);
   }
 
   private static StoredSeat logOf(ByteString... records) {

@@ -19,6 +19,7 @@ import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Put;
 import org.deskfarm.format.ObjectIds;
@@ -49,6 +50,7 @@ import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.StoreRecord;
@@ -229,7 +231,7 @@ public final class FakeOffice {
           .setOffset(i)
           .setLength(1);
     }
-    catalogue.reserve(path, ANN, true);
+    reserve(catalogue, path, ANN, true);
     var part = NamedFile.newBuilder().setPath("part-00000").setManifest(manifest);
     catalogue.publish(path, ANN.name(), List.of(part.build()));
     ids.forEach(catalogue::release);
@@ -460,5 +462,12 @@ public final class FakeOffice {
     public void change(LogRecord.Builder record) {
       term.commit(() -> replies.add(apply(record.getStore(), caller)));
     }
+  }
+
+  /** As for a job's output. Returns the tidy path. */
+  public static String reserve(Catalogue catalogue, String path, Identity user, boolean replace) {
+    Reservation planned = catalogue.planOutput(Paths.tidy(path), user, replace);
+    catalogue.reserve(planned.toBuilder().setJob(1).build(), user);
+    return planned.getPath();
   }
 }

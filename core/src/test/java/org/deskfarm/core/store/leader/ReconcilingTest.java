@@ -48,7 +48,6 @@ class ReconcilingTest {
 
   @Test
   void aSnapshotWithAFlippedIdGetsNoSeatToAgreeToADeletion() throws Exception {
-    office.catalogue.rules.follow(2);
     office.store(Purpose.FILE, three);
     assertThat(restoredSummary()).isEqualTo(office.catalogue.summary());
 
@@ -59,7 +58,6 @@ class ReconcilingTest {
 
   private long restoredSummary() {
     Catalogue restored = Catalogue.restore(office.catalogue.snapshot());
-    restored.rules.follow(2);
     return restored.summary();
   }
 

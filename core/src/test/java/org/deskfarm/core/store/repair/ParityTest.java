@@ -249,7 +249,8 @@ class ParityTest {
       ids.add(id);
       office.catalogue.closeLease(ObjectIds.lease(id));
     }
-    office.catalogue.publish(office.catalogue.reserve("/out", FakeOffice.ANN, false), "ann", files);
+    office.catalogue.publish(
+        FakeOffice.reserve(office.catalogue, "/out", FakeOffice.ANN, false), "ann", files);
     ids.forEach(office.catalogue::release);
     office.run(20_000);
     return ids;

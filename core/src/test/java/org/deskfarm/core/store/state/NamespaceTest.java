@@ -81,14 +81,20 @@ class NamespaceTest {
     assertThatThrownBy(() -> put(ANN, "/new", "a", "a/b")).hasMessageContaining("/new/a/b clashes");
   }
 
+  /** A folder that is open to all, as release 0.1.0 made them. */
+  private void share(String path) {
+    catalogue.names.attach(path, Inode.folder(Inode.SHARED, 0), Inode.SHARED, false);
+  }
+
   @Test
   void onlyAnAdminChangesAnothersFiles() {
+    share("/shared");
     put(ANN, "/shared/ann", "a");
     put(BOB, "/shared/bob", "b");
     refused("/shared/ann belongs to ann", () -> remove(BOB, "/shared"));
     refused("belongs to ann", () -> move(BOB, "/shared/ann/a", "/mine"));
     refused("belongs to ann", () -> begin(BOB, "/shared/ann/more/rows"));
-    refused("belongs to ann", () -> catalogue.reserve("/shared/ann", BOB, true));
+    refused("belongs to ann", () -> FakeOffice.reserve(catalogue, "/shared/ann", BOB, true));
     remove(ADMIN, "/shared/ann");
     refused("nothing of yours", () -> restore(BOB, "/shared/ann"));
     apply(BOB, StoreRecord.newBuilder().setEmptyTrash(EmptyTrash.getDefaultInstance()));
@@ -99,15 +105,15 @@ class NamespaceTest {
   @Test
   void aReservationBlocksItsNameAndThoseAboveAndBelow() {
     put(ANN, "/file", "");
-    assertThat(catalogue.reserve("out/risk/", ANN, false)).isEqualTo("/out/risk");
-    catalogue.reserve("/out-2", ANN, false);
+    assertThat(FakeOffice.reserve(catalogue, "out/risk/", ANN, false)).isEqualTo("/out/risk");
+    FakeOffice.reserve(catalogue, "/out-2", ANN, false);
     refused("reserved", () -> begin(ANN, "/out/risk"));
     refused("reserved", () -> begin(ANN, "/out/risk/part"));
     refused("reserved", () -> move(ANN, "/file", "/out"));
-    refused("reserved", () -> catalogue.reserve("/out/risk", BOB, true));
-    put(BOB, "/out/other", "");
+    refused("reserved", () -> FakeOffice.reserve(catalogue, "/out/risk", BOB, true));
+    put(ANN, "/out/other", "");
     catalogue.unreserve("/out/risk");
-    put(BOB, "/out/risk", "");
+    put(ANN, "/out/risk", "");
     assertThat(list("/out", false)).hasSize(2);
   }
 
@@ -115,9 +121,9 @@ class NamespaceTest {
   void replacedOutputsGoToTheTrashWhichKeepsTheLatest() {
     for (int night = 0; night < 5; night++) {
       var file = NamedFile.newBuilder().setPath("night-" + night).build();
-      catalogue.publish(catalogue.reserve("/out", ANN, true), "ann", List.of(file));
+      catalogue.publish(FakeOffice.reserve(catalogue, "/out", ANN, true), "ann", List.of(file));
     }
-    refused("exists already", () -> catalogue.reserve("/out", ANN, false));
+    refused("exists already", () -> FakeOffice.reserve(catalogue, "/out", ANN, false));
     assertThat(list("/", true)).hasSize(Trash.REPLACED_VERSIONS);
     move(ANN, "/out", "/last");
     restore(ANN, "/out");
@@ -130,7 +136,7 @@ class NamespaceTest {
     put(ANN, "/restored", "a");
     remove(ANN, "/restored");
     Runnable night =
-        () -> catalogue.publish(catalogue.reserve("/out", ANN, true), "ann", List.of());
+        () -> catalogue.publish(FakeOffice.reserve(catalogue, "/out", ANN, true), "ann", List.of());
     night.run();
     night.run();
     var days =
@@ -151,12 +157,11 @@ class NamespaceTest {
 
   @Test
   void aCatalogueFromBeforeAnUpgradeHoldsItsTrashOnceItHasRisen() {
-    catalogue.rules.follow(1);
     put(ANN, "/restored", "a");
     remove(ANN, "/restored");
-    catalogue.recovered(new Random(1));
+    // As a recovery did before 0.3.0.
+    catalogue.leases.recovered(new Random(1));
 
-    catalogue.rules.follow(2);
     apply(ADMIN, StoreRecord.newBuilder().setEra(7));
     var days = TimePassed.newBuilder().setMillis(Trash.KEPT_MILLIS);
     apply(ADMIN, StoreRecord.newBuilder().setTimePassed(days));
@@ -169,7 +174,8 @@ class NamespaceTest {
     for (Identity user : List.of(ANN, BOB)) {
       for (int night = 0; night < 4; night++) {
         var file = NamedFile.newBuilder().setPath("night-" + night).build();
-        catalogue.publish(catalogue.reserve("/out", user, true), user.name(), List.of(file));
+        catalogue.publish(
+            FakeOffice.reserve(catalogue, "/out", user, true), user.name(), List.of(file));
       }
       move(user, "/out", "/" + user.name());
     }
@@ -203,7 +209,7 @@ class NamespaceTest {
             StoreRecord.newBuilder().setMove(Move.newBuilder().setFrom("/all/b").setTo("/now")),
             StoreRecord.newBuilder()
                 .setRestore(Restore.newBuilder().setPath("/all/c").setTo("/now")))) {
-      catalogue.apply(change.setOwned(true).build(), ANN, ++time);
+      catalogue.apply(change.build(), ANN, ++time);
 
       assertThat(catalogue.names.get("/now").createdMillis).isEqualTo(time);
       assertThat(catalogue.names.get("/now/f").createdMillis).isEqualTo(1);

@@ -113,7 +113,7 @@ class TagsTest {
     List<Long> ids = tags().getFirst().getFoldersList().stream().map(TaggedFolder::getId).toList();
     var move = Move.newBuilder().setFrom("/a").setTo("/c");
 
-    catalogue.apply(StoreRecord.newBuilder().setMove(move).setOwned(true).build(), ADMIN, 5);
+    catalogue.apply(StoreRecord.newBuilder().setMove(move).build(), ADMIN, 5);
 
     assertThat(tags(Catalogue.restore(catalogue.snapshot())).getFirst().getFoldersList())
         .map(TaggedFolder::getId)

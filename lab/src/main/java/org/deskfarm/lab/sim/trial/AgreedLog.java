@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Loop;
-import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.LogRecord;
@@ -44,7 +43,7 @@ final class AgreedLog {
   AgreedLog(Office office) {
     this.office = office;
     idle = new VirtualLoop(office.timeline);
-    spare = new Coordinator(idle, Notary.NONE, Upgrade.NEXT);
+    spare = new Coordinator(idle);
   }
 
   /**
@@ -125,13 +124,12 @@ final class AgreedLog {
     List<ByteString> state = null;
     if (steps.size() % RECORDS_BETWEEN_CHECKS == 0) {
       state = spare.snapshot();
-      spare = new Coordinator(idle, Notary.NONE, Upgrade.NEXT);
+      spare = new Coordinator(idle);
       spare.restore(state);
       office.trace.require(state.equals(spare.snapshot()), "a snapshot changed the state");
     }
     steps.add(new Step(record, reply, state));
     office.ledger.committed(record, reply);
-    office.upgrade.committed(record);
     office.fences.requireStanding(record.getJob().getJob(), incumbents);
   }
 

@@ -16,8 +16,6 @@ final class Convergence {
   private static final long REPAIR_MILLIS = 120_000;
   private static final long GARBAGE_MILLIS = 60_000;
 
-  private static final long RESTART_MILLIS = 200;
-
   private final Office office;
   private final Ledger ledger;
   private final User user;
@@ -35,25 +33,8 @@ final class Convergence {
     for (String name : ledger.names.all()) {
       user.<Reply>await(name + " was read", done -> user.read(name, done));
     }
-    finishUpgrade();
     removeEverything();
     office.awaitNo(GARBAGE_MILLIS, this::garbage);
-  }
-
-  /** The PCs that are left restart one by one, and then the feature level must rise. */
-  private void finishUpgrade() {
-    if (!office.upgrade.begun()) {
-      return;
-    }
-    office.upgrade.rollOut(1);
-    for (Pc pc : office.pcs) {
-      if (pc.up() && !pc.info.getRelease().equals(Upgrade.NEXT)) {
-        pc.crash();
-        pc.start();
-        office.runFor(RESTART_MILLIS);
-      }
-    }
-    office.await("the feature level has risen", REPAIR_MILLIS, office.upgrade::finished);
   }
 
   private Optional<String> shortOfCopies() {

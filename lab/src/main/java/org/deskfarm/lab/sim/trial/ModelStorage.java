@@ -46,7 +46,9 @@ final class ModelStorage implements Storage {
 
   @Override
   public DiskState state() {
-    return disk.state();
+    return station.office.keepsTags
+        ? disk.state()
+        : disk.state().toBuilder().clearTagsDigest().build();
   }
 
   @Override

@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.Release;
 import org.deskfarm.lab.sim.Timeline;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
@@ -25,8 +25,10 @@ final class Office {
   final Fences fences = new Fences(this);
   final DeletionCheck readings = new DeletionCheck(this);
   final AgreedLog history;
-  final Upgrade upgrade = new Upgrade(this);
   final List<Pc> pcs = new ArrayList<>();
+
+  /** False for an office as it was before release 0.3.0. */
+  boolean keepsTags;
 
   /** The peers that every process is configured with. */
   final List<Contact> seeds = new ArrayList<>();
@@ -37,6 +39,7 @@ final class Office {
   /** Starts the PCs, four to a switch. */
   Office(long seed, Plan plan, @Nullable Consumer<String> reader) {
     timeline = new Timeline(seed);
+    keepsTags = plan.keepsTags;
     network = new VirtualNetwork(timeline);
     trace = new TrialLog(timeline, reader);
     wiring = new Wiring(this);
@@ -55,7 +58,7 @@ final class Office {
               .setMachine(contact.getName())
               .setSwitchName("switch" + number / 4)
               .setSlots(plan.slots)
-              .setRelease(plan.release)
+              .setRelease(Releases.own())
               .setTrunkBitsPerSecond(plan.trunkBitsPerSecond)
               .setMayHoldSeat(true);
       var disk = new ObjectDisk(timeline.random().nextLong());
@@ -66,9 +69,9 @@ final class Office {
   }
 
   /** The size and shape of an office. A trunk of 0 is one whose speed is not stated. */
-  record Plan(int pcs, int floors, int slots, long trunkBitsPerSecond, Release release) {
+  record Plan(int pcs, int floors, int slots, long trunkBitsPerSecond, boolean keepsTags) {
     Plan(int pcs, int floors, int slots, long trunkBitsPerSecond) {
-      this(pcs, floors, slots, trunkBitsPerSecond, Upgrade.OLD);
+      this(pcs, floors, slots, trunkBitsPerSecond, true);
     }
   }
 

@@ -80,7 +80,6 @@ final class Pc {
     if (up()) {
       return;
     }
-    info = info.toBuilder().setRelease(office.upgrade.install(this)).build();
     disturb("starts at " + host());
     var station = new Station(office, name(), new Identity(Identity.Role.PEER, name()), seatDisk);
     station.loop.shiftWallClock(clockError);

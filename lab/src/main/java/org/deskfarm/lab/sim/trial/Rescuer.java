@@ -53,7 +53,7 @@ final class Rescuer {
               .or(survey::blank)
               .orElseThrow();
       office.trace.note("recovering from", source.peer().getName(), source.head().getPosition());
-      CatalogueCopy copy = open(source, survey);
+      CatalogueCopy copy = open(source);
       Recovery.Outcome outcome =
           user.await(
               "the recovery ended",
@@ -94,10 +94,9 @@ final class Rescuer {
     return reply;
   }
 
-  private CatalogueCopy open(Source source, Survey survey) {
+  private CatalogueCopy open(Source source) {
     if (source.isBlank()) {
       var coordinator = new Coordinator(user.station.loop);
-      coordinator.useLevel(survey.sharedLevel());
       var empty = new Witness(office, "it", coordinator);
       return CatalogueCopy.newBuilder().addAllParts(empty.snapshot()).build();
     } else if (!source.sealed()) {

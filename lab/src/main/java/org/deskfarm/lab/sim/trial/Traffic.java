@@ -36,7 +36,6 @@ final class Traffic implements Users {
       pause(new User(office));
     }
     poll(new User(office));
-    office.upgrade.rollOut(random.nextInt(3) == 0 ? 0.6 : 0);
     var _ = new Administrator(office, () -> stopped);
   }
 

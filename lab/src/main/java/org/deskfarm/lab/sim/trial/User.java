@@ -10,7 +10,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
@@ -118,7 +117,7 @@ final class User {
         .setName("job.jar")
         .setPath(CODE_PATH);
     var request = Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(job));
-    change(request.setFeatureLevel(OptionsInForce.levelNeeded(job.getProgram().getText())), done);
+    change(request, done);
   }
 
   void cancel(long job, Consumer<Reply> done) {

@@ -93,8 +93,8 @@ final class Witness implements Replica {
       }
 
       @Override
-      public Objection objectionTo(String peer) {
-        return leader.objectionTo(peer);
+      public boolean isRevoked(String peer) {
+        return leader.isRevoked(peer);
       }
 
       @Override

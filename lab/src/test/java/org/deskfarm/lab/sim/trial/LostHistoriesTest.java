@@ -3,8 +3,8 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.lab.sim.trial.Salvaging.BEFORE_TAGS;
 import static org.deskfarm.lab.sim.trial.Salvaging.CALM_MILLIS;
-import static org.deskfarm.lab.sim.trial.Salvaging.LEVEL_ONE;
 import static org.deskfarm.lab.sim.trial.Salvaging.PCS;
 import static org.deskfarm.lab.sim.trial.Salvaging.backUp;
 import static org.deskfarm.lab.sim.trial.Salvaging.change;
@@ -192,7 +192,7 @@ class LostHistoriesTest {
 
   @Test
   void aPurgeAfterARecoveryFromBeforeAnUpgradeReachesAnAbsentHolder() {
-    var scene = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1);
+    var scene = new Scene(1, BEFORE_TAGS, 1);
     Office office = scene.office;
     long chunk = put(scene, "/secret", 1).getFirst();
     office.runFor(CALM_MILLIS);

@@ -2,8 +2,8 @@ package org.deskfarm.lab.sim.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.lab.sim.trial.Salvaging.BEFORE_TAGS;
 import static org.deskfarm.lab.sim.trial.Salvaging.CALM_MILLIS;
-import static org.deskfarm.lab.sim.trial.Salvaging.LEVEL_ONE;
 import static org.deskfarm.lab.sim.trial.Salvaging.PCS;
 import static org.deskfarm.lab.sim.trial.Salvaging.change;
 import static org.deskfarm.lab.sim.trial.Salvaging.chunks;
@@ -227,7 +227,7 @@ class RecoveredFoldersTest {
 
   @Test
   void aGapInAPutFromBeforeAnUpgradeHoldsBackNoOtherPut() {
-    var scene = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1);
+    var scene = new Scene(1, BEFORE_TAGS, 1);
     List<Long> first = putFolder(scene, "/claims/jan", List.of("a", "b"));
     upgrade(scene.office, scene.office.pcs);
     List<Long> later = putFolder(scene, "/claims/feb", List.of("a", "b"));
@@ -237,7 +237,7 @@ class RecoveredFoldersTest {
 
     assertThat(chunks(admin, "/recovered/claims/feb")).as("the later put").isEqualTo(later);
     assertThat(chunks(admin, "/recovered/claims/jan")).isEmpty();
-    assertThat(admin.salvage(false).incomplete()).containsExactly("/claims");
+    assertThat(admin.salvage(false).incomplete()).containsExactly("/claims/jan");
   }
 
   @Test

@@ -2,8 +2,8 @@ package org.deskfarm.lab.sim.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.deskfarm.lab.sim.trial.Salvaging.BEFORE_TAGS;
 import static org.deskfarm.lab.sim.trial.Salvaging.CALM_MILLIS;
-import static org.deskfarm.lab.sim.trial.Salvaging.LEVEL_ONE;
 import static org.deskfarm.lab.sim.trial.Salvaging.PCS;
 import static org.deskfarm.lab.sim.trial.Salvaging.change;
 import static org.deskfarm.lab.sim.trial.Salvaging.chunks;
@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.AccessRequest;
-import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
@@ -268,26 +267,8 @@ class SalvageTest {
   }
 
   @Test
-  void anEmptyCatalogueInTheMiddleOfARolloutShutsNoPcOut() {
-    Office office = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1).office;
-    upgrade(office, office.pcs.subList(0, PCS - 1));
-    office.upgrade.rollOut(0);
-    wipeSeats(office);
-    office.pcs.forEach(Pc::start);
-    var admin = new Rescuer(office);
-
-    assertThat(admin.recover()).isPresent();
-    office.runFor(CALM_MILLIS);
-
-    ClusterStatus status =
-        admin.ask(Request.newBuilder().setStatus(StatusRequest.getDefaultInstance())).getStatus();
-    assertThat(status.getFeatureLevel()).isEqualTo(1);
-    assertThat(status.getPeersList()).hasSize(PCS);
-  }
-
-  @Test
   void aCatalogueFromBeforeAnUpgradeDoesNotHideLaterFiles() {
-    var scene = new Scene(1, new Office.Plan(PCS, 1, 1, 0, LEVEL_ONE), 1);
+    var scene = new Scene(1, BEFORE_TAGS, 1);
     Office office = scene.office;
     Pc restored = office.leader();
     VirtualSeatDisk backup = restored.seatDisk.image();

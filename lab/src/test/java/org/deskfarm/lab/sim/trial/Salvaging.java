@@ -10,7 +10,6 @@ import java.util.Map;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.OpenFiles;
-import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
@@ -21,7 +20,7 @@ import org.deskfarm.lab.sim.VirtualSeatDisk;
 final class Salvaging {
   static final int PCS = 12;
   static final long CALM_MILLIS = 15_000;
-  static final Release LEVEL_ONE = Upgrade.OLD.toBuilder().setHighestFeatureLevel(1).build();
+  static final Office.Plan BEFORE_TAGS = new Office.Plan(PCS, 1, 1, 0, false);
 
   private Salvaging() {}
 
@@ -38,7 +37,7 @@ final class Salvaging {
   }
 
   static void upgrade(Office office, List<Pc> pcs) {
-    office.upgrade.rollOut(1);
+    office.keepsTags = true;
     for (Pc pc : pcs) {
       pc.crash();
       pc.start();
