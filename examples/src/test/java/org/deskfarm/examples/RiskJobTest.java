@@ -20,11 +20,13 @@ import java.util.SplittableRandom;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.job.LocalJob;
 import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class RiskJobTest {
   @TempDir Path folder;
 

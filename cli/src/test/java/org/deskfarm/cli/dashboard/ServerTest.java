@@ -9,10 +9,12 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The dashboard of a large office: who is let in, and what a real browser makes of it. */
+@Tag("slow")
 class ServerTest {
   /** The least contrast of a note with its card, by the formula of WCAG. */
   private static final String CONTRAST =

@@ -19,12 +19,14 @@ import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wherever chunks and slices are cut, the splits give each record once, with its line number. */
+@Tag("slow")
 class ExactlyOnceTest {
   private static final String[] LINE_ENDS = {"\n", "\r\n", "\r"};
   private static final String MARK = "\uFEFF";

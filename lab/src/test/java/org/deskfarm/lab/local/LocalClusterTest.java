@@ -17,6 +17,7 @@ import org.deskfarm.lab.local.LocalCluster.Shape;
 import org.deskfarm.net.PeerConfig;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real peer processes. Each test covers much, because starting them takes seconds. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(240)
+@Tag("slow")
 class LocalClusterTest {
   private static final Shape THREE = new Shape(3, 2, 1);
 

@@ -14,11 +14,13 @@ import org.deskfarm.lab.office.Evening;
 import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Two full switches on each floor, with a small share of the history. It fails on a bad schedule.
  */
+@Tag("slow")
 class NightTest {
   private static final int PEERS = 192;
 

@@ -13,9 +13,11 @@ import org.deskfarm.lab.office.OfficeForecast.Day;
 import org.deskfarm.lab.office.Scenario.Policy;
 import org.deskfarm.lab.office.Scenario.Routine;
 import org.deskfarm.lab.office.Scenario.Start;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One job of 16 GB on 24 PCs, with one thing changed at a time. */
+@Tag("slow")
 class NightlyJobTest {
   private static final int PEERS = 24;
   private static final long DATA = 16_000_000_000L;

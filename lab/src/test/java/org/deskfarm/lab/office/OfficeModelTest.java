@@ -7,10 +7,12 @@ import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.OfficeForecast.Day;
 import org.deskfarm.lab.office.Scenario.Policy;
 import org.deskfarm.lab.office.Scenario.Routine;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("slow")
 class OfficeModelTest {
   private static final int PEERS = 100;
   private static final long DATA = 1_000_000_000_000L;

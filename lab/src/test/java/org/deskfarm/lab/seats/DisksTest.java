@@ -10,11 +10,13 @@ import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts, and disks that are empty, old, damaged or cloned. */
+@Tag("slow")
 class DisksTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5, 12})

@@ -3,10 +3,12 @@ package org.deskfarm.lab.seats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Tag("slow")
 class FaultsTest {
   static LongStream seeds() {
     return LongStream.range(0, 24);

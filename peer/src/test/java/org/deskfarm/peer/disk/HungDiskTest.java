@@ -19,9 +19,11 @@ import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** No answer is no proof of health, nor of damage. */
+@Tag("slow")
 class HungDiskTest extends OfficeTest {
   private final List<Sample> samples = new ArrayList<>();
   private TestPeer ill;

@@ -26,8 +26,10 @@ import org.deskfarm.transfer.Fetched;
 import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.RunReader;
 import org.deskfarm.transfer.Transfers;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ReadingTest extends OfficeTest {
   @Test
   void aShuffleReadsOwnCopiesInPlaceAndAsksEachHolderOnce() throws Exception {

@@ -27,10 +27,12 @@ import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.transfer.Transfers;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class WritingTest extends OfficeTest {
   private static final Place MAP_OUTPUT = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).build();
 

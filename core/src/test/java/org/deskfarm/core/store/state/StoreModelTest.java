@@ -20,10 +20,12 @@ import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreRequest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random users and random faults, against a plain map of what was acknowledged. */
+@Tag("slow")
 class StoreModelTest {
   private static final int SEEDS = Integer.getInteger("seeds", 40);
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.format.wire.Reply;
+import org.junit.jupiter.api.Tag;
 
+@Tag("slow")
 class AddressesTest {
   @EverySeed
   void aPeerThatWasOffWhileAllTheOthersMovedIsFoundAgain(long seed) {

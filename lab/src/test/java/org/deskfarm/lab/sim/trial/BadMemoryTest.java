@@ -7,9 +7,11 @@ import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** PCs whose memory gives wrong bytes. The ledger checks every committed answer. */
+@Tag("slow")
 class BadMemoryTest {
   @Test
   void aTokenDoesNotJoinTheWorkOfAPcThatWasPutInQuarantine() {

@@ -9,8 +9,10 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.StoreRequest;
+import org.junit.jupiter.api.Tag;
 
 /** Pauses and clocks that jump. */
+@Tag("slow")
 class ClocksTest {
   private static final long MONTH = 31 * 86_400_000L;
 

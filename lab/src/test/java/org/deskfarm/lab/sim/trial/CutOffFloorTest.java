@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.Predicate;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** PCs behind a narrow trunk that answer the leader, and pass no data. */
+@Tag("slow")
 class CutOffFloorTest {
   /** A backup has to cross the trunk, which it otherwise never does. */
   @Test

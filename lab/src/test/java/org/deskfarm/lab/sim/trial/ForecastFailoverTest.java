@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import org.deskfarm.format.wire.JobStatus;
+import org.junit.jupiter.api.Tag;
 
 /** What a leader forecasts 5 s after it has taken over five tasks that report in quarters. */
+@Tag("slow")
 class ForecastFailoverTest {
   private record Outcome(JobStatus midway, long millisLeft) {
     void requireClose() {

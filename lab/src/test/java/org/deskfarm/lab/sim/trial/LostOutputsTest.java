@@ -3,8 +3,10 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.deskfarm.format.wire.Stage;
+import org.junit.jupiter.api.Tag;
 
 /** Finished tasks whose holders go before the job commits. */
+@Tag("slow")
 class LostOutputsTest {
   @EverySeed
   void aPartWhoseHoldersHaveAllGoneIsMadeAgainBeforeTheCommit(long seed) {

@@ -8,9 +8,11 @@ import java.util.List;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SubmitJob;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What one job may cost the others. */
+@Tag("slow")
 class ManyJobsTest {
   @Test
   void aLowerPriorityUsesSlotsThatAHigherOneLeavesIdle() {

@@ -7,8 +7,10 @@ import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.SubmitJob;
+import org.junit.jupiter.api.Tag;
 
 /** Offices whose PCs have memory for fewer tasks than they have slots. */
+@Tag("slow")
 class MemoryAllowancesTest {
   private static final long GB = 1_000_000_000;
 

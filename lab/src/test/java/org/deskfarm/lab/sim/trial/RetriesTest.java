@@ -11,10 +11,12 @@ import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Winner;
 import org.deskfarm.lab.sim.Timeline;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tasks that run twice, and hosts and leaders that go at the worst moment. */
+@Tag("slow")
 class RetriesTest {
   @EverySeed
   void aRandomMapThatRunsAgainVoidsTheReducesThatReadItsFirstOutput(long seed) {

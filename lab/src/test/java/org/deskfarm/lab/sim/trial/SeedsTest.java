@@ -6,42 +6,51 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SeedsTest {
+  /** The tasks of the clusters that are tested meanwhile get only the cores that are left idle. */
+  private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+
   @Test
+  @Tag("slow")
   void thePromisesHoldUnderRandomFaults() {
-    List<Trial.Outcome> outcomes =
-        Seeds.run(1, 300, Math.min(4, Runtime.getRuntime().availableProcessors()));
+    List<Trial.Outcome> outcomes = Seeds.run(1, 300, THREADS);
 
     assertThat(outcomes).hasSize(300).filteredOn(outcome -> outcome.failure() != null).isEmpty();
   }
 
   @Test
+  @Tag("slow")
   void thePromisesHoldInALargeOffice() {
-    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_CROWD, Trial.FIRST_CROWD + 19, 2);
+    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_CROWD, Trial.FIRST_CROWD + 19, THREADS);
 
     assertThat(outcomes).hasSize(20).filteredOn(outcome -> outcome.failure() != null).isEmpty();
   }
 
   @Test
+  @Tag("slow")
   void thePromisesHoldWhenFloorsMapForTheirOwnBands() {
-    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_BANDED, Trial.FIRST_BANDED + 59, 2);
+    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_BANDED, Trial.FIRST_BANDED + 59, THREADS);
 
     assertThat(outcomes).hasSize(60).filteredOn(outcome -> outcome.failure() != null).isEmpty();
   }
 
   @Test
+  @Tag("slow")
   void incrementalJobsGiveWhatFullRunsWould() {
-    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_NIGHTLY, Trial.FIRST_NIGHTLY + 59, 2);
+    List<Trial.Outcome> outcomes =
+        Seeds.run(Trial.FIRST_NIGHTLY, Trial.FIRST_NIGHTLY + 59, THREADS);
 
     assertThat(outcomes).hasSize(60).filteredOn(outcome -> outcome.failure() != null).isEmpty();
   }
 
   @Test
+  @Tag("slow")
   void whatWasAcknowledgedOutlivesRecoveriesAndRestores() {
     List<Trial.Outcome> outcomes =
-        Seeds.run(Trial.FIRST_DISASTROUS, Trial.FIRST_DISASTROUS + 59, 2);
+        Seeds.run(Trial.FIRST_DISASTROUS, Trial.FIRST_DISASTROUS + 59, THREADS);
 
     assertThat(outcomes).hasSize(60).filteredOn(outcome -> outcome.failure() != null).isEmpty();
   }

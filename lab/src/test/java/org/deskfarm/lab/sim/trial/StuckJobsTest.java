@@ -9,9 +9,11 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Jobs that must end, and must free what they no longer need, once a fault is over. */
+@Tag("slow")
 class StuckJobsTest {
   @Test
   void aRetriedJobEndsThoughAPcSleptThroughItsFailure() {

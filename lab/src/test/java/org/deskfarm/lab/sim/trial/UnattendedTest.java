@@ -12,8 +12,10 @@ import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
+import org.junit.jupiter.api.Tag;
 
 /** Retries, chains, priorities and forecasts: what lets a job be left alone. */
+@Tag("slow")
 class UnattendedTest {
   @EverySeed
   void aRetryUnderANewLeaderRunsOnlyWhatHadNotFinished(long seed) {

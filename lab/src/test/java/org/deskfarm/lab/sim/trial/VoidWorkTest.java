@@ -7,10 +7,12 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Winner;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What a running job has stored in vain leaves the disks, and can then never count. */
+@Tag("slow")
 class VoidWorkTest {
   @EverySeed
   void aPartThatWasThrownAwayLeavesTheDisksWhileItsJobRuns(long seed) {
