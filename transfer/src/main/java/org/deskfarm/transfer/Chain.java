@@ -82,7 +82,7 @@ final class Chain implements AutoCloseable {
       }
     }
     String target = targets.getFirst().getName();
-    holders.failed(target);
+    holders.chooser().complainOf(target);
     return failure(target, problem);
   }
 

@@ -3,15 +3,13 @@ package org.deskfarm.transfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.deskfarm.core.env.Timing;
+import org.deskfarm.core.transfer.PeerChooser;
+import org.deskfarm.core.transfer.SumPlan;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectVerifier;
@@ -41,19 +39,21 @@ public final class Holders {
   private final Streams streams;
   private final String floor;
   private final @Nullable LocalStore local;
-  private final Suspects suspects = new Suspects();
-
+  private final PeerChooser chooser;
   private final Ticks ticks = new Ticks();
   private final Lags lags = new Lags(ticks);
-  private final Grace grace = new Grace(System::nanoTime);
-  private volatile Consumer<String> complaints = _ -> {};
-  private volatile double leniency = 1;
 
   /** {@code local} is null in a client. */
   public Holders(Streams streams, String floor, @Nullable LocalStore local) {
     this.streams = streams;
     this.floor = floor;
     this.local = local;
+    chooser =
+        new PeerChooser(
+            floor,
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+            () -> ThreadLocalRandom.current().nextLong(),
+            streams::connectedTo);
     streams.sitOn(floor);
   }
 
@@ -63,17 +63,14 @@ public final class Holders {
     long id = object.getId();
     var read = ReadObjects.newBuilder().addObjects(ReadObject.newBuilder().setObject(id));
     var request = TransferRequest.newBuilder().setRead(read);
-    Set<String> suspected = suspects.names();
-    List<Contact> ordered = new ArrayList<>(sources);
-    ordered.sort(Comparator.comparing(source -> suspected.contains(source.getName())));
-    for (Contact source : ordered) {
+    for (Contact source : chooser.suspectsLast(sources)) {
       try (BulkStream stream = open(source, request)) {
         long length = receiveLength(stream);
         if (length == object.getSize()) {
           return receiver.receive(Bytes.of(stream, length).checkedBy(ObjectVerifier.ofObject(id)));
         }
       } catch (BulkStream.Broken e) {
-        failed(source.getName());
+        chooser.complainOf(source.getName());
       } catch (DamagedObjectException e) {
         reportDamage(source, e);
       }
@@ -98,7 +95,7 @@ public final class Holders {
                 ? new Sum(this, recipe, length)
                 : new SharedSum(this, recipe, deliveries, length));
       } catch (Sum.TermFailed e) {
-        Recipe remaining = e.removeFrom(recipe);
+        Recipe remaining = SumPlan.after(e.failure(), recipe);
         if (remaining.equals(recipe)) {
           throw e;
         }
@@ -107,37 +104,17 @@ public final class Holders {
     }
   }
 
-  /** Whom to read each object from, given its holders. */
-  Map<Contact, List<Long>> cover(Map<Long, List<Contact>> choices) {
-    return Cover.of(choices, floor, streams::connectedTo, ThreadLocalRandom.current());
-  }
-
   public void officeHas(int peers) {
-    leniency = Timing.leniency(peers);
-    streams.bePatient(leniency);
-    grace.leniency(leniency);
+    chooser.officeHas(peers);
+    streams.bePatient(chooser.leniency());
   }
 
-  /** Names who hears of each peer that a transfer from here finds silent, broken or too slow. */
-  public void complainTo(Consumer<String> complaints) {
-    this.complaints = complaints;
-  }
-
-  void failed(String peer) {
-    suspects.add(peer);
-    complaints.accept(peer);
-  }
-
-  Grace grace() {
-    return grace;
+  public PeerChooser chooser() {
+    return chooser;
   }
 
   Ticks ticks() {
     return ticks;
-  }
-
-  String floor() {
-    return floor;
   }
 
   @Nullable LocalStore local() {
@@ -150,16 +127,12 @@ public final class Holders {
 
   /** Fails the transfers that wait on this peer, and prefers others for a while. */
   public void avoid(String peer) {
-    suspects.add(peer);
+    chooser.suspect(peer);
     streams.abort(peer);
   }
 
   public TrunkPacer pacer() {
     return streams.pacer();
-  }
-
-  Suspects suspects() {
-    return suspects;
   }
 
   /** Lets the handshakes with peers that are about to be asked in turn run side by side. */
@@ -182,7 +155,7 @@ public final class Holders {
             request.hasWrite()
                 ? Lags.Kind.WRITE
                 : far && !floor.isEmpty() ? Lags.Kind.FAR_READ : Lags.Kind.READ,
-            grace.millis());
+            chooser.grace().millis());
       }
       return stream;
     } catch (IOException e) {
@@ -191,11 +164,9 @@ public final class Holders {
     }
   }
 
-  /** A peer that is only busy may be silent this long too, so giving up on it is never final. */
   private Duration hastyPatience(Contact peer) {
-    double times = suspects.ever(peer.getName()) ? 1 : leniency;
-    return Duration.ofMillis(
-        Math.max((long) (streams.learnedPatience().toMillis() * times), grace.millis()));
+    long learned = streams.learnedPatience().toMillis();
+    return Duration.ofMillis(chooser.hastyPatienceMillis(peer.getName(), learned));
   }
 
   static long receiveLength(BulkStream stream) throws IOException {
@@ -225,7 +196,7 @@ public final class Holders {
     try {
       check(holder, CheckObjects.newBuilder().addObjects(damage.object()), _ -> {});
     } catch (BulkStream.Broken e) {
-      suspects.add(holder.getName());
+      chooser.suspect(holder.getName());
     }
   }
 }

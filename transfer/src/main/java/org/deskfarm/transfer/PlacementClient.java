@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.transfer.WritePlan;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
@@ -25,7 +25,6 @@ final class PlacementClient {
   private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Requests requests;
-  private final Suspects suspects;
   private final ReentrantLock lock = new ReentrantLock();
 
   // Guarded by lock: the last question (with no size or count), and its unused answers.
@@ -34,29 +33,23 @@ final class PlacementClient {
   private long askedAt;
   private int batch;
 
-  PlacementClient(Requests requests, Suspects suspects) {
+  PlacementClient(Requests requests) {
     this.requests = requests;
-    this.suspects = suspects;
   }
 
-  /** The peers that complete the set of {@code holders}, none of them in {@code failed}. */
-  List<Contact> targets(Place wish, long size, Set<String> holders, Set<String> failed)
+  /** The peers that complete the set of {@code holders}. */
+  List<Contact> targets(WritePlan plan, long size, List<String> holders)
       throws IOException, InterruptedException {
-    var question = wish.toBuilder().addAllHolders(holders);
-    Place certain = question.addAllAvoid(failed).build();
-    suspects.names().stream()
-        .filter(peer -> !failed.contains(peer) && !holders.contains(peer))
-        .forEach(question::addAvoid);
-    Place wary = question.build();
+    List<Place> questions = plan.questions(holders);
     try {
-      boolean batched = size <= SMALL_BYTES && failed.isEmpty();
-      return (batched ? fromBatch(wary, size) : ask(wary, size, 1).getFirst()).getTargetsList();
+      Place first = questions.getFirst();
+      boolean batched = size <= SMALL_BYTES && !plan.hasMetFailure();
+      return (batched ? fromBatch(first, size) : ask(first, size, 1).getFirst()).getTargetsList();
     } catch (Refused refusal) {
-      if (wary.equals(certain)) {
+      if (questions.size() == 1) {
         throw refusal;
       }
-      // A suspect may be back, and is better than no target at all.
-      return ask(certain, size, 1).getFirst().getTargetsList();
+      return ask(questions.getLast(), size, 1).getFirst().getTargetsList();
     }
   }
 

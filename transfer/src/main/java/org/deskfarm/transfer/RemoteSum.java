@@ -79,7 +79,7 @@ final class RemoteSum implements Summand {
   }
 
   private Sum.TermFailed unreachable(BulkStream.Broken cause) {
-    holders.suspects().add(peer.getName());
+    holders.chooser().suspect(peer.getName());
     return new Sum.TermFailed(peer.getName(), 0, String.valueOf(cause.getMessage()));
   }
 }

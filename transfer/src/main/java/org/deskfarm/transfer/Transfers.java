@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.transfer.Grace;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.DoubtCopies;
 import org.deskfarm.format.wire.Extent;
@@ -44,7 +45,7 @@ public final class Transfers {
   public Transfers(Holders holders, Requests requests) {
     this.holders = holders;
     this.requests = requests;
-    this.replicator = new Replicator(holders, new PlacementClient(requests, holders.suspects()));
+    this.replicator = new Replicator(holders, new PlacementClient(requests));
   }
 
   /**
@@ -135,7 +136,7 @@ public final class Transfers {
 
   /** A peer tells it of its attempts. */
   public Grace grace() {
-    return holders.grace();
+    return holders.chooser().grace();
   }
 
   /** Adds one answer about locations to others. */

@@ -63,8 +63,10 @@ public final class PeerStorage implements Storage, Closeable {
         new Holdings(volume, config.diskAllowanceBytes(), config.diskReserveBytes(), events);
     var storage = new PeerStorage(root, volume, holdings, config.contact(), transport);
     storage.measure();
-    storage.holders.complainTo(
-        peer -> events.accept(StoreEvent.newBuilder().setFailedPeer(peer).build()));
+    storage
+        .holders
+        .chooser()
+        .complainTo(peer -> events.accept(StoreEvent.newBuilder().setFailedPeer(peer).build()));
     streams.serveWith(storage.server());
     storage.startScrubbing(SHORTEST_SCRUB_REST);
     storage.background.execute(storage.rechecker);

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.transfer.FetchTries;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Locations;
@@ -19,11 +21,6 @@ import org.deskfarm.transfer.Transfers;
 final class ChunkFetcher {
   /** Nothing is wrong with the task: the leader will hand it out again when it can be read. */
   static final class OutOfReach extends Exception {}
-
-  /** The pause gives the leader time to notice what this peer has, so the task isn't sent back. */
-  private static final long RETRY_MILLIS = 250;
-
-  private static final int TRIES = 3;
 
   private final Transfers transfers;
 
@@ -47,17 +44,13 @@ final class ChunkFetcher {
       throws IOException, InterruptedException, OutOfReach {
     List<Long> lacking = objects;
     List<Extent> extents = new ArrayList<>();
-    for (int tries = 0; !lacking.isEmpty(); tries++) {
-      if (tries == TRIES) {
-        throw new OutOfReach();
-      } else if (tries > 0) {
-        Thread.sleep(RETRY_MILLIS);
-      }
+    var tries = new FetchTries(objects.size(), millis());
+    for (Locations known = recipes; !lacking.isEmpty(); known = Locations.getDefaultInstance()) {
       try {
         Fetched<Extent> fetched =
             transfers.fetchToFiles(
                 lacking.stream().map(pieceOf).toList(),
-                tries == 0 ? recipes : Locations.getDefaultInstance(),
+                known,
                 _ -> folder.resolve("chunks"),
                 progress);
         extents.addAll(fetched.found().values());
@@ -65,7 +58,17 @@ final class ChunkFetcher {
       } catch (Requests.Unreachable noLeader) {
         throw new OutOfReach();
       }
+      if (!lacking.isEmpty()) {
+        if (!tries.again(lacking.size(), millis())) {
+          throw new OutOfReach();
+        }
+        Thread.sleep(FetchTries.PAUSE_MILLIS);
+      }
     }
     return extents;
+  }
+
+  private static long millis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

@@ -1,4 +1,4 @@
-package org.deskfarm.transfer;
+package org.deskfarm.core.transfer;
 
 import java.util.ArrayList;
 import java.util.Comparator;

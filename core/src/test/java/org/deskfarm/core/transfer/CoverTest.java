@@ -1,4 +1,4 @@
-package org.deskfarm.transfer;
+package org.deskfarm.core.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

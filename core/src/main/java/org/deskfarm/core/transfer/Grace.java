@@ -1,6 +1,5 @@
-package org.deskfarm.transfer;
+package org.deskfarm.core.transfer;
 
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -13,18 +12,19 @@ public final class Grace {
   static final long LEAST_MILLIS = 750;
   static final long MOST_MILLIS = 15_000;
 
-  private final LongSupplier nanos;
+  private final LongSupplier clock;
   private double leniency = 1;
   private int attempts;
   private long busySince;
 
-  Grace(LongSupplier nanos) {
-    this.nanos = nanos;
+  /** The clock is in milliseconds. */
+  Grace(LongSupplier clock) {
+    this.clock = clock;
   }
 
   public synchronized void attemptBegan() {
     if (attempts++ == 0) {
-      busySince = nanos.getAsLong();
+      busySince = clock.getAsLong();
     }
   }
 
@@ -36,8 +36,8 @@ public final class Grace {
     leniency = times;
   }
 
-  synchronized long millis() {
-    long busy = attempts == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - busySince);
+  public synchronized long millis() {
+    long busy = attempts == 0 ? 0 : clock.getAsLong() - busySince;
     return Math.min((long) (leniency * Math.max(LEAST_MILLIS, busy / 2)), MOST_MILLIS);
   }
 }

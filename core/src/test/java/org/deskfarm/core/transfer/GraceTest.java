@@ -1,4 +1,4 @@
-package org.deskfarm.transfer;
+package org.deskfarm.core.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class GraceTest {
   private long seconds = 1_000;
-  private final Grace grace = new Grace(() -> TimeUnit.SECONDS.toNanos(seconds));
+  private final Grace grace = new Grace(() -> TimeUnit.SECONDS.toMillis(seconds));
 
   @Test
   void growsWhileAttemptsOverlapAndStartsAgainAfterABreak() {
