@@ -111,6 +111,10 @@ public final class Coordinator implements Replica {
     return parts;
   }
 
+  public Catalogue catalogue() {
+    return catalogue;
+  }
+
   @Override
   public long summary() {
     return catalogue.summary();

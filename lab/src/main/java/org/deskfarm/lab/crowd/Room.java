@@ -61,8 +61,8 @@ public final class Room {
       switch (note.kind()) {
         case START -> peer.start(seed);
         case CRASH -> peer.crash();
-        case LOSE_AN_OBJECT -> peer.shelf.loseOne();
-        case WRITE -> peer.shelf.write(note.object(), note.size());
+        case LOSE_AN_OBJECT -> peer.loseAnObject();
+        case WRITE -> peer.receive(note.object(), note.size());
         case SESSION_BROKE, INVENTORY_LISTED -> throw new IllegalArgumentException(note.line());
       }
     } catch (IOException e) {

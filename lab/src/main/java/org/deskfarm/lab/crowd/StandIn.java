@@ -6,19 +6,19 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.node.Node;
-import org.deskfarm.core.node.Storage;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.format.policy.OfficePolicy;
+import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
-import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreEvent;
-import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.lab.pc.DiskOrders;
+import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.sim.NoSeatFiles;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.Transport;
@@ -31,8 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class StandIn implements Directory.Memory {
   static final String PREFIX = "pc";
 
+  private static final long DISK_BYTES = 100_000_000_000L;
+
   final PeerInfo info;
-  final StandInDisk shelf = new StandInDisk();
+  private final ObjectDisk objects;
   private final Credentials credentials;
   private final Loop sharedLoop;
   private volatile Seating remembered = Seating.getDefaultInstance();
@@ -40,6 +42,7 @@ final class StandIn implements Directory.Memory {
 
   StandIn(PeerInfo info, Credentials credentials, Loop sharedLoop) {
     this.info = info;
+    objects = new ObjectDisk(info.getDisk(), DISK_BYTES, ObjectDisk.Detail.TAGS);
     this.credentials = credentials;
     this.sharedLoop = sharedLoop;
   }
@@ -56,8 +59,18 @@ final class StandIn implements Directory.Memory {
     }
   }
 
+  /** Any thread may call it. */
+  void receive(long object, long size) {
+    sharedLoop.execute(() -> objects.add(object, size));
+  }
+
+  /** The leader then has to compare the whole inventory. */
+  void loseAnObject() {
+    sharedLoop.execute(() -> objects.objects().stream().findFirst().ifPresent(objects::remove));
+  }
+
   Copy write(ObjectRef object) {
-    shelf.write(object.getId(), object.getSize());
+    objects.add(object.getId(), object.getSize());
     return copyAt(numberOf(info.getContact()));
   }
 
@@ -88,12 +101,13 @@ final class StandIn implements Directory.Memory {
   }
 
   /** What would be one process. */
-  private final class Stay implements Loop, Storage {
+  private final class Stay extends DiskOrders implements Loop {
     private final Transport transport;
     private final Node node;
     private volatile boolean over;
 
     Stay(List<Contact> seeds) throws IOException {
+      super(objects);
       transport = new Transport(credentials, this);
       var directory = new Directory(this, transport, StandIn.this, seeds);
       var caller = new Caller(this, transport, directory);
@@ -113,36 +127,22 @@ final class StandIn implements Directory.Memory {
     }
 
     @Override
-    public DiskState state() {
-      return shelf.state();
-    }
-
-    @Override
-    public void execute(StoreOrder order) {
-      switch (order.getKindCase()) {
-        case LIST_INVENTORY -> {
-          Room.tell(new Note(Note.Kind.INVENTORY_LISTED, numberOf(info.getContact())));
-          node.tell(StoreEvent.newBuilder().setInventory(shelf.inventory()).build());
-        }
-        case DELETE -> order.getDelete().getObjectsList().forEach(shelf::erase);
-        case VERIFY -> node.tell(StoreEvent.newBuilder().setSound(order.getVerify()).build());
-        case ACQUIRE -> {
-          ObjectRef object = order.getAcquire().getObject();
-          after(
-              1_000 * object.getSize() / order.getAcquire().getBytesPerSecond(),
-              () -> {
-                shelf.write(object.getId(), object.getSize());
-                node.tell(StoreEvent.newBuilder().setAcquired(object).build());
-              });
-        }
-        case CHECK_SEAL -> {}
-        case TAGS -> throw new IllegalArgumentException("it never offered to keep tags");
-        case KIND_NOT_SET -> throw new IllegalArgumentException("an order of no kind");
+    protected void tell(StoreEvent.Builder event) {
+      if (event.hasInventory()) {
+        Room.tell(new Note(Note.Kind.INVENTORY_LISTED, numberOf(info.getContact())));
       }
+      node.tell(event.build());
     }
 
     @Override
-    public void avoid(String peer) {}
+    protected void acquire(Acquire order) {
+      after(
+          1_000 * order.getObject().getSize() / order.getBytesPerSecond(),
+          () -> {
+            write(order.getObject());
+            announce(order.getObject().getId());
+          });
+    }
 
     @Override
     public void sessionEnded() {

@@ -24,6 +24,10 @@ public record Trace(List<Step> steps) {
     CUT,
     HEAL;
 
+    public boolean bringsBack() {
+      return this == JOIN || this == WAKE || this == HEAL;
+    }
+
     @Override
     public String toString() {
       return name().toLowerCase(Locale.ROOT);

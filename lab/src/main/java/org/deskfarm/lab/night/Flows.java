@@ -2,6 +2,7 @@ package org.deskfarm.lab.night;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.deskfarm.lab.sim.Timeline;
 
 /**
@@ -25,6 +26,8 @@ final class Flows {
     private final double fastest;
     private final Runnable finished;
     private final Runnable failed;
+    private BooleanSupplier waits = () -> false;
+    private boolean stalled;
     private double left = 1;
     private double rate;
     private boolean over;
@@ -40,6 +43,12 @@ final class Flows {
     /** From 0 to 1. */
     double progress() {
       return 1 - left;
+    }
+
+    /** For as long as this holds, a resource that is down only makes it stand still. */
+    Flow waitingWhile(BooleanSupplier condition) {
+      waits = condition;
+      return this;
     }
 
     void cancel() {
@@ -85,13 +94,15 @@ final class Flows {
     inUse.clear();
     flows.removeIf(flow -> flow.over);
     for (Flow flow : flows) {
+      flow.stalled = false;
       for (Resource resource : flow.resources) {
         if (resource.users++ == 0) {
           inUse.add(resource);
         }
-        if (resource.down) {
-          end(flow, flow.failed);
-        }
+        flow.stalled |= resource.down;
+      }
+      if (flow.stalled && !flow.waits.getAsBoolean()) {
+        end(flow, flow.failed);
       }
     }
   }
@@ -105,7 +116,7 @@ final class Flows {
   }
 
   private static void takeShare(Flow flow) {
-    double rate = flow.over ? 0 : Math.min(flow.fastest, flow.left / STEP_SECONDS);
+    double rate = flow.stalled ? 0 : Math.min(flow.fastest, flow.left / STEP_SECONDS);
     for (int i = 0; i < flow.resources.length; i++) {
       if (rate * flow.amounts[i] > flow.resources[i].level) {
         rate = flow.resources[i].level / flow.amounts[i];

@@ -17,18 +17,18 @@ final class Gauges {
     this.site = site;
     Stream.concat(
             Stream.concat(site.trunk.stream(), site.uplinks.stream()),
-            site.pcs.stream().flatMap(pc -> Stream.of(pc.cores, pc.disk)))
+            site.pcs.stream().flatMap(pc -> Stream.of(pc.cores, pc.drive)))
         .forEach(resource -> carried.put(resource, resource.carried));
   }
 
   String describe(JobStatus job) {
-    List<NightPc> present = site.pcs.stream().filter(NightPc::present).toList();
+    List<NightPc> present = site.pcs.stream().filter(NightPc::awake).toList();
     double seconds = (job.getElapsedMillis() - readAt) / 1_000.0;
     readAt = job.getElapsedMillis();
     return String.format(
         Locale.ROOT,
         "%4d s: %d PCs; %.1f%% mapped in %d maps; %d of %d ranges; %d attempts; %s;"
-            + " busy: cores %.0f%%, disks %.0f%%, uplinks %.0f%%, trunk %.0f%% and %.0f%%",
+            + " busy: cores %.0f%%, disks %.0f%%, uplinks %.0f%%, trunk %.0f%% and %.0f%%%s",
         readAt / 1_000,
         present.size(),
         100.0 * job.getMappedBytes() / job.getInputBytes(),
@@ -38,10 +38,11 @@ final class Gauges {
         job.getRunningAttempts(),
         job.hasMillisLeft() ? job.getMillisLeft() / 1_000 + " s left" : "no forecast",
         percent(present.stream().map(pc -> pc.cores), seconds),
-        percent(present.stream().map(pc -> pc.disk), seconds),
+        percent(present.stream().map(pc -> pc.drive), seconds),
         percent(site.uplinks.stream(), seconds),
         percent(Stream.of(site.trunk.getFirst()), seconds),
-        percent(Stream.of(site.trunk.getLast()), seconds));
+        percent(Stream.of(site.trunk.getLast()), seconds),
+        job.getStall().getObstacle().isEmpty() ? "" : "; " + job.getStall().getObstacle());
   }
 
   private double percent(Stream<Resource> resources, double seconds) {

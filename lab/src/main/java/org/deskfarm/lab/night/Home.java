@@ -17,11 +17,13 @@ import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.lab.pc.ModelTasks;
+import org.deskfarm.lab.pc.Station;
 
 /**
  * Gathers one peer's ranges of one band, by following the leader's feed along a {@link RunStream}.
  */
-final class Home {
+final class Home implements ModelTasks.Gatherer {
   private static final long PAUSE_MILLIS = 200;
   private static final double LARGEST_BATCH_BYTES = 100e6;
 
@@ -43,7 +45,8 @@ final class Home {
     }
   }
 
-  private final PeerProcess process;
+  private final Station station;
+  private final NightPc pc;
   private final Site site;
   private final RunStream stream;
   private final ClaimKeys.Shares shares;
@@ -57,18 +60,20 @@ final class Home {
   private boolean complete;
   private boolean closed;
 
-  Home(PeerProcess process, long job, Band band) {
-    this.process = process;
-    site = process.site;
+  Home(Site site, Station station, long job, Band band) {
+    this.site = site;
+    this.station = station;
+    pc = NightPc.of(station);
     stream = site.stream(job, band.getNumber());
     shares = site.shares(job);
     bandShare = shares.of(band);
     question = ListMapOutputs.newBuilder().setJob(job).setBand(band.getNumber());
-    process.loop.execute(this::follow);
-    process.loop.execute(this::fetch);
+    station.loop.execute(this::follow);
+    station.loop.execute(this::fetch);
   }
 
-  void order(List<Integer> numbers) {
+  @Override
+  public void order(List<Integer> numbers) {
     ordered = numbers;
     regather();
   }
@@ -86,7 +91,8 @@ final class Home {
     regather();
   }
 
-  void close() {
+  @Override
+  public void close() {
     closed = true;
     order(List.of());
   }
@@ -98,11 +104,11 @@ final class Home {
   private void regather() {
     Set<Integer> wanted = new TreeSet<>(ordered);
     wanted.addAll(inUse.values());
-    process.pc.scratchBytes -= heldBytes();
+    pc.disk.scratchBytes -= heldBytes();
     ranges.keySet().retainAll(wanted);
     wanted.forEach(
         n -> ranges.computeIfAbsent(n, _ -> new Range(shares.ofRange().getDouble(n) / bandShare)));
-    process.pc.scratchBytes += heldBytes();
+    pc.disk.scratchBytes += heldBytes();
   }
 
   private void follow() {
@@ -115,7 +121,7 @@ final class Home {
         .distinct()
         .limit(FetchPlanner.MOST_WANTED)
         .forEach(run -> question.addWanted(run.digest));
-    process.ask(
+    station.ask(
         Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
         reply -> {
           MapOutputs news = reply.getJob().getMapOutputs();
@@ -124,7 +130,7 @@ final class Home {
           complete = news.getComplete();
           follow();
         },
-        this::follow);
+        () -> station.loop.after(PAUSE_MILLIS, this::follow));
   }
 
   /** Brings every range nearer to what has been listed and sent, in one flow. */
@@ -138,22 +144,22 @@ final class Home {
     List<Range> batch = List.copyOf(ranges.values());
     double lacking = batch.stream().mapToDouble(range -> (limit - range.place) * range.share).sum();
     if (lacking == 0) {
-      process.loop.after(PAUSE_MILLIS, this::fetch);
+      station.loop.after(PAUSE_MILLIS, this::fetch);
       return;
     }
     double bytes = Math.min(lacking, LARGEST_BATCH_BYTES);
-    var demand = new ResourceDemand().add(process.pc.disk, bytes);
-    site.receive(demand, process.pc, bytes, site.switched());
-    process.run(
+    var demand = new ResourceDemand().add(pc.drive, bytes);
+    site.receive(demand, pc, bytes, site.switched());
+    site.run(
+        station,
         demand,
         () -> {
           fetchedBytes += bytes;
-          process.pc.scratchBytes -= heldBytes();
+          pc.disk.scratchBytes -= heldBytes();
           batch.forEach(range -> advance(range, limit, bytes / lacking));
-          process.pc.scratchBytes += heldBytes();
+          pc.disk.scratchBytes += heldBytes();
           fetch();
-        },
-        this::fetch);
+        });
   }
 
   private void advance(Range range, long limit, double part) {

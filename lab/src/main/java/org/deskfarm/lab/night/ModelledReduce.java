@@ -5,13 +5,11 @@ import java.util.stream.Stream;
 import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.ChunkCutter;
-import org.deskfarm.format.wire.Contact;
-import org.deskfarm.format.wire.Locate;
-import org.deskfarm.format.wire.Location;
+import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.StartAttempt;
-import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.lab.office.Prices;
 
@@ -20,49 +18,25 @@ final class ModelledReduce extends TaskRun {
   private static final long OUTPUT_CHUNK_BYTES =
       (long) (ChunkCutter.DEFAULT_CHUNK_SIZE * RiskCosts.STORED);
 
-  private static final int FETCH_TRIES = 3;
-
   private final Home home;
-  private int tries;
   private double fetchedBaseBytes;
   private Home.Input input = new Home.Input(0, 0, 0, 0);
   private double foldedBytes;
 
   ModelledReduce(PcWork work, StartAttempt order, TaskSlots.Ticket ticket) {
     super(work, order, ticket);
-    home = work.home(order.getTask().getJob(), order.getBand());
+    home = work.gatherer(order.getTask().getJob(), order.getBand());
   }
 
   @Override
-  void fetch() {
-    List<Long> lacking =
-        base().map(run -> run.getObject().getId()).filter(id -> !pc.holds(id)).toList();
-    if (lacking.isEmpty()) {
-      gather();
-    } else if (tries++ == FETCH_TRIES) {
-      giveUp();
-    } else {
-      ask(
-          StoreRequest.newBuilder().setLocate(Locate.newBuilder().addAllObjects(lacking)),
-          reply -> fetchBase(reply.getLocations()),
-          this::fetch);
-    }
-  }
-
-  private void fetchBase(Locations found) {
-    Runnable again = () -> process.later(whileRunning(this::fetch));
-    var reading = new Reading(site, pc);
-    double bytes = 0;
-    for (Location location : found.getLocationsList()) {
-      List<Contact> holders = location.getPresentList().stream().map(found::getPeers).toList();
-      if (!reading.copy(location.getObject(), holders) && !reading.rebuild(location.getRecipe())) {
-        again.run();
-        return;
-      }
-      bytes += (double) location.getObject().getSize();
-    }
-    fetchedBaseBytes = bytes;
-    transfer(reading.demand.add(pc.disk, bytes), bytes, false, this::gather, again);
+  protected void getInput() {
+    List<ObjectRef> lacking =
+        base().map(MapOutput::getObject).filter(run -> !pc.disk.holds(run.getId())).toList();
+    fetchedBaseBytes = (double) lacking.stream().mapToLong(ObjectRef::getSize).sum();
+    fetch(
+        lacking.stream().map(ObjectRef::getId).toList(),
+        Locations.getDefaultInstance(),
+        this::gather);
   }
 
   private void gather() {
@@ -77,15 +51,17 @@ final class ModelledReduce extends TaskRun {
   }
 
   @Override
-  double gatheredBytes() {
-    return home.fetchedBytes();
+  protected long gatheredBytes() {
+    return (long) home.fetchedBytes();
   }
 
   @Override
   double cost(ResourceDemand demand) {
     double cached = Math.min(1, RiskCosts.CACHED_BYTES / Math.max(1, home.fetchedBytes()));
-    demand.add(pc.disk, input.bytes() * (1 - cached));
-    demand.add(pc.disk, baseBytes() - Math.min(fetchedBaseBytes, RiskCosts.CACHED_BYTES));
+    demand.add(pc.drive, input.bytes() * (1 - cached));
+    demand.add(
+        pc.drive,
+        baseBytes() + fetchedBaseBytes - Math.min(fetchedBaseBytes, RiskCosts.CACHED_BYTES));
     double folding = folds() ? site.costs.folding(foldedBytes + baseBytes()) : 0;
     return work.warmUp((input.bytes() + baseBytes()) / RiskCosts.SHUFFLED)
         + folding
@@ -124,7 +100,8 @@ final class ModelledReduce extends TaskRun {
   }
 
   @Override
-  void ended(boolean succeeded) {
+  protected void ended(AttemptDone.Builder result) {
+    super.ended(result);
     home.release(order.getTask().getAttempt());
   }
 

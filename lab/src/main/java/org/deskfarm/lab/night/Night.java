@@ -106,13 +106,14 @@ public final class Night {
 
   private NightReport play(int otherJobs) {
     var history = new StoredHistory(site, evening, startMillis);
-    var seat = new NightSeat(site.timeline, site.pcs.size());
+    NightSeat seat = site.seat;
     history.load(seat);
     if (state != null) {
       history.loadNextDay(seat, state);
     }
+    history.tag(seat);
     seat.lead();
-    open(seat);
+    open();
     Roofline roofline =
         state == null ? Roofline.of(site, history) : Roofline.ofNextNight(site, state);
     var gauges = new Gauges(site);
@@ -158,20 +159,18 @@ public final class Night {
   }
 
   /** Starts the PCs that are there at the job's start, and plans who comes and goes after it. */
-  private void open(NightSeat seat) {
+  private void open() {
     Timeline timeline = site.timeline;
     evening.presentAt(startMillis).stream()
         .forEach(
             number ->
                 timeline.after(
-                    timeline.random().nextLong(WATCH_MILLIS),
-                    () -> site.pcs.get(number).arrive(seat)));
+                    timeline.random().nextLong(WATCH_MILLIS), site.pcs.get(number)::start));
     timeline.runFor(LEAD_IN_MILLIS);
     for (Evening.Change change : evening.changes()) {
       NightPc pc = site.pcs.get(change.pc());
       if (change.millis() > startMillis) {
-        timeline.after(
-            change.millis() - startMillis, change.present() ? () -> pc.arrive(seat) : pc::leave);
+        timeline.after(change.millis() - startMillis, () -> pc.undergo(change.event()));
       }
     }
   }

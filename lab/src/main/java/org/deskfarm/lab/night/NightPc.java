@@ -2,30 +2,26 @@ package org.deskfarm.lab.night;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import org.deskfarm.format.ObjectIds;
+import org.deskfarm.core.node.Work;
 import org.deskfarm.format.wire.Copy;
-import org.deskfarm.format.wire.DiskState;
-import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.PeerInfo;
-import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Hardware;
-import org.jspecify.annotations.Nullable;
+import org.deskfarm.lab.pc.ModelPc;
+import org.deskfarm.lab.pc.ModelStorage;
+import org.deskfarm.lab.pc.ObjectDisk;
+import org.deskfarm.lab.pc.Station;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
 
-/**
- * A modelled PC: its hardware, the objects on its disk, and the peer that runs while it is there.
- */
-final class NightPc {
+/** A PC of the full-size night: its cores, disk and port are shared by {@link Flows}. */
+final class NightPc extends ModelPc {
   static final double UNLIMITED = 1e15;
 
   final int number;
   final int floor;
   final int switchNumber;
-  final PeerInfo info;
   final Resource cores;
-  final Resource disk;
+  final Resource drive;
   final Resource portIn;
   final Resource portOut;
 
@@ -34,104 +30,66 @@ final class NightPc {
 
   final Resource imports = new Resource(UNLIMITED);
 
-  /** Of its disk, what it has gathered for reduces. */
-  double scratchBytes;
-
   private final Site site;
-  private final Long2LongOpenHashMap sizes = new Long2LongOpenHashMap();
-  private long usedBytes;
-  private long digest;
-  private @Nullable PeerProcess process;
+  private Runnable comeBack = this::start;
 
-  NightPc(Site site, int number) {
+  NightPc(Site site, Hardware hardware, int number) {
+    super(
+        site,
+        hardware.describe(number),
+        new VirtualSeatDisk(site.timeline, false),
+        new ObjectDisk(0, hardware.diskBytes(), ObjectDisk.Detail.TAGS));
     this.site = site;
     this.number = number;
-    Hardware hardware = site.scenario.hardware();
     floor = Hardware.floorOf(number);
     switchNumber = Hardware.switchOf(number);
-    info = hardware.describe(number);
     cores = new Resource(hardware.processor().cores());
-    disk = new Resource((double) hardware.diskBytesPerSecond());
+    drive = new Resource((double) hardware.diskBytesPerSecond());
     portIn = new Resource(hardware.portBytesPerSecond());
     portOut = new Resource(hardware.portBytesPerSecond());
-    power(false);
+    stirred();
   }
 
-  String name() {
-    return info.getContact().getName();
+  static NightPc of(Station station) {
+    return (NightPc) requireNonNull(station.pc);
   }
 
-  boolean present() {
-    return process != null;
-  }
-
-  void arrive(NightSeat seat) {
-    power(true);
-    process = new PeerProcess(site, this, seat);
-    process.start();
-  }
-
-  /** The peer ends, and its connections close. Only its stored objects are kept. */
-  void leave() {
-    requireNonNull(process).end();
-    process = null;
-    scratchBytes = 0;
-    power(false);
-  }
-
-  boolean holds(long object) {
-    return sizes.containsKey(object);
-  }
-
-  boolean serves(long object) {
-    return present() && holds(object);
-  }
-
-  long size(long object) {
-    return sizes.get(object);
-  }
-
-  LongSet objects() {
-    return sizes.keySet();
+  void undergo(Trace.Event event) {
+    switch (event) {
+      case JOIN, WAKE, HEAL -> {
+        comeBack.run();
+        comeBack = this::start;
+      }
+      case LEAVE -> {
+        leave();
+        comeBack =
+            () -> {
+              crash();
+              start();
+            };
+      }
+      case CRASH -> crash();
+      case WIPE -> cutPower();
+      case SLEEP, CUT -> comeBack = sleep(false);
+    }
   }
 
   Copy copy() {
-    return Copy.newBuilder().setPeer(name()).setDisk(info.getDisk()).build();
+    return Copy.newBuilder().setPeer(name()).setDisk(disk.id).build();
   }
 
-  DiskState state() {
-    long free = site.scenario.hardware().diskBytes() - usedBytes - (long) scratchBytes;
-    return DiskState.newBuilder()
-        .setInventoryDigest(digest)
-        .setUsedBytes(usedBytes)
-        .setFreeBytes(Math.max(0, free))
-        .build();
+  @Override
+  protected Work newWork(Station station) {
+    return new PcWork(site, station);
   }
 
-  void write(long object, long bytes) {
-    if (!holds(object)) {
-      sizes.put(object, bytes);
-      usedBytes += bytes;
-      digest += ObjectIds.hash(object);
-    }
+  @Override
+  protected ModelStorage newStorage(Station station) {
+    return new PacedStorage(site, this, station);
   }
 
-  /** Writes an object that was copied or rebuilt here, and tells the leader. */
-  void acquire(ObjectRef object) {
-    if (process != null) {
-      write(object.getId(), object.getSize());
-      process.tell(StoreEvent.newBuilder().setAcquired(object));
-    }
-  }
-
-  void erase(long object) {
-    if (holds(object)) {
-      usedBytes -= sizes.remove(object);
-      digest -= ObjectIds.hash(object);
-    }
-  }
-
-  private void power(boolean on) {
-    List.of(cores, disk, portIn, portOut).forEach(resource -> resource.down = !on);
+  @Override
+  protected void stirred() {
+    List.of(cores, drive, portIn, portOut).forEach(resource -> resource.down = !awake());
   }
 }

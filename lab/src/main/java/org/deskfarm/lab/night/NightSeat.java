@@ -3,6 +3,7 @@ package org.deskfarm.lab.night;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -16,9 +17,13 @@ import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.store.tags.TagDigests;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.CopyLabel;
+import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.LogRecord;
@@ -32,14 +37,17 @@ import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.lab.sim.Timeline;
 import org.deskfarm.lab.sim.VirtualLoop;
+import org.deskfarm.lab.sim.VirtualNetwork;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The product's coordinator on a PC of its own, which never leaves. Its actions take virtual time
  * at fixed prices, so that a seed replays exactly. What they really take is measured on the side.
  */
-final class NightSeat implements Replica.Log, Loop {
-  static final String NAME = "seat";
+final class NightSeat implements Replica.Log, Loop, Network.Receiver {
+  static final Contact CONTACT = Contact.newBuilder().setName("seat").setHost("seat").build();
+  static final Identity IDENTITY = new Identity(Identity.Role.PEER, CONTACT.getName());
   static final int FLOOR = 0;
   static final Identity ANALYST = new Identity(Identity.Role.USER, "analyst");
 
@@ -63,12 +71,15 @@ final class NightSeat implements Replica.Log, Loop {
   long longestActionNanos;
   long sentBytes;
 
-  NightSeat(Timeline timeline, int peers) {
+  NightSeat(Timeline timeline, VirtualNetwork network, int peers) {
     this.timeline = timeline;
     random = timeline.random().split();
     coordinator = new Coordinator(this);
-    Contact self = Contact.newBuilder().setName(NAME).build();
-    seating = Seating.newBuilder().setTerm(1).setLeader(self).addSeats(self).setSize(peers).build();
+    VirtualNetwork.Port port = network.attach(new VirtualLoop(timeline), IDENTITY);
+    port.receiveWith(this);
+    port.listen(CONTACT);
+    seating =
+        Seating.newBuilder().setTerm(1).setLeader(CONTACT).addSeats(CONTACT).setSize(peers).build();
   }
 
   /** For what was stored so long before the night. Later records must not be older. */
@@ -76,6 +87,10 @@ final class NightSeat implements Replica.Log, Loop {
     var entry = LogRecord.newBuilder().setStore(record).setUser(ANALYST.name());
     return accepted(coordinator.apply(entry.setTimeMillis(wallClock() - age.toMillis()).build()))
         .getStore();
+  }
+
+  Long2LongMap tagDigests() {
+    return TagDigests.of(coordinator.catalogue());
   }
 
   List<ByteString> snapshot() {
@@ -121,7 +136,8 @@ final class NightSeat implements Replica.Log, Loop {
     return accepted(replies.getFirst()).getJob().getStatus();
   }
 
-  void receive(Link from, Message message) {
+  @Override
+  public void receive(Link from, Message message) {
     if (message.hasWhoLeads()) {
       from.send(Message.newBuilder().setSeating(seating).build());
     } else {
@@ -130,7 +146,8 @@ final class NightSeat implements Replica.Log, Loop {
     }
   }
 
-  void broken(Link link) {
+  @Override
+  public void broken(Link link) {
     execute(() -> requireNonNull(leadership).broken(link));
   }
 
@@ -159,6 +176,11 @@ final class NightSeat implements Replica.Log, Loop {
   @Override
   public void read(Runnable read) {
     after(COMMIT_MILLIS, read);
+  }
+
+  @Override
+  public CopyPiece seal(CopyLabel label, ByteString content) {
+    return VirtualSeatDisk.unsealed(label, content);
   }
 
   @Override

@@ -5,7 +5,7 @@ final class Resource {
   /** For each second. */
   double capacity;
 
-  /** Its PC has left, so every flow that uses it fails. */
+  /** Its PC is off or asleep, so no flow that uses it moves. */
   boolean down;
 
   /** Totals so far: what it has carried, and for how long it had nothing to spare. */

@@ -44,8 +44,7 @@ record Roofline(double seconds, Bottleneck bottleneck) {
     List<Roofline> limits = new ArrayList<>();
     for (int floor = 0; floor < 2; floor++) {
       int here = floor;
-      double pcs =
-          (double) site.pcs.stream().filter(pc -> pc.present() && pc.floor == here).count();
+      double pcs = (double) site.pcs.stream().filter(pc -> pc.awake() && pc.floor == here).count();
       pcs = Math.max(pcs, Double.MIN_NORMAL);
       double share = floor == 0 ? lowerShare : 1 - lowerShare;
       double whole =
@@ -83,7 +82,7 @@ record Roofline(double seconds, Bottleneck bottleneck) {
   static Roofline ofNextNight(Site site, KeptState state) {
     Hardware hardware = site.scenario.hardware();
     double pcs =
-        Math.max(Double.MIN_NORMAL, (double) site.pcs.stream().filter(NightPc::present).count());
+        Math.max(Double.MIN_NORMAL, (double) site.pcs.stream().filter(NightPc::awake).count());
     double input = (double) site.scenario.job().readBytes();
     double base = (double) StateRuns.objects(state.getBase()).mapToLong(ObjectRef::getSize).sum();
     double recent = Math.max(0, input * RiskCosts.SHUFFLED - base / RiskCosts.FOLDED);

@@ -44,7 +44,8 @@ final class RunStream {
 
     /** Whether a home that lacks it has to wait. */
     boolean outOfReach() {
-      return !revoked && holders.stream().noneMatch(holder -> holder.serves(object));
+      return !revoked
+          && holders.stream().noneMatch(holder -> holder.awake() && holder.disk.holds(object));
     }
   }
 
@@ -96,7 +97,7 @@ final class RunStream {
         .map(runs::get)
         .filter(Objects::nonNull)
         .forEach(run -> count(run, false));
-    edition.getPeersList().forEach(peer -> peers.put(peer.getNumber(), site.pc(peer.getContact())));
+    edition.getPeersList().forEach(peer -> peers.put(peer.getNumber(), site.at(peer.getContact())));
     for (ListedRun listed : edition.getRunsList()) {
       boolean fresh = !runs.containsKey(listed.getDigest());
       Run run = runs.computeIfAbsent(listed.getDigest(), key -> new Run(key, bytes));
@@ -123,7 +124,7 @@ final class RunStream {
   private void send(Run run) {
     long size =
         (run.holders.isEmpty() ? site.pcs : run.holders)
-            .stream().mapToLong(holder -> holder.size(run.object)).reduce(1, Math::max);
+            .stream().mapToLong(holder -> holder.disk.size(run.object)).reduce(1, Math::max);
     bytes += size;
     run.size = size;
     var demand = new ResourceDemand();

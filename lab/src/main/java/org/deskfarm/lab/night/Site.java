@@ -2,31 +2,44 @@ package org.deskfarm.lab.night;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.KeptState;
+import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.office.Scenario;
+import org.deskfarm.lab.pc.Station;
+import org.deskfarm.lab.pc.World;
 import org.deskfarm.lab.sim.Timeline;
+import org.deskfarm.lab.sim.VirtualLoop;
+import org.deskfarm.lab.sim.VirtualNetwork;
 
 /** The modelled office on one night: its PCs, the links between them, and its one seat. */
-final class Site {
+final class Site implements World {
   /** A message takes this long, and longer behind a full port or a full trunk. */
   private static final long HOP_MILLIS = 1;
 
   private static final long PORT_QUEUE_MILLIS = 20;
   private static final long TRUNK_QUEUE_MILLIS = 400;
 
+  /** A PC that has just woken is dismissed from the session that it slept in. */
+  private static final long WAKING_MILLIS = 5_000;
+
   private record FeedName(long job, int band) {}
 
   final Scenario scenario;
   final Timeline timeline;
+  final VirtualNetwork network;
+  final NightSeat seat;
   final Flows flows;
   final RiskCosts costs;
   final ClaimKeys keys;
@@ -40,6 +53,9 @@ final class Site {
   private final Map<FeedName, RunStream> streams = new HashMap<>();
   private final Map<Long, ClaimKeys.Shares> shares = new HashMap<>();
 
+  /** The chunks that had no holder present at the start, and have not been rebuilt since. */
+  final LongSet orphans = new LongOpenHashSet();
+
   /** Of the first job's finished maps: the input that had a holder present, and was read there. */
   long heldInputBytes;
 
@@ -51,6 +67,9 @@ final class Site {
   Site(Scenario scenario, long seed) {
     this.scenario = scenario;
     timeline = new Timeline(seed);
+    network = new VirtualNetwork(timeline);
+    network.transit(this::transitMicros);
+    seat = new NightSeat(timeline, network, scenario.hardware().peers());
     flows = new Flows(timeline);
     costs = new RiskCosts(scenario);
     keys = new ClaimKeys(timeline.random().split());
@@ -58,11 +77,40 @@ final class Site {
     trunk = links(2, hardware.trunkBytesPerSecond());
     uplinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
     downlinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
-    IntStream.range(0, hardware.peers()).forEach(number -> pcs.add(new NightPc(this, number)));
+    IntStream.range(0, hardware.peers())
+        .forEach(number -> pcs.add(new NightPc(this, hardware, number)));
   }
 
-  NightPc pc(Contact contact) {
+  @Override
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  @Override
+  public VirtualNetwork.Port plugIn(VirtualLoop loop, Identity identity, String desk) {
+    return network.attach(loop, identity);
+  }
+
+  @Override
+  public List<Contact> seeds() {
+    return List.of(NightSeat.CONTACT);
+  }
+
+  @Override
+  public World.Route newRoute(Station owner) {
+    return new FlowRoute(this, owner);
+  }
+
+  @Override
+  public NightPc at(Contact contact) {
     return pcs.get(Integer.parseInt(contact.getName()));
+  }
+
+  /** The flow stands still while one of its PCs is away, and ends with its owner. */
+  Flows.Flow run(Station owner, ResourceDemand demand, Runnable finished) {
+    return flows
+        .start(demand, () -> owner.loop.execute(finished), () -> {})
+        .waitingWhile(() -> !owner.loop.dead());
   }
 
   RunStream stream(long job, int band) {
@@ -117,6 +165,18 @@ final class Site {
     return HOP_MILLIS
         + (port.full ? PORT_QUEUE_MILLIS : 0)
         + (fromFloor != toFloor && trunk.get(toFloor).full ? TRUNK_QUEUE_MILLIS : 0);
+  }
+
+  /** Every small message goes between a PC and the seat. */
+  private long transitMicros(Identity from, Identity to, Message message) {
+    if (to.equals(NightSeat.IDENTITY)) {
+      NightPc pc = pcs.get(Integer.parseInt(from.name()));
+      return 1_000 * delayMillis(pc.portOut, pc.floor, NightSeat.FLOOR);
+    }
+    NightPc pc = pcs.get(Integer.parseInt(to.name()));
+    seat.sent(message);
+    falseDepartures += message.hasDismissal() && pc.steadyMillis() > WAKING_MILLIS ? 1 : 0;
+    return 1_000 * (seat.busyMillis() + delayMillis(pc.portIn, NightSeat.FLOOR, pc.floor));
   }
 
   private static List<Resource> links(int count, double bytesPerSecond) {

@@ -1,6 +1,7 @@
 package org.deskfarm.lab.night;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -128,6 +129,18 @@ final class StoredHistory {
     seat.restore(StateFile.write(seat.snapshot(), stored.build()));
   }
 
+  /** Gives each copy the tag that it has had for long. */
+  void tag(NightSeat seat) {
+    Long2LongMap digests = seat.tagDigests();
+    for (NightPc pc : site.pcs) {
+      for (long object : pc.disk.objects()) {
+        if (digests.containsKey(object)) {
+          pc.disk.tags.putDigest(object, digests.get(object));
+        }
+      }
+    }
+  }
+
   private void put(NightSeat seat, String path, int count, boolean read) {
     put(
         seat,
@@ -157,13 +170,13 @@ final class StoredHistory {
       chunk.setLine(1 + i).getObjectBuilder().setId(id).setSize(sizes[i]);
       List<NightPc> holders = holdersOf.apply(i);
       for (NightPc holder : holders) {
-        holder.write(id, sizes[i]);
+        holder.disk.add(id, sizes[i]);
         put.addCopies(holder.copy());
       }
       ungrouped.add(
           new Grouping.Waiting(id, sizes[i], holders.stream().map(pc -> pc.number).toList()));
       if (read) {
-        countReach(holders);
+        countReach(id, holders);
       }
     }
     seat.load(StoreRecord.newBuilder().setAddChunks(add), age);
@@ -177,7 +190,7 @@ final class StoredHistory {
     for (int i = 0; i < count; i++) {
       long id = firstParity + i;
       NightPc holder = any(site.pcs);
-      holder.write(id, ObjectWriter.paritySize(sizes[i]));
+      holder.disk.add(id, ObjectWriter.paritySize(sizes[i]));
       var built = CopiesChanged.newBuilder().setHolder(holder.copy()).addGained(id);
       seat.load(StoreRecord.newBuilder().setCopies(built), age);
     }
@@ -215,13 +228,14 @@ final class StoredHistory {
     return holders;
   }
 
-  private void countReach(List<NightPc> holders) {
+  private void countReach(long chunk, List<NightPc> holders) {
     int floors = 0;
     for (NightPc holder : holders) {
       floors |= present.get(holder.number) ? 1 << holder.floor : 0;
     }
     if (floors == 0) {
       orphans++;
+      site.orphans.add(chunk);
     } else if (Integer.bitCount(floors) == 1) {
       heldOnlyOn[Integer.numberOfTrailingZeros(floors)]++;
     }

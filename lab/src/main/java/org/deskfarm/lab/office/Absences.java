@@ -26,7 +26,10 @@ final class Absences {
   private static final double IN_USE_BY_DAY = 0.75;
   private static final long REBOOT_MILLIS = 90_000;
   private static final int DAYS_BETWEEN_REBOOTS = 30;
-  private static final Set<Event> RETURNS = Set.of(Event.JOIN, Event.WAKE, Event.HEAL);
+
+  /** Two in three fall silent, as when a lid is closed. The others are shut down or taken back. */
+  private static final List<Event> WAYS_TO_LEAVE =
+      List.of(Event.SLEEP, Event.SLEEP, Event.SLEEP, Event.SLEEP, Event.CRASH, Event.LEAVE);
 
   private final Timeline timeline;
   private final RandomGenerator random;
@@ -62,14 +65,14 @@ final class Absences {
     Set<StoragePc> away = new HashSet<>();
     for (Trace.Step step : trace.steps()) {
       StoragePc desk = byFloor.get(step.peer());
-      boolean returns = RETURNS.contains(step.event());
+      boolean returns = step.event().bringsBack();
       timeline.after(
           Clock.JOB_START + step.at().toMillis(),
           () -> {
             if (returns && away.remove(desk)) {
               desk.arrive();
             } else if (!returns && away.add(desk)) {
-              desk.leave();
+              desk.leave(step.event());
             }
           });
     }
@@ -86,7 +89,7 @@ final class Absences {
       }
       if (reboots) {
         long from = Clock.JOB_START + random.nextLong(HOUR);
-        plan(desk, from, from + REBOOT_MILLIS);
+        timeline.after(from, () -> desk.leaveFor(REBOOT_MILLIS, Event.CRASH));
       }
     }
     timeline.after(DAY, this::planDay);
@@ -114,7 +117,7 @@ final class Absences {
       millis = Math.floorMod(morning() - timeline.millis(), DAY);
     }
     if (desk.present()) {
-      desk.leaveFor(millis);
+      desk.leaveFor(millis, anyWay());
     }
   }
 
@@ -123,7 +126,12 @@ final class Absences {
   }
 
   private void plan(StoragePc desk, long from, long until) {
-    timeline.after(from, () -> desk.leaveFor(until - from));
+    timeline.after(from, () -> desk.leaveFor(until - from, anyWay()));
+  }
+
+  /** By the moment, which is itself drawn. Only a night at full size tells the ways apart. */
+  private Event anyWay() {
+    return WAYS_TO_LEAVE.get(Math.floorMod(timeline.millis(), WAYS_TO_LEAVE.size()));
   }
 
   /** Something that befalls each PC once in this many milliseconds, on average. */

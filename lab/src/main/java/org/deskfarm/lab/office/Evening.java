@@ -3,6 +3,7 @@ package org.deskfarm.lab.office;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
+import org.deskfarm.lab.local.Trace;
 
 /**
  * One evening of the office model, for a night at full size to start from. Times count from that
@@ -18,13 +19,18 @@ public record Evening(int day, List<IntList> holders, List<Change> changes) {
 
   private static final long EXODUS_END = EXODUS_START + 10 * Clock.MINUTE;
 
-  public record Change(long millis, int pc, boolean present) {}
+  public record Change(long millis, int pc, Trace.Event event) {
+    /** It joins, or crashes. */
+    public Change(long millis, int pc, boolean present) {
+      this(millis, pc, present ? Trace.Event.JOIN : Trace.Event.CRASH);
+    }
+  }
 
   public BitSet presentAt(long millis) {
     var present = new BitSet();
     changes.stream()
         .takeWhile(change -> change.millis <= millis)
-        .forEach(change -> present.set(change.pc, change.present));
+        .forEach(change -> present.set(change.pc, change.event.bringsBack()));
     return present;
   }
 

@@ -43,7 +43,11 @@ public record Hardware(
   public PeerInfo describe(int pc) {
     String name = Integer.toString(pc);
     return PeerInfo.newBuilder()
-        .setContact(Contact.newBuilder().setName(name).setFloor(StoragePc.floorName(floorOf(pc))))
+        .setContact(
+            Contact.newBuilder()
+                .setName(name)
+                .setHost(name)
+                .setFloor(StoragePc.floorName(floorOf(pc))))
         .setMachine(name)
         .setSwitchName(Integer.toString(switchOf(pc)))
         .setSlots(processor.slots())

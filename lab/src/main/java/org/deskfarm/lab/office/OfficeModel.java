@@ -120,7 +120,7 @@ public final class OfficeModel {
         day,
         holders,
         office.changes.stream()
-            .map(each -> new Evening.Change(each.millis() - day * DAY, each.pc(), each.present()))
+            .map(each -> new Evening.Change(each.millis() - day * DAY, each.pc(), each.event()))
             .toList());
   }
 

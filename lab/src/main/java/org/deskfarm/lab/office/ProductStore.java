@@ -205,7 +205,7 @@ final class ProductStore implements ModelledStore {
     var stored = StoredObject.newBuilder().setObject(object);
     for (Contact target : placements.getPlacements(0).getTargetsList()) {
       StoragePc desk = office.desk(target.getName());
-      if (desk.present() && desk.write(object)) {
+      if (desk.present() && desk.store(object)) {
         desk.beat();
         stored.addCopies(desk.copy());
       }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.sim.Timeline;
 
 /** The modelled PCs, cables and coordinator, and the truth that the leader is checked against. */
@@ -43,8 +44,8 @@ final class StorageOffice {
     }
   }
 
-  void noteChange(StoragePc desk) {
-    changes.add(new Evening.Change(timeline.millis(), desk.number, desk.present()));
+  void noteChange(StoragePc desk, Trace.Event event) {
+    changes.add(new Evening.Change(timeline.millis(), desk.number, event));
   }
 
   /** For each of these objects, the numbers of the PCs that have it, present or not. */
@@ -52,9 +53,8 @@ final class StorageOffice {
     Map<Long, IntList> holders = new LinkedHashMap<>();
     objects.forEach(object -> holders.put(object.getId(), new IntArrayList()));
     for (StoragePc desk : desks) {
-      desk.objects()
-          .longStream()
-          .mapToObj(holders::get)
+      desk.objects().stream()
+          .map(holders::get)
           .filter(Objects::nonNull)
           .forEach(list -> list.add(desk.number));
     }

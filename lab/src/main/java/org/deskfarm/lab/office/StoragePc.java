@@ -1,47 +1,42 @@
 package org.deskfarm.lab.office;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.Delivery;
-import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Hello;
-import org.deskfarm.format.wire.Inventory;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
-import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.lab.local.Trace;
+import org.deskfarm.lab.pc.DiskOrders;
+import org.deskfarm.lab.pc.ObjectDisk;
 
-/** A modelled PC: a list of objects for a disk, and a session in which it obeys the store. */
-final class StoragePc implements Link {
+/**
+ * A PC as a hundred days can afford it: a modelled disk, and a session in which it obeys the store,
+ * with no heartbeats, tags or tasks.
+ */
+final class StoragePc extends DiskOrders implements Link {
   final int number;
   final int floor;
   final int switchNumber;
 
   private final StorageOffice office;
   private final Identity identity;
-  private final Long2LongMap sizes = new Long2LongOpenHashMap();
-  private final long diskBytes;
   private PeerInfo info;
-  private long usedBytes;
-  private long digest;
   private int reasonsToBeAway = 1;
   private long session;
   private long reports;
 
   StoragePc(StorageOffice office, Hardware hardware, int number) {
+    super(new ObjectDisk(0, hardware.diskBytes(), ObjectDisk.Detail.SIZES));
     this.office = office;
     this.number = number;
-    diskBytes = hardware.diskBytes();
     floor = Hardware.floorOf(number);
     switchNumber = Hardware.switchOf(number);
     identity = new Identity(Identity.Role.PEER, Integer.toString(number));
@@ -62,15 +57,15 @@ final class StoragePc implements Link {
   }
 
   long usedBytes() {
-    return usedBytes;
+    return disk.usedBytes();
   }
 
   boolean holds(long object) {
-    return sizes.containsKey(object);
+    return disk.holds(object);
   }
 
-  LongSet objects() {
-    return sizes.keySet();
+  List<Long> objects() {
+    return disk.objects();
   }
 
   Copy copy() {
@@ -82,40 +77,35 @@ final class StoragePc implements Link {
       session++;
       reports = 0;
       office.present++;
-      office.noteChange(this);
+      office.noteChange(this, Trace.Event.JOIN);
       var hello = Hello.newBuilder().setSession(session).setInfo(info).setReport(nextReport());
       office.coordinator.roster.hello(this, hello.build());
     }
   }
 
-  void leaveFor(long millis) {
-    leave();
+  void leaveFor(long millis, Trace.Event how) {
+    leave(how);
     office.timeline.after(millis, this::arrive);
   }
 
-  void leave() {
+  void leave(Trace.Event how) {
     if (reasonsToBeAway++ == 0) {
       session++;
       office.present--;
-      office.noteChange(this);
+      office.noteChange(this, how);
       office.coordinator.roster.broken(this);
     }
   }
 
   void loseDisk(long millisUntilReplaced) {
-    leaveFor(millisUntilReplaced);
-    for (long object : sizes.keySet().toLongArray()) {
-      erase(object);
-    }
+    leaveFor(millisUntilReplaced, Trace.Event.WIPE);
+    disk.objects().forEach(this::erase);
     info = info.toBuilder().setDisk(info.getDisk() + 1).build();
   }
 
   /** False if there is no room. */
-  boolean write(ObjectRef object) {
-    if (!holds(object.getId()) && usedBytes + object.getSize() <= diskBytes) {
-      sizes.put(object.getId(), object.getSize());
-      usedBytes += object.getSize();
-      digest += ObjectIds.hash(object.getId());
+  boolean store(ObjectRef object) {
+    if (!holds(object.getId()) && write(object)) {
       office.copies.addTo(object.getId(), 1);
     }
     return holds(object.getId());
@@ -123,8 +113,8 @@ final class StoragePc implements Link {
 
   /** Stores an object that was copied or rebuilt here, and tells the leader. */
   void keep(ObjectRef object) {
-    var event = StoreEvent.newBuilder();
-    report(write(object) ? event.setAcquired(object) : event.setAcquireFailed(object.getId()));
+    store(object);
+    announce(object.getId());
   }
 
   /** Heartbeats are sent only when the disk has changed. */
@@ -140,29 +130,23 @@ final class StoragePc implements Link {
   @Override
   public void send(Message message) {
     if (message.getOrders().getStoreCount() > 0) {
-      inThisSession(0, () -> message.getOrders().getStoreList().forEach(this::obey));
+      inThisSession(0, () -> message.getOrders().getStoreList().forEach(this::execute));
     }
   }
 
-  private void obey(StoreOrder order) {
-    switch (order.getKindCase()) {
-      case LIST_INVENTORY -> {
-        var inventory = Inventory.newBuilder().addAllObjects(sizes.keySet());
-        report(StoreEvent.newBuilder().setInventory(inventory));
-      }
-      case DELETE -> {
-        order.getDelete().getObjectsList().forEach(this::erase);
-        beat();
-      }
-      case VERIFY -> report(StoreEvent.newBuilder().setSound(order.getVerify()));
-      case ACQUIRE -> acquire(order.getAcquire());
-      case CHECK_SEAL -> {}
-      case TAGS -> throw new IllegalArgumentException("it never offered to keep tags");
-      case KIND_NOT_SET -> throw new IllegalArgumentException("an empty order");
-    }
+  @Override
+  protected void delete(List<Long> objects) {
+    objects.forEach(this::erase);
+    beat();
   }
 
-  private void acquire(Acquire order) {
+  @Override
+  protected void tell(StoreEvent.Builder event) {
+    office.coordinator.roster.report(this, nextReport().addStore(event).build());
+  }
+
+  @Override
+  protected void acquire(Acquire order) {
     ObjectRef object = order.getObject();
     List<StoragePc> sources = new ArrayList<>();
     if (order.hasRecipe()) {
@@ -197,12 +181,8 @@ final class StoragePc implements Link {
   }
 
   private void erase(long object) {
-    if (holds(object)) {
-      usedBytes -= sizes.remove(object);
-      digest -= ObjectIds.hash(object);
-      if (office.copies.addTo(object, -1) == 1) {
-        office.copies.remove(object);
-      }
+    if (disk.remove(object) != null && office.copies.addTo(object, -1) == 1) {
+      office.copies.remove(object);
     }
   }
 
@@ -217,16 +197,7 @@ final class StoragePc implements Link {
         });
   }
 
-  private void report(StoreEvent.Builder event) {
-    office.coordinator.roster.report(this, nextReport().addStore(event).build());
-  }
-
   private Report.Builder nextReport() {
-    var disk =
-        DiskState.newBuilder()
-            .setInventoryDigest(digest)
-            .setUsedBytes(usedBytes)
-            .setFreeBytes(diskBytes - usedBytes);
-    return Report.newBuilder().setSession(session).setNumber(reports++).setDisk(disk);
+    return Report.newBuilder().setSession(session).setNumber(reports++).setDisk(state());
   }
 }

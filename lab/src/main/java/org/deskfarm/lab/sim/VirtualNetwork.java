@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim;
 
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,18 +27,31 @@ public final class VirtualNetwork {
     public static final Weather FAIR = new Weather(250, 0, 0, 0, 0);
   }
 
+  /** How long a message takes. A connection's closing goes as an empty message. */
+  public interface Transit {
+    long micros(Identity from, Identity to, Message message);
+  }
+
   private static final long CONNECT_MILLIS = 5_000;
   private static final long PULSE_MILLIS = 300;
 
   private final Timeline timeline;
   private final RandomGenerator random;
   private final Map<String, Port> listening = new HashMap<>();
+  private final Object2IntOpenHashMap<Identity> listeners = new Object2IntOpenHashMap<>();
+  private Transit transit;
   private Weather weather = Weather.FAIR;
   private BiPredicate<Port, Port> reaches = (_, _) -> true;
 
   public VirtualNetwork(Timeline timeline) {
     this.timeline = timeline;
     random = timeline.random().split();
+    transit = (_, _, _) -> weather.latencyMicros() / 2 + random.nextLong(weather.latencyMicros());
+  }
+
+  /** In place of the weather's latency. */
+  public void transit(Transit transit) {
+    this.transit = transit;
   }
 
   public void weather(Weather weather) {
@@ -64,6 +78,7 @@ public final class VirtualNetwork {
     private final Map<Contact, End> outgoing = new HashMap<>();
     private final Set<End> ends = new LinkedHashSet<>();
     private List<Receiver> receivers = List.of();
+    private @Nullable String address;
     private boolean closed;
     private boolean deaf;
 
@@ -82,7 +97,9 @@ public final class VirtualNetwork {
     }
 
     public void listen(Contact contact) {
-      listening.put(address(contact), this);
+      address = address(contact);
+      listening.put(address, this);
+      listeners.addTo(identity, 1);
     }
 
     /** While this holds, old connections work, but new ones to this port never open. */
@@ -106,8 +123,11 @@ public final class VirtualNetwork {
 
     /** {@code noticed}: the others' links break, as when a process dies but its PC stays on. */
     public void close(boolean noticed) {
+      if (address != null && !closed) {
+        listening.remove(address, this);
+        listeners.addTo(identity, -1);
+      }
       closed = true;
-      listening.values().remove(this);
       for (End end : List.copyOf(ends)) {
         if (noticed && end.far != null) {
           end.far.breakSoon();
@@ -171,7 +191,7 @@ public final class VirtualNetwork {
       }
       if (target.owner.closed) {
         // A PC that has started again resets the connections of its former life.
-        if (listening.values().stream().anyMatch(port -> port.identity.equals(remote))) {
+        if (listeners.getInt(remote) > 0) {
           breakSoon();
         }
       } else if (random.nextDouble() >= weather.loss()) {
@@ -200,7 +220,7 @@ public final class VirtualNetwork {
     }
 
     private void arrive(Message message) {
-      long moment = nextArrival();
+      long moment = nextArrival(message);
       if (random.nextDouble() < weather.disorder()) {
         moment += random.nextLong(weather.holdMicros());
       }
@@ -230,7 +250,11 @@ public final class VirtualNetwork {
     }
 
     private long nextArrival() {
-      long latency = weather.latencyMicros() / 2 + random.nextLong(weather.latencyMicros());
+      return nextArrival(Message.getDefaultInstance());
+    }
+
+    private long nextArrival(Message message) {
+      long latency = transit.micros(remote, owner.identity, message);
       lastArrival = Math.max(lastArrival, timeline.micros() + latency);
       return lastArrival;
     }

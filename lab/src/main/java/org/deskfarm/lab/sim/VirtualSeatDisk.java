@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.locks.Condition;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -130,6 +131,14 @@ public final class VirtualSeatDisk {
     return new Mount(loop);
   }
 
+  /** The models seal nothing. */
+  public static CopyPiece unsealed(CopyLabel label, ByteString content) {
+    return CopyPiece.newBuilder()
+        .setLabel(label)
+        .setContent(Sealed.newBuilder().setCiphertext(content))
+        .build();
+  }
+
   private void settle(int writes) {
     for (int write = 0; write < writes; write++) {
       unsynced.remove().run();
@@ -247,10 +256,7 @@ public final class VirtualSeatDisk {
 
     @Override
     public CopyPiece seal(CopyLabel label, ByteString content) {
-      return CopyPiece.newBuilder()
-          .setLabel(label)
-          .setContent(Sealed.newBuilder().setCiphertext(content))
-          .build();
+      return unsealed(label, content);
     }
 
     @Override

@@ -59,7 +59,10 @@ class CoordinatorBenchmark {
     }
     minute("calm");
     for (int number = 0; number < REJOINING; number++) {
-      office.desks.get(number).leaveFor(Clock.MINUTE + number * Clock.MINUTE / REJOINING);
+      office
+          .desks
+          .get(number)
+          .leaveFor(Clock.MINUTE + number * Clock.MINUTE / REJOINING, Trace.Event.CRASH);
     }
     minute("3,000 have left");
     minute("3,000 rejoin");

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Purpose;
 
@@ -30,11 +29,6 @@ final class Contents {
 
   Contents(Office office) {
     this.office = office;
-  }
-
-  /** The eight bytes that stand for an object other than parity. */
-  static long bytes(long object) {
-    return ObjectIds.hash(object);
   }
 
   ObjectRef create(long id, long job, Purpose purpose, List<Row> rows) {

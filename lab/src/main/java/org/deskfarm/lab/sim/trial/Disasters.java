@@ -21,6 +21,7 @@ import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 
 /**

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.deskfarm.format.wire.Winner;
+import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 
 /**

@@ -1,5 +1,7 @@
 package org.deskfarm.lab.sim.trial;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,34 +15,38 @@ import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.lab.pc.ModelStorage;
+import org.deskfarm.lab.pc.ModelTasks;
+import org.deskfarm.lab.pc.Station;
 
 /**
  * Carries out the product's {@link FetchPlanner} on modelled streams, as {@code Gathering} does.
  */
-final class ModelGathering {
+final class ModelGathering implements ModelTasks.Gatherer {
   private static final long PAUSE_MILLIS = 200;
 
   private record Waiter(int range, Consumer<List<FetchPlanner.Want>> whole) {}
 
   private final Band band;
   private final Station station;
-  private final ModelStorage storage;
+  private final Contents contents;
   private final FetchPlanner<FetchPlanner.Want> planner;
   private final List<Waiter> waiters = new ArrayList<>();
   private List<Integer> ordered = List.of();
   private long fetchedBytes;
   private boolean closed;
 
-  ModelGathering(long job, Band band, Contact self, Station station, ModelStorage storage) {
+  ModelGathering(long job, Band band, Contact self, Station station, Contents contents) {
     this.band = band;
     this.station = station;
-    this.storage = storage;
+    this.contents = contents;
     planner = new FetchPlanner<>(job, band.getNumber(), self, station.loop.random());
     station.loop.execute(this::follow);
     station.loop.execute(this::tick);
   }
 
-  void order(List<Integer> ranges) {
+  @Override
+  public void order(List<Integer> ranges) {
     ordered = ranges;
     regather();
   }
@@ -57,7 +63,8 @@ final class ModelGathering {
     return fetchedBytes;
   }
 
-  void close() {
+  @Override
+  public void close() {
     closed = true;
   }
 
@@ -119,7 +126,7 @@ final class ModelGathering {
                     .filter(want -> holder.read(want.object()).isPresent())
                     .toList());
     if (read.holder.getName().equals(station.name())) {
-      station.loop.execute(() -> ended.accept(serve.apply(storage)));
+      station.loop.execute(() -> ended.accept(serve.apply(requireNonNull(station.storage))));
     } else {
       station.stream(read.holder, read.wants.stream().mapToLong(this::bytes).sum(), serve, ended);
     }
@@ -127,7 +134,7 @@ final class ModelGathering {
 
   private long bytes(FetchPlanner.Want want) {
     long rows =
-        station.office.contents.rows(want.object()).stream()
+        contents.rows(want.object()).stream()
             .filter(row -> want.ranges().contains(band.getFirstRange() + row.section()))
             .count();
     return 1 + rows * Contents.RECORD_BYTES;

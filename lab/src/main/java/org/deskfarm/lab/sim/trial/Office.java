@@ -6,16 +6,21 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Releases;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.lab.pc.ObjectDisk;
+import org.deskfarm.lab.pc.Station;
+import org.deskfarm.lab.pc.World;
 import org.deskfarm.lab.sim.Timeline;
+import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated office: its PCs, the network between them, and the truth about what they hold. */
-final class Office {
+final class Office implements World {
   final Timeline timeline;
   final VirtualNetwork network;
   final TrialLog trace;
@@ -79,14 +84,49 @@ final class Office {
     return timeline.millis();
   }
 
-  /** The running process at this address, if it is the peer that the contact names. */
-  @Nullable Pc at(Contact contact) {
+  @Override
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  @Override
+  public VirtualNetwork.Port plugIn(VirtualLoop loop, Identity identity, String desk) {
+    VirtualNetwork.Port port = network.attach(loop, identity);
+    wiring.plugIn(port, desk);
+    return port;
+  }
+
+  @Override
+  public List<Contact> seeds() {
+    return seeds;
+  }
+
+  @Override
+  public @Nullable Pc at(Contact contact) {
     for (Pc pc : pcs) {
-      if (pc.up() && pc.host().equals(contact.getHost()) && pc.name().equals(contact.getName())) {
+      if (pc.host().equals(contact.getHost()) && pc.name().equals(contact.getName())) {
         return pc;
       }
     }
     return null;
+  }
+
+  @Override
+  public World.Route newRoute(Station owner) {
+    return new TimedRoute(owner.loop);
+  }
+
+  @Override
+  public boolean carriesStreams(Station one, Station other) {
+    return !dropsStreams(one.name())
+        && !dropsStreams(other.name())
+        && wiring.reaches(one.name(), other.name())
+        && wiring.reaches(other.name(), one.name());
+  }
+
+  @Override
+  public World.Observer observer() {
+    return new PcChecks(this);
   }
 
   boolean dropsStreams(String name) {

@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.lab.pc.Station;
 
 /** An administrator who runs {@code admin recover}, with whatever option it asks for. */
 final class Rescuer {

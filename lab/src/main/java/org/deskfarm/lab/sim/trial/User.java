@@ -18,7 +18,6 @@ import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
@@ -30,6 +29,9 @@ import org.deskfarm.format.wire.SetPriority;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.WatchJob;
+import org.deskfarm.lab.pc.ModelFetch;
+import org.deskfarm.lab.pc.ModelWrite;
+import org.deskfarm.lab.pc.Station;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 
 /** A simulated client. Each operation ends by calling back, whether or not it was refused. */
@@ -192,17 +194,16 @@ final class User {
   }
 
   private void fetch(Collection<Long> chunks, Runnable done) {
-    new Reader(station, null)
-        .fetch(
-            chunks,
-            Locations.getDefaultInstance(),
-            missing -> {
-              if (office.ledger.promised().noneMatch(missing::contains)) {
-                done.run();
-              } else {
-                station.loop.after(RETRY_MILLIS, () -> fetch(missing, done));
-              }
-            });
+    ModelFetch.fetch(
+        station,
+        chunks,
+        missing -> {
+          if (office.ledger.promised().noneMatch(missing::contains)) {
+            done.run();
+          } else {
+            station.loop.after(RETRY_MILLIS, () -> fetch(missing, done));
+          }
+        });
   }
 
   private void put(BeginPut.Builder begin, int chunks, List<Long> objects, Consumer<Reply> done) {
@@ -288,22 +289,20 @@ final class User {
         commit.addFilesBuilder().setName(files.get(written)).setSize(chunk.getLength());
       }
       written++;
-      store(chunk.build());
+      store(chunk.build(), new ModelWrite(station, chunk.getObject(), Place.getDefaultInstance()));
     }
 
-    private void store(Chunk chunk) {
-      new Writer(station, null, chunk.getObject(), Place.getDefaultInstance())
-          .store(
-              stored -> {
-                var add = AddChunks.newBuilder().setLease(lease);
-                add.addChunksBuilder()
-                    .setFile(files.isEmpty() ? 0 : written - 1)
-                    .setChunk(chunk)
-                    .addAllCopies(stored.getCopiesList());
-                change(
-                    StoreRequest.newBuilder().setAddChunks(add), unlessRefused(done, _ -> next()));
-              },
-              () -> station.loop.after(RETRY_MILLIS, () -> store(chunk)));
+    private void store(Chunk chunk, ModelWrite write) {
+      write.store(
+          stored -> {
+            var add = AddChunks.newBuilder().setLease(lease);
+            add.addChunksBuilder()
+                .setFile(files.isEmpty() ? 0 : written - 1)
+                .setChunk(chunk)
+                .addAllCopies(stored.getCopiesList());
+            change(StoreRequest.newBuilder().setAddChunks(add), unlessRefused(done, _ -> next()));
+          },
+          () -> station.loop.after(RETRY_MILLIS, () -> store(chunk, write)));
     }
   }
 }

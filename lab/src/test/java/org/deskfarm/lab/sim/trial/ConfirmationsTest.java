@@ -23,6 +23,7 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;

@@ -66,11 +66,13 @@ class FloorsTest {
     // The model's trunk is never late, but the other floor's maps can be.
     scene.office.pcs.subList(6, 12).forEach(pc -> pc.slowness = 20);
 
-    scene.awaitCommit(scene.submit(job(scene, Code.Kind.STEADY, 20).setPureMap(true)));
+    long job = scene.submit(job(scene, Code.Kind.STEADY, 20).setPureMap(true));
+    ModelAttempt map =
+        scene.awaitAttempt(
+            each -> each.task.hasMap() && !each.name.getSample() && !isOnItsFloor(scene, each));
 
-    assertThat(scene.office.attempts)
-        .filteredOn(attempt -> attempt.task.hasMap() && !attempt.name.getSample())
-        .anyMatch(attempt -> !isOnItsFloor(scene, attempt));
+    scene.awaitCommit(job);
+    assertThat(isOnItsFloor(scene, map)).as("the floor has kept what it rebuilt").isTrue();
   }
 
   @EverySeed

@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.Winner;
+import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
@@ -98,7 +99,8 @@ class IncrementalTest {
 
   @EverySeed
   void everySplitOfASmallInputIsChecked(long seed) {
-    var scene = new Scene(seed, 5);
+    // A chunk is drawn, at up to 4 MB, and small is up to 32.
+    var scene = new Scene(seed, new Office.Plan(5, 1, 1, 0), 8);
     run(scene, job(scene, Code.Kind.NAMED).setMaps(100));
 
     long job = scene.submit(job(scene, Code.Kind.NAMED).setMaps(100));

@@ -27,6 +27,7 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TagBatch;
+import org.deskfarm.lab.pc.ObjectDisk;
 import org.junit.jupiter.api.Test;
 
 /** A put or an output comes back from its tags whole, or waits. */

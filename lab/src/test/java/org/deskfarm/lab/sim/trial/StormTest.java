@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Winner;
+import org.deskfarm.lab.pc.ModelFetch;
 import org.junit.jupiter.api.Test;
 
 /** Scripted storms in a large office. Seeds from {@link Trial#FIRST_CROWD} on play random ones. */
@@ -68,12 +68,11 @@ class StormTest {
   }
 
   /** The chunks that one try doesn't get, where {@link Scene#read} would wait for them. */
-  private Set<Long> unreadable(String name) {
+  private List<Long> unreadable(String name) {
     scene.user.<Reply>await(name + " is opened", done -> scene.user.open(name, done));
     List<Long> chunks = scene.office.ledger.names.chunks(name);
-    var reader = new Reader(scene.user.station, null);
     return scene.user.await(
-        name + " is tried", done -> reader.fetch(chunks, Locations.getDefaultInstance(), done));
+        name + " is tried", done -> ModelFetch.fetch(scene.user.station, chunks, done));
   }
 
   private List<ModelAttempt> maps(int skipped) {

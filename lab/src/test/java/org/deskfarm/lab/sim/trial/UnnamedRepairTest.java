@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;

@@ -1,0 +1,157 @@
+package org.deskfarm.lab.pc;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.deskfarm.core.transfer.SumPlan;
+import org.deskfarm.format.parity.Galois;
+import org.deskfarm.format.wire.Acquire;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.HolderFailure;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.format.wire.Term;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a recipe over GF(256) where the product's {@link SumPlan} says, as {@code Sum} does. */
+final class ModelSum {
+  private final Activity activity;
+  private final ObjectRef object;
+  private final Long2LongMap terms = new Long2LongOpenHashMap();
+  private Recipe recipe;
+  private long leastMillis;
+  private boolean everyTermHere;
+
+  ModelSum(Activity activity, ObjectRef object, Recipe recipe) {
+    this.activity = activity;
+    this.object = object;
+    this.recipe = recipe;
+  }
+
+  /** As {@code SharedSum}, if the order is for other peers' parity too. */
+  ModelSum(Activity activity, Acquire order, long leastMillis) {
+    this(activity, order.getObject(), order.getRecipe());
+    this.leastMillis = leastMillis;
+    everyTermHere = order.getDeliveriesCount() > 0;
+  }
+
+  /** Tries all the recipe's holders. */
+  void compute(LongConsumer summed, Consumer<HolderFailure> failed) {
+    new Try()
+        .run(
+            () -> {
+              long sum = with(recipe.getTermsList().stream().map(Term::getCoefficient).toList());
+              Station here = activity.station;
+              here.world.observer().summed(object.getId(), sum, here.name());
+              summed.accept(sum);
+            },
+            failure -> {
+              Recipe tried = recipe;
+              recipe = SumPlan.after(failure, tried);
+              if (recipe.equals(tried)) {
+                failed.accept(failure);
+              } else {
+                compute(summed, failed);
+              }
+            });
+  }
+
+  /** Adds up the terms that have been read, with these coefficients. */
+  long with(List<Integer> coefficients) {
+    byte[] sum = new byte[Long.BYTES];
+    for (int i = 0; i < coefficients.size(); i++) {
+      long term = terms.get(recipe.getTerms(i).getObject().getId());
+      byte[] block = ByteBuffer.allocate(Long.BYTES).putLong(term).array();
+      Galois.multiplyAndAdd(coefficients.get(i), block, sum, Long.BYTES);
+    }
+    return ByteBuffer.wrap(sum).getLong();
+  }
+
+  private final class Try {
+    private final ModelTransfer transfer = new ModelTransfer(activity);
+    private @Nullable HolderFailure failure;
+
+    void run(Runnable summed, Consumer<HolderFailure> failed) {
+      Station here = activity.station;
+      LongList own = new LongArrayList();
+      open(here, recipe.getTermsList(), own, everyTermHere);
+      HolderFailure atOnce = failure;
+      if (atOnce != null) {
+        activity.after(1, () -> failed.accept(atOnce));
+        return;
+      }
+      transfer.start(
+          object.getSize(),
+          leastMillis,
+          broken -> {
+            if (broken != null) {
+              broken.from.chooser.suspect(broken.peer);
+              failure = failure(broken.peer, 0);
+            } else if (here.storage != null) {
+              read(here.storage, own);
+            }
+            if (failure == null) {
+              summed.run();
+            } else {
+              failed.accept(failure);
+            }
+          });
+    }
+
+    /** Has a process add up some terms. It puts those that it holds itself in {@code own}. */
+    private void open(Station adder, List<Term> wanted, LongList own, boolean oneByOne) {
+      List<Term> elsewhere = new ArrayList<>();
+      for (Term term : wanted) {
+        long id = term.getObject().getId();
+        if (adder.pc != null && adder.pc.disk.holds(id)) {
+          own.add(id);
+          transfer.route.touchDisk(adder, adder.pc.disk.size(id));
+          continue;
+        }
+        elsewhere.add(SumPlan.without(adder.name(), term));
+        if (elsewhere.getLast().getHoldersCount() == 0) {
+          failure = failure(adder.name(), id);
+          return;
+        }
+      }
+      for (List<Term> some :
+          oneByOne ? elsewhere.stream().map(List::of).toList() : List.of(elsewhere)) {
+        if (!some.isEmpty()) {
+          SumPlan.shares(adder.chooser, some).forEach((peer, share) -> ask(adder, peer, share));
+        }
+      }
+    }
+
+    private void ask(Station adder, Contact peer, List<Term> share) {
+      LongList theirs = new LongArrayList(1);
+      ModelTransfer.Hop hop = transfer.open(adder, peer, false, holder -> read(holder, theirs));
+      hop.receives(object.getSize());
+      if (hop.to != null) {
+        open(hop.to, share, theirs, false);
+      }
+    }
+
+    private boolean read(ModelStorage holder, LongList objects) {
+      for (long id : objects) {
+        Optional<Long> bytes = holder.read(id);
+        if (bytes.isEmpty()) {
+          failure = failure(holder.identity.getPeer(), id);
+          return false;
+        }
+        terms.put(id, (long) bytes.get());
+      }
+      return true;
+    }
+  }
+
+  private static HolderFailure failure(String peer, long object) {
+    return HolderFailure.newBuilder().setPeer(peer).setObject(object).build();
+  }
+}

@@ -1,0 +1,85 @@
+package org.deskfarm.lab.pc;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.node.TaskSlots;
+import org.deskfarm.core.node.Work;
+import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.StartAttempt;
+
+/**
+ * A modelled peer's attempts and gatherings, after {@code TaskHost}.
+ *
+ * @param <G> how the ranges of one band are gathered
+ */
+public abstract class ModelTasks<G extends ModelTasks.Gatherer> implements Work {
+  /** One attempt. */
+  public interface Running {
+    void start();
+
+    /** Closes its ticket, unless it has ended. */
+    void giveUp();
+  }
+
+  /** Gathers one peer's ranges of one band. */
+  public interface Gatherer {
+    /** Names the ranges that the leader wants here. */
+    void order(List<Integer> ranges);
+
+    void close();
+  }
+
+  private final Loop loop;
+  private final Map<Long, Running> attempts = new HashMap<>();
+  private final Map<Long, Map<Band, G>> gatherers = new HashMap<>();
+
+  protected ModelTasks(Loop loop) {
+    this.loop = loop;
+  }
+
+  protected abstract Running newAttempt(StartAttempt order, TaskSlots.Ticket ticket);
+
+  protected abstract G newGatherer(long job, Band band);
+
+  @Override
+  public final void start(StartAttempt order, TaskSlots.Ticket ticket) {
+    Running attempt = newAttempt(order, ticket);
+    attempts.put(order.getTask().getAttempt(), attempt);
+    loop.execute(attempt::start);
+  }
+
+  @Override
+  public final void stop(long id) {
+    Running attempt = attempts.remove(id);
+    if (attempt != null) {
+      loop.execute(attempt::giveUp);
+    }
+  }
+
+  @Override
+  public final void gather(Gather order) {
+    for (Band band : order.getBandsList()) {
+      List<Integer> ranges = KeyRanges.within(band, order.getRangesList());
+      if (!ranges.isEmpty() || gatherers.getOrDefault(order.getJob(), Map.of()).containsKey(band)) {
+        gatherer(order.getJob(), band).order(ranges);
+      }
+    }
+  }
+
+  @Override
+  public final void forget(long job) {
+    gatherers.getOrDefault(job, Map.of()).values().forEach(Gatherer::close);
+    gatherers.remove(job);
+  }
+
+  public final G gatherer(long job, Band band) {
+    return gatherers
+        .computeIfAbsent(job, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(band, _ -> newGatherer(job, band));
+  }
+}
