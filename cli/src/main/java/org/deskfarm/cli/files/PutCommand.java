@@ -2,6 +2,7 @@ package org.deskfarm.cli.files;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.ReadingOptions;
@@ -15,6 +16,9 @@ import org.deskfarm.client.put.PutReadings;
 import org.deskfarm.client.put.PutReadings.Earlier;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.PutSource;
+import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,6 +82,13 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
       description = "Have only the options for reading that are given here.")
   private boolean dropOptions;
 
+  @Option(
+      names = "--types",
+      paramLabel = "LIST",
+      description =
+          "Such as 'paid DECIMAL(14,2), postcode VARCHAR'. Default: judged from all rows.")
+  private @Nullable String types;
+
   @Mixin private ReadingOptions reading = new ReadingOptions();
 
   @Override
@@ -114,10 +125,16 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
     return ExitStatus.DONE;
   }
 
+  private TextOptions given() {
+    return reading.checked().toBuilder()
+        .addAllTypes(types == null ? List.of() : ColumnTypes.parse(types))
+        .build();
+  }
+
   private PutReadings readings() {
     require(!(keepOptions && dropOptions), "give either --keep-options or --drop-options");
     return new PutReadings(
-        reading.given().isEmpty() ? null : checked(reading::checked),
+        reading.given().isEmpty() && types == null ? null : checked(this::given),
         keepOptions ? Earlier.KEEP : dropOptions ? Earlier.DROP : Earlier.UNSAID);
   }
 

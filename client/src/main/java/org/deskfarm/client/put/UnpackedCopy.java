@@ -35,12 +35,14 @@ final class UnpackedCopy {
     byte[] start = in.readNBytes(FileKind.SIGNATURE_BYTES);
     in.unread(start);
     FileKind kind = FileKind.of(start, start.length);
-    // The other codecs are so slow that the put would take many times as long.
-    boolean whole =
-        (kind == FileKind.GZIP || kind == FileKind.ZSTANDARD || isDeflatedZip(kind, start))
-            && unpack(kind, new Tee(in, file), text);
+    boolean whole = isTried(kind, start) && unpack(kind, new Tee(in, file), text);
     file.readFrom(in);
     return whole;
+  }
+
+  /** The other codecs are too slow for the thread that cuts the file. */
+  static boolean isTried(FileKind kind, byte[] start) {
+    return kind == FileKind.GZIP || kind == FileKind.ZSTANDARD || isDeflatedZip(kind, start);
   }
 
   /** The library may hold all of an entry in memory if it is not compressed. */

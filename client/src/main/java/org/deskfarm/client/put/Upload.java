@@ -3,9 +3,11 @@ package org.deskfarm.client.put;
 import static org.deskfarm.format.Replication.COPIES;
 
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,9 +25,11 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.CorruptionException;
+import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
@@ -37,23 +41,25 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.transfer.Transfers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One put. A few readers cut files into chunks; each chunk, or {@link Pack} of small files, is
  * sealed and sent by a thread of its own, as many at once as the memory budget allows; one more
- * thread records them with the coordinator.
+ * thread records them with the coordinator. {@link Judges} finds the files' schemas meanwhile.
  */
 public final class Upload {
   private static final int MOST_READERS = 3;
 
   /** Smaller chunks get a buffer of their own, which is cheaper than holding on to a large one. */
-  private static final int POOLED_BYTES = 1 << 20;
+  static final int POOLED_BYTES = 1 << 20;
 
   private final Transfers transfers;
   private final PutSource source;
   private final PutOptions options;
   private final Progress progress;
   private final Lease lease;
+  private final Judges judges;
   private final long totalBytes;
   private final PutFile[] files;
   private final AtomicInteger nextFile = new AtomicInteger();
@@ -63,7 +69,13 @@ public final class Upload {
   private final Queue<ObjectBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
 
   private Upload(
-      Transfers transfers, PutSource source, PutOptions options, Progress progress, Lease lease) {
+      Transfers transfers,
+      PutSource source,
+      PutOptions options,
+      Progress progress,
+      Lease lease,
+      Judges judges) {
+    this.judges = judges;
     this.transfers = transfers;
     this.source = source;
     this.options = options;
@@ -99,8 +111,8 @@ public final class Upload {
     Lease lease = RetryPacer.whileUnavailable(() -> new Lease(requests, begin));
     // The catalogue also counts the copies of absent holders, whose disks may be gone.
     lease.keepOnly(transfers.checkCopies(lease.arrivedObjects()).soundOn(COPIES));
-    try {
-      return new Upload(transfers, source, options, progress, lease).sendAndCommit();
+    try (var judges = new Judges(source, path, options)) {
+      return new Upload(transfers, source, options, progress, lease, judges).sendAndCommit();
     } catch (Unreachable e) {
       throw e;
     } catch (IOException | Refused e) {
@@ -116,7 +128,7 @@ public final class Upload {
 
   private PutResult sendAndCommit() throws IOException, InterruptedException {
     Crew.together(List.of(lease::recordChunks, this::sendAll));
-    lease.commit(List.of(files), source.emptyFolders);
+    lease.commit(judges.finish(files), source.emptyFolders);
     return new PutResult(files.length, doneBytes.get(), resumedBytes.get(), false);
   }
 
@@ -158,7 +170,13 @@ public final class Upload {
       List<Long> cuts = file.parquetCuts(options.chunkSize());
       PutFile.Builder put;
       try (var in = new SummedStream(file.open())) {
-        put = cuts.isEmpty() ? readWhole(number, file, in, needsWhole) : readRuns(number, in, cuts);
+        byte[] start = in.readNBytes(POOLED_BYTES);
+        var all = new SequenceInputStream(new ByteArrayInputStream(start), in);
+        boolean judged = options.code() || judges.judgeAtOnce(number, start);
+        put =
+            cuts.isEmpty()
+                ? readWhole(number, start, all, needsWhole, judged)
+                : readRuns(number, all, cuts);
         file.requireUnchanged(put.getSize());
         file.requireSum(in.sum());
       }
@@ -176,7 +194,9 @@ public final class Upload {
         boolean tail = run == cuts.size() - 1;
         var cutter =
             new ChunkCutter(
-                options.chunkSize(), spareCuts, cut -> dispatch(place, cut.inRun(start, !tail)));
+                options.chunkSize(),
+                spareCuts,
+                cut -> dispatch(place, cut.inRun(start, !tail), null));
         long length = tail ? Long.MAX_VALUE : cuts.get(run + 1) - start;
         cutter.readFrom(BoundedInputStream.builder().setInputStream(in).setMaxCount(length).get());
         cutter.close();
@@ -186,33 +206,53 @@ public final class Upload {
     }
 
     private PutFile.Builder readWhole(
-        int number, SourceFile file, InputStream in, boolean needsWhole) throws IOException {
-      var cutter = cutter(number, false);
-      long unpackedSize = 0;
+        int number, byte[] start, InputStream in, boolean needsWhole, boolean judged)
+        throws IOException {
+      SourceFile file = source.files.get(number);
       boolean large =
           file instanceof SourceFile.Piped || file.size() >= UnpackedCopy.SMALLEST_FILE_BYTES;
-      if (large && options.unpacks() && !needsWhole) {
-        var text = cutter(number, true);
+      boolean copies =
+          large
+              && options.unpacks()
+              && !needsWhole
+              && UnpackedCopy.isTried(FileKind.of(start, start.length), start);
+      SealedText judge =
+          judged
+              ? null
+              : judges.follow(
+                  number, copies || (!needsWhole && FileKind.of(start, start.length).divisible()));
+      var cutter = cutter(number, false, copies ? null : judge);
+      long unpackedSize = 0;
+      if (copies) {
+        var text = cutter(number, true, judge);
         unpackedSize = UnpackedCopy.read(in, cutter, text) ? text.size() : 0;
       } else {
         cutter.readFrom(in);
       }
       cutter.close();
+      if (judge != null) {
+        judge.endOfChunks(!copies || unpackedSize > 0);
+      }
       return PutFile.newBuilder()
           .setSize(cutter.size())
           .setUnpackedSize(unpackedSize)
           .setIndivisible(cutter.indivisible());
     }
 
-    private ChunkCutter cutter(int file, boolean unpacked) {
+    private ChunkCutter cutter(int file, boolean unpacked, @Nullable SealedText judge) {
       PutChunk place = PutChunk.newBuilder().setFile(file).setUnpacked(unpacked).build();
-      return new ChunkCutter(options.chunkSize(), spareCuts, cut -> dispatch(place, cut));
+      return new ChunkCutter(options.chunkSize(), spareCuts, cut -> dispatch(place, cut, judge));
     }
 
-    private void dispatch(PutChunk place, Cut cut) throws IOException {
+    private void dispatch(PutChunk place, Cut cut, @Nullable SealedText judge) throws IOException {
+      judges.requireNoRefusal();
       int file = place.getFile();
       int length = cut.chunk().getLength();
+      SealedText.Turn turn = judge == null ? SealedText.Turn.unread() : judge.expect(length);
       if (lease.hasArrived(place, cut)) {
+        try (turn) {
+          turn.offer(new ByteArrayInputStream(cut.bytes(), 0, length));
+        }
         cut.release();
         int counted = place.getUnpacked() ? 0 : length;
         resumedBytes.addAndGet(counted);
@@ -226,7 +266,7 @@ public final class Upload {
         pack.add(file, cut);
         cut.release();
       } else {
-        start((long) cut.bytes().length + length, cost -> send(place, cut, cost));
+        start((long) cut.bytes().length + length, cost -> send(place, cut, turn, cost));
       }
     }
 
@@ -247,20 +287,23 @@ public final class Upload {
     }
   }
 
-  private void send(PutChunk place, Cut cut, LongConsumer cost)
+  private void send(PutChunk place, Cut cut, SealedText.Turn turn, LongConsumer cost)
       throws IOException, InterruptedException {
     int length = cut.chunk().getLength();
     ObjectBuffer spare = length < POOLED_BYTES ? null : spareBuffers.poll();
     ObjectBuffer buffer = spare != null ? spare : new ObjectBuffer(length / 3 + 1_024);
     ByteString digest = Lease.digest(cut);
-    Chunk chunk = cut.seal(lease.newObjectId(), lease.key(), buffer);
-    cut.release();
-    // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for disks.
-    cost.accept(buffer.capacity());
-    store(
-        chunk.getObject(),
-        buffer,
-        List.of(place.toBuilder().setChunk(chunk).setDigest(digest).build()));
+    try (turn) {
+      Chunk chunk = cut.seal(lease.newObjectId(), lease.key(), buffer);
+      cut.release();
+      turn.offer(chunk.getObject(), lease.key(), ByteSource.of(buffer.bytes()));
+      // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for disks.
+      cost.accept(buffer.capacity());
+      store(
+          chunk.getObject(),
+          buffer,
+          List.of(place.toBuilder().setChunk(chunk).setDigest(digest).build()));
+    }
     if (length >= POOLED_BYTES) {
       buffer.clear();
       spareBuffers.add(buffer);

@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.TextOptions;
  * @param names empty if the file's head has no such row
  * @param width the fields in a row. It exceeds the names if a delimiter ends every row
  * @param padded a space follows each delimiter, so the spaces around values are layout too
+ * @param quoted its first name is in quotes
  * @param ruled a row of dashes follows it
  * @param bodyLine the first line after it, or after the head if there is no header
  * @param sample the rows that follow it in the file's head
@@ -28,6 +29,7 @@ record Header(
     boolean declared,
     int width,
     boolean padded,
+    boolean quoted,
     boolean ruled,
     long line,
     long bodyLine,
@@ -58,19 +60,30 @@ record Header(
     }
     long bodyLine = window.nextLine;
     var alone =
-        new Header(names, declared, names.size(), padded, false, first.line(), bodyLine, List.of());
+        new Header(
+            names,
+            declared,
+            names.size(),
+            padded,
+            quoted,
+            false,
+            first.line(),
+            bodyLine,
+            List.of());
     var filter = new RowFilter(alone, splitter, options);
+    var totals = TotalCheck.of(null, alone, splitter, options);
     List<List<String>> sample = new ArrayList<>();
     var rowNames = new RowNames();
     try {
       while (splitter.next()) {
         if (filter.isData()) {
+          totals.checkRow();
           rowNames.add(splitter);
           sample.add(values(splitter));
         }
       }
     } catch (BadRecordException e) {
-      // The reader that owns the row reports it.
+      // The sample ends before a doubtful row. The reader that owns that row judges it.
     }
     int width =
         !quoted || !rowNames.areLikely() || Allowance.TRAILING.isIn(options)
@@ -78,7 +91,7 @@ record Header(
             : Math.min(width(names, sample), names.size());
     names = names.subList(0, Math.min(width, names.size()));
     return new Header(
-        names, declared, width, padded, filter.isRuled(), first.line(), bodyLine, sample);
+        names, declared, width, padded, quoted, filter.isRuled(), first.line(), bodyLine, sample);
   }
 
   /** Whether the rows were taken to start with R's row names, though each ends with a delimiter. */

@@ -77,10 +77,10 @@ final class Margins {
     if (!labelled.isEmpty() && !labelled.contains(row)) {
       return;
     } else if (firstRowsHaveSum) {
-      throw RowFilter.total(splitter.window, splitter.window.end);
+      throw TotalCheck.refusal(splitter.window, splitter.window.end);
     } else if (fitsPivotTable(row)) {
       Window window = splitter.window;
-      latest = new Suspect(window.line, RowFilter.total(window, window.end));
+      latest = new Suspect(window.line, TotalCheck.refusal(window, window.end));
     }
   }
 

@@ -64,7 +64,7 @@ final class Numbers {
   }
 
   /** Whether a number with so many decimals may be one with thousands instead. */
-  private boolean isDoubtful(int decimals, boolean whole) {
+  boolean isDoubtful(int decimals, boolean whole) {
     return decimals == GROUP && (whole ? declaredMark.isEmpty() : doubtPoints);
   }
 
@@ -166,8 +166,42 @@ final class Numbers {
     return respelled.wrap(buffer, 0, length);
   }
 
+  /** Any figure that could be added up, roughly, in whatever encoding; or else NaN. */
+  double amount(Text text) {
+    long digits = scan(text);
+    if (digits != NOT_PLAIN) {
+      return (double) digits / TENS[scale];
+    }
+    double value = fullPrecision(text);
+    if (Double.isNaN(value) && mayBeNumber(text)) {
+      String written =
+          new String(text.toByteArray(), UTF_8).replace('\uFFFD', ' ').replace('%', ' ');
+      BigDecimal spelled = SpelledNumber.valueOf(written, declaredMark);
+      value = spelled == null ? Double.NaN : spelled.doubleValue();
+    }
+    return Double.isFinite(value) ? value : Double.NaN;
+  }
+
+  /** Quick, and false of words, ids, dates and times. */
+  static boolean mayBeNumber(Text text) {
+    for (int i = 0; i < text.length(); i++) {
+      byte next = text.byteAt(i);
+      boolean inner = i > 0 && i + 1 < text.length() && isDigit(text.byteAt(i - 1));
+      if ((next > '9' && !(inner && (next | ' ') == 'e'))
+          || next == '/'
+          || (next == '-' && inner && isDigit(text.byteAt(i + 1)))) {
+        return false;
+      }
+    }
+    return !text.isEmpty();
+  }
+
+  int scale() {
+    return scale;
+  }
+
   /** Returns the digits as one signed number and sets {@link #scale}; or else {@code NOT_PLAIN}. */
-  private long scan(Text text) {
+  long scan(Text text) {
     byte[] bytes = text.bytes();
     int end = text.offset() + text.length();
     boolean negative = !text.isEmpty() && bytes[text.offset()] == '-';
@@ -201,7 +235,7 @@ final class Numbers {
   }
 
   /** A number as programs write doubles, with many digits or an exponent; or else NaN. */
-  private double fullPrecision(Text text) {
+  double fullPrecision(Text text) {
     if (mark != '.' || text.isEmpty() || text.length() > 2 * MOST_DIGITS) {
       return Double.NaN;
     }

@@ -3,12 +3,8 @@ package org.deskfarm.engine.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Currency;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.table.Cells;
@@ -21,8 +17,8 @@ import org.deskfarm.format.wire.TextOptions;
 
 /**
  * Tells rows of data from what people and exporters put among them: blank rows, notes, the headers
- * of files that were joined, the rule under a header, a count of rows, and totals. It judges a row
- * by itself and the file's head, so it doesn't matter where the file was cut.
+ * of files that were joined, the rule under a header, and a count of rows. It judges a row by
+ * itself and the file's head, so it doesn't matter where the file was cut.
  */
 final class RowFilter {
   private static final Pattern RULE = Pattern.compile("-{2,}[-+]*");
@@ -31,32 +27,13 @@ final class RowFilter {
           "(?i)\\(\\d+ rows?(\\(s\\))?( affected)?\\)|\\d+ (rows?|record\\(s\\)) selected\\.?"
               + "|Completion time: \\d.*");
 
-  /** With a capital, since a list of words has "total" and "sum" as data. */
-  private static final Pattern TOTAL =
-      Pattern.compile(
-          "(?=[EGST])(?i:(grand |sub[- ]?)?totals?|sum|summe|gesamt(summe|ergebnis)?|(eind)?totaal"
-              + "|total g.(n.)?ral|totale complessivo) ?:?");
-
-  /** What Excel puts after a group's name, in the row of its subtotal. */
-  private static final List<byte[]> ENDINGS =
-      Stream.of(" Total", " Ergebnis", " Totaal").map(each -> each.getBytes(UTF_8)).toList();
-
-  /** An accountant's zero, a currency sign, or a spreadsheet's error. */
-  private static final Pattern NO_FIGURE = Pattern.compile("[\\p{Sc}\\p{Pd}\\h]+|#[A-Z/0]+[!?]?");
-
-  /** How each label of a total begins, and Excel's {@code sep=}. */
-  private static final List<byte[]> OPENINGS =
-      List.of("tota", "grand t", "sub", "sum", "gesamt", "eindt", "sep=").stream()
-          .map(opening -> opening.getBytes(UTF_8))
-          .toList();
+  private static final byte[] DELIMITER_NOTE = "sep=".getBytes(UTF_8);
 
   private final Header header;
   private final RowSplitter splitter;
   private final TextOptions options;
   private final RepeatedHeaders headers;
   private final boolean namesHaveFigures;
-  private final UsualValues usual;
-  private final boolean mayHaveBareTotals;
   private final List<byte[]> prefixes;
   private final Text value = new Text();
 
@@ -72,13 +49,11 @@ final class RowFilter {
     ruled = header.ruled();
     headers = new RepeatedHeaders(header.names(), header.sample(), options);
     namesHaveFigures = headers.haveFigures();
-    usual = new UsualValues(header);
-    mayHaveBareTotals = !Allowance.TOTALS.isIn(options) && usual.mayHaveBareTotals();
     prefixes = options.getSkipPrefixesList().stream().map(text -> text.getBytes(UTF_8)).toList();
     // Every blank row starts with a delimiter, a quote, a space or a control character.
     Arrays.fill(doubtful, 0, namesHaveFigures ? doubtful.length : '"' + 1, true);
     doubtful[splitter.dialect.delimiter()] = true;
-    "-EGST".chars().forEach(initial -> doubtful[initial] = true);
+    doubtful['-'] = true;
     prefixes.forEach(prefix -> doubtful[prefix[0] & 0xff] = true);
   }
 
@@ -90,26 +65,23 @@ final class RowFilter {
   /** Of the splitter's current row. */
   boolean isData() {
     Window window = splitter.window;
-    if (!doubtful[window.bytes[window.start] & 0xff]
-        && splitter.fields() > 1
-        && hasFigure()
-        && !endsLikeSubtotal(splitter.value(0, value))) {
+    if (!doubtful[window.bytes[window.start] & 0xff] && splitter.fields() > 1 && hasFigure()) {
       return true;
     } else if (options.hasOutput()) {
       return (window.start < window.end || header.names().size() == 1) && !isHeader();
     }
-    return !(isBlank() || isNote() || isRule() || isRowCount() || isLabelled() || isHeader());
+    return !(isBlank() || isNote() || isRule() || isRowCount() || namesDelimiter() || isHeader());
   }
 
   /** Whether each of the table's rows is sure to be data. */
-  boolean isAllData(Table table) {
+  boolean isAllData(Table table, TotalCheck totals) {
     return prefixes.isEmpty()
-        && (options.hasOutput() || startsEachRowWithData(table))
+        && (options.hasOutput() || startsEachRowWithData(table, totals))
         && ((table.hasColumnOfFigures() && !namesHaveFigures) || !mayHaveName(table));
   }
 
   /** A blank row, a rule and a total all show in a row's first value. */
-  private boolean startsEachRowWithData(Table table) {
+  private boolean startsEachRowWithData(Table table, TotalCheck totals) {
     for (int column = 0; column < table.columnCount(); column++) {
       TableColumn stored = table.column(column);
       if (stored.hasForm() && !stored.hasBlanks()) {
@@ -120,7 +92,8 @@ final class RowFilter {
       for (int row = 0; row < table.rows(); row++) {
         int at =
             firstFilled(splitter.value(cells.bytes(), cells.start(row), cells.end(row), value));
-        if (mayBeLabel(value, at)
+        if (opensWith(value, at, DELIMITER_NOTE)
+            || totals.mayBeLabel(value, at)
             || (at + 1 < value.length()
                 && value.byteAt(at) == '-'
                 && value.byteAt(at + 1) == '-')) {
@@ -128,7 +101,7 @@ final class RowFilter {
         }
         allFilled &= at < value.length();
       }
-      if (allFilled || mayHaveBareTotals) {
+      if (allFilled || totals.mayLackLabel()) {
         return allFilled;
       }
     }
@@ -266,71 +239,10 @@ final class RowFilter {
         && ROW_COUNT.matcher(Header.values(splitter).getFirst()).matches();
   }
 
-  /** True of a joined file's {@code sep=} line. Only the user can tell a total from a record. */
-  private boolean isLabelled() {
-    int field = 0;
-    int at = firstFilled(splitter.value(field, value));
-    while (at == value.length() && ++field < splitter.fields()) {
-      at = firstFilled(splitter.value(field, value));
-    }
-    if (field > 0
-        && mayHaveBareTotals
-        && usual.isBareTotal(Header.values(splitter), options.getDecimalMark())) {
-      throw total(splitter.window, splitter.window.end);
-    } else if (!mayBeLabel(value, at)) {
-      return false;
-    } else if (Delimiters.namedBy(written()) != null) {
-      return true;
-    }
-    List<String> values = Header.values(splitter);
-    if ((isSubtotal(values.get(field), field) || TOTAL.matcher(values.get(field)).matches())
-        && !Allowance.TOTALS.isIn(options)
-        && !values.get(field).equals(name(field))
-        && values.stream().skip(field + 1).anyMatch(HeaderCheck::isFigure)
-        && IntStream.range(field + 1, values.size()).allMatch(c -> fitsTotal(c, values.get(c)))) {
-      // With its delimiter, the label Total isn't the start of "Total loss".
-      throw total(splitter.window, splitter.start(field + 1));
-    }
-    return false;
-  }
-
-  /**
-   * "Temporary Total" is a kind of injury, so the ending is not enough. Either the first rows have
-   * the group, or the user has left out another such row and this label is no common value.
-   */
-  private boolean isSubtotal(String label, int column) {
-    if (header.sample().isEmpty() || !endsLikeSubtotal(Text.of(label))) {
-      return false;
-    }
-    List<String> first =
-        header.sample().stream()
-            .filter(row -> column < row.size())
-            .map(row -> row.get(column))
-            .toList();
-    return first.contains(label.substring(0, label.lastIndexOf(' ')))
-        || (Collections.frequency(first, label) <= 1
-            && options.getSkipPrefixesList().stream()
-                .anyMatch(prefix -> endsLikeSubtotal(Text.of(prefix.replaceFirst("\\W+$", "")))));
-  }
-
-  /** Advises the row's text up to here, which must be enough to tell it from data. */
-  static BadRecordException total(Window window, int prefixEnd) {
-    var prefix = new String(window.bytes, window.start, prefixEnd - window.start, UTF_8);
-    return new BadRecordException(
-        "the row looks like a total of other rows; leave it out with --skip-prefix '%s'%s, or give --allow totals if it is data"
-            .formatted(prefix, prefix.endsWith("\t") ? " (which ends with a tab)" : ""));
-  }
-
-  /** A figure, what stands in for one, a currency, or what all of the first rows have there. */
-  private boolean fitsTotal(int column, String other) {
-    List<List<String>> sample = header.sample();
-    return HeaderCheck.isFigure(other)
-        || HeaderCheck.isNull(other)
-        || NO_FIGURE.matcher(other).matches()
-        || Currency.availableCurrencies().map(Currency::getCurrencyCode).anyMatch(other::equals)
-        || (sample.size() > 1
-            && sample.stream()
-                .allMatch(row -> column < row.size() && row.get(column).equals(other)));
+  /** Excel's {@code sep=} line, of a file that was joined on. */
+  private boolean namesDelimiter() {
+    return opensWith(splitter.value(0, value), firstFilled(value), DELIMITER_NOTE)
+        && Delimiters.namedBy(written()) != null;
   }
 
   private boolean isHeader() {
@@ -351,7 +263,7 @@ final class RowFilter {
   }
 
   /** Where a value's first byte that isn't padding is, or else its length. */
-  private static int firstFilled(Text text) {
+  static int firstFilled(Text text) {
     int at = 0;
     while (at < text.length() && RowSplitter.isPadding(text.byteAt(at))) {
       at++;
@@ -359,32 +271,14 @@ final class RowFilter {
     return at;
   }
 
-  private static boolean mayBeLabel(Text text, int from) {
-    for (int i = 0; i < OPENINGS.size(); i++) {
-      byte[] opening = OPENINGS.get(i);
-      int same = 0;
-      while (same < opening.length
-          && from + same < text.length()
-          && (text.byteAt(from + same) | ' ') == opening[same]) {
-        same++;
-      }
-      if (same == opening.length) {
-        return true;
-      }
+  /** In either case. */
+  static boolean opensWith(Text text, int from, byte[] opening) {
+    int same = 0;
+    while (same < opening.length
+        && from + same < text.length()
+        && (text.byteAt(from + same) | ' ') == opening[same]) {
+      same++;
     }
-    return endsLikeSubtotal(text);
-  }
-
-  private static boolean endsLikeSubtotal(Text text) {
-    int end = text.offset() + text.length();
-    for (int i = 0; i < ENDINGS.size(); i++) {
-      byte[] ending = ENDINGS.get(i);
-      if (text.length() > ending.length
-          && text.bytes()[end - ending.length] == ' '
-          && Arrays.equals(text.bytes(), end - ending.length, end, ending, 0, ending.length)) {
-        return true;
-      }
-    }
-    return false;
+    return same == opening.length;
   }
 }

@@ -10,15 +10,32 @@ import java.util.stream.IntStream;
  * last column is empty too, they look like rows that end with a delimiter.
  */
 final class RowNames {
+  static final String UNNAMED_COLUMN =
+      "If the header leaves a column unnamed, as R's does, give --skip-rows 1 and name them all"
+          + " with --columns";
+  static final String ADVICE =
+      "If a delimiter ends each row, give --allow trailing. " + UNNAMED_COLUMN;
+  static final String DOUBT = "each row has one field more than the header. " + ADVICE;
+
+  /** So many rows show enough. */
+  private static final int MOST_ROWS = 1_000;
+
   private final Set<String> seen = new HashSet<>();
-  private boolean quotedAndUnique = true;
+  private boolean unique = true;
+  private int rows;
+  private int quoted;
   private boolean counting = true;
   private boolean otherValuesAreBare;
 
   void add(RowSplitter row) {
+    if (rows == MOST_ROWS) {
+      return;
+    }
+    rows++;
     List<String> values = Header.values(row);
     String first = values.getFirst();
-    quotedAndUnique &= row.quotes(0) > 0 && seen.add(first);
+    unique &= !first.isEmpty() && seen.add(first);
+    quoted += row.quotes(0);
     counting &= first.equals(Integer.toString(seen.size()));
     otherValuesAreBare |=
         IntStream.range(1, values.size())
@@ -27,6 +44,16 @@ final class RowNames {
 
   /** R numbers its rows unless they have names, and quotes either, though it quotes no figure. */
   boolean areLikely() {
-    return quotedAndUnique && (counting || otherValuesAreBare);
+    return unique && quoted == rows && (counting || otherValuesAreBare);
+  }
+
+  /**
+   * Whether R could have written the rows, and the header doesn't explain why their first values
+   * all differ. R quotes its row names if it quotes its header, and not otherwise.
+   */
+  boolean arePossible(Header header) {
+    return unique
+        && quoted == (header.quoted() ? rows : 0)
+        && !UsualNames.isKey(header.names().getFirst());
   }
 }

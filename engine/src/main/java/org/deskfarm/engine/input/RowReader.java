@@ -15,6 +15,7 @@ import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.table.Table;
 import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.text.Head;
+import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads a source's CSV rows, leaving out the header, the rows above it, and those with no data. */
 public final class RowReader extends RecordReader implements RowInput {
   private static final Pattern PART = Pattern.compile("(?s).*/part-\\d{5}[^/]*");
-  private static final String UNNAMED_COLUMN =
-      "If the header leaves a column unnamed, as R's does, give --skip-rows 1 and name them all"
-          + " with --columns";
 
   final Header header;
   final RowSplitter splitter;
@@ -36,7 +34,12 @@ public final class RowReader extends RecordReader implements RowInput {
 
   private final RowFilter filter;
   private final Guesses guesses;
-  private final Margins margins;
+  private final TotalCheck totals;
+
+  /** Null if nobody has judged the file as it is read here. */
+  private final @Nullable FileVerdict verdict;
+
+  private final Dates plainDates;
   private final int fieldCount;
   private final TableRows tableRows;
   private @Nullable PlainValues plainValues;
@@ -62,6 +65,14 @@ public final class RowReader extends RecordReader implements RowInput {
       if (oldPart && !header.sample().isEmpty()) {
         readers.reportGuess(source.path(), first.dialect().delimiter());
       }
+      verdict = source.verdict(header, first.dialect(), options);
+      if (verdict != null
+          && verdict.getRowNames()
+          && !header.declared()
+          && !Allowance.TRAILING.isIn(options)) {
+        window.line = header.bodyLine();
+        throw new BadRecordException(RowNames.DOUBT);
+      }
     } catch (IOException | RuntimeException e) {
       close();
       if (e instanceof BadRecordException bad) {
@@ -72,7 +83,7 @@ public final class RowReader extends RecordReader implements RowInput {
     splitter = new RowSplitter(window, first.dialect());
     filter = new RowFilter(header, splitter, options);
     guesses = new Guesses(first, splitter, options);
-    margins = new Margins(header, splitter, options);
+    totals = TotalCheck.of(verdict, header, splitter, options);
     window.dropsFiller = !options.hasOutput();
     fieldCount = header.names().size();
     regularFields = header.width() == fieldCount && !guesses.needWatching() ? fieldCount : -1;
@@ -81,6 +92,8 @@ public final class RowReader extends RecordReader implements RowInput {
     Arrays.setAll(values, _ -> new Text());
     numbers = new Numbers(options.getDecimalMark(), first.dialect().delimiter());
     dates = readers.dates(options);
+    plainDates =
+        options.getDateFormat().isEmpty() ? dates : readers.dates(TextOptions.getDefaultInstance());
     tableRows = new TableRows(this);
   }
 
@@ -102,7 +115,7 @@ public final class RowReader extends RecordReader implements RowInput {
     if (!window.isUsedUp() || !readTable(tableRows.table, this::isReadAlike)) {
       return null;
     }
-    margins.skipTable();
+    totals.skipTable();
     tableRows.start(window.nextLine);
     window.nextLine += tableRows.table.lines();
     return tableRows;
@@ -116,13 +129,11 @@ public final class RowReader extends RecordReader implements RowInput {
           return true;
         }
       }
+      if (endsFile()) {
+        totals.checkEnd();
+      }
     } catch (BadRecordException e) {
       throw blame(e);
-    }
-    Margins.Suspect margin = margins.suspect();
-    if (margin != null && endsFile()) {
-      window.line = margin.line();
-      throw blame(margin.refusal());
     }
     reportEncoding();
     return false;
@@ -145,10 +156,11 @@ public final class RowReader extends RecordReader implements RowInput {
   private boolean isData() {
     if (!filter.isData()) {
       return false;
-    } else if (splitter.fields() != regularFields || splitter.spansLines()) {
+    }
+    totals.checkRow();
+    if (splitter.fields() != regularFields || splitter.spansLines()) {
       checkShape();
     }
-    margins.checkRow();
     if (unproven != null) {
       unproven.check(splitter);
     }
@@ -185,6 +197,18 @@ public final class RowReader extends RecordReader implements RowInput {
       }
     }
     return header.padded() ? withoutSpaces(value) : value;
+  }
+
+  /** As {@link #field}, for a caller that passes no text on, and so needs no one encoding. */
+  Text rawField(int index) {
+    return index < splitter.fields()
+        ? splitter.value(index, values[index])
+        : values[index].wrap(window.bytes, 0, 0);
+  }
+
+  /** A reader of one column's fields, which are in this file's spellings, as typed values. */
+  public TypedValue typedValue(int place) {
+    return new TypedValue(this, place, plainDates);
   }
 
   /** As {@link #field}, with dates and numbers {@link PlainValues respelled}. */
@@ -253,21 +277,35 @@ public final class RowReader extends RecordReader implements RowInput {
    */
   @Override
   public void checkHeader(List<Column> named) {
-    if (header.declared() || fieldCount == 0) {
+    if (provesHeader(named)) {
       return;
+    } else if (verdict == null) {
+      var names = new UnprovenNames(header);
+      unproven = names.needWatching() ? names : null;
+    } else if (verdict.getHeaderUnproven()) {
+      window.line = header.line();
+      throw blame(
+          new BadRecordException(
+              "the first row, %s, looks like data as much as a header; %s"
+                  .formatted(header.shown(), HeaderCheck.NO_HEADER)));
+    }
+  }
+
+  /** By the file's head alone. False if the first row passes because nothing speaks against it. */
+  boolean provesHeader(List<Column> named) {
+    if (header.declared() || fieldCount == 0) {
+      return true;
     }
     boolean known = named.stream().anyMatch(places::has);
     try {
       if (!known && !named.isEmpty() && header.sample().isEmpty()) {
         // With no row to map, the job would never find its columns missing.
         places.of(named.getFirst());
-      } else if (!known && !options.getHasHeader() && !HeaderCheck.proves(header, file())) {
-        var names = new UnprovenNames(header);
-        unproven = names.needWatching() ? names : null;
       }
+      boolean proven = known || options.getHasHeader() || HeaderCheck.proves(header, file());
       var usual = new UsualValues(header);
       if (Allowance.LOOKALIKES.isIn(options)) {
-        return;
+        return proven;
       } else if (usual.rowsOfLevelledHeader() > 0) {
         throw new BadRecordException(
             ("the header seems to have %d rows, as pandas writes columns that have levels; give"
@@ -282,6 +320,7 @@ public final class RowReader extends RecordReader implements RowInput {
                 + " with --skip-prefix if it gives their units, or give --allow lookalikes if it is"
                 + " data");
       }
+      return proven;
     } catch (BadRecordException e) {
       window.line = header.line();
       throw blame(e);
@@ -325,8 +364,8 @@ public final class RowReader extends RecordReader implements RowInput {
         && quotedAlike
         && guesses.holdFor(table)
         && unproven == null
-        && margins.canSkip(table)
-        && filter.isAllData(table);
+        && totals.canSkip(table)
+        && filter.isAllData(table, totals);
   }
 
   private boolean isEmptyPastNames(Table table) {
@@ -338,7 +377,7 @@ public final class RowReader extends RecordReader implements RowInput {
     return true;
   }
 
-  private static Text withoutSpaces(Text value) {
+  static Text withoutSpaces(Text value) {
     int start = 0;
     int end = value.length();
     while (start < end && value.byteAt(start) == ' ') {
@@ -356,10 +395,10 @@ public final class RowReader extends RecordReader implements RowInput {
           + " --short-rows";
     }
     if (header.mayHaveTrailingDelimiters()) {
-      return "If a delimiter ends each row, give --allow trailing. " + UNNAMED_COLUMN;
+      return RowNames.ADVICE;
     }
     return fields == fieldCount + 1 && fieldCount > 1
-        ? UNNAMED_COLUMN
+        ? RowNames.UNNAMED_COLUMN
         : "If a title or notes come before the header, give --skip-rows or --skip-prefix";
   }
 

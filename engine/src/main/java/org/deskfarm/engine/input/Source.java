@@ -17,6 +17,7 @@ import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
@@ -63,6 +64,9 @@ public final class Source {
     Span open(RecordKind kind) throws IOException;
   }
 
+  /** A reader judges no larger file itself, since it then reads it twice. */
+  private static final long MOST_JUDGED_BYTES = 64_000_000;
+
   private final String path;
   private final long start;
   private final long size;
@@ -71,6 +75,14 @@ public final class Source {
 
   /** How to read this file, if it was stored with options. */
   final @Nullable TextOptions reading;
+
+  /** What the file's put found. Null if no put judged it; a local file counts as judged in vain. */
+  private @Nullable FileVerdict stored;
+
+  /** The whole file, if a reader of this source has it at hand. */
+  private @Nullable Opener whole;
+
+  private boolean beingJudged;
 
   private Source(
       String path,
@@ -85,6 +97,8 @@ public final class Source {
     this.start = start;
     this.size = size;
     this.opener = opener;
+    stored = FileVerdict.getDefaultInstance();
+    whole = size <= MOST_JUDGED_BYTES ? opener : null;
   }
 
   /** A map's splits, in order. */
@@ -97,7 +111,7 @@ public final class Source {
     for (Split split : workload.getTask().getMap().getSplitsList()) {
       var stored = new StoredSplit(split, extents);
       TextOptions reading = split.hasReading() ? split.getReading() : null;
-      sources.add(
+      var source =
           new Source(
               split.getPath(),
               stored.start(),
@@ -106,7 +120,10 @@ public final class Source {
                   : stored.size(),
               reading,
               stored::open,
-              () -> parquet(split, extents)));
+              () -> parquet(split, extents));
+      source.stored = split.hasVerdict() ? split.getVerdict() : null;
+      source.whole = stored.hasWholeFile(MOST_JUDGED_BYTES) ? _ -> stored.openWholeFile() : null;
+      sources.add(source);
     }
     return sources;
   }
@@ -133,13 +150,16 @@ public final class Source {
           return Span.ofWholeFile(
               BoundedInputStream.builder().setInputStream(rest).setMaxCount(size).get());
         };
-    return new Source(
-        file.getPath(),
-        0,
-        size,
-        reading,
-        opener,
-        () -> parquet(FileBytes.of(local, position, size)));
+    var source =
+        new Source(
+            file.getPath(),
+            0,
+            size,
+            reading,
+            opener,
+            () -> parquet(FileBytes.of(local, position, size)));
+    return source.judgedAs(
+        manifest.getSummary().hasVerdict() ? manifest.getSummary().getVerdict() : null);
   }
 
   public static Source ofBytes(String name, byte[] bytes) {
@@ -154,6 +174,21 @@ public final class Source {
         reading,
         _ -> Span.ofWholeFile(new ByteArrayInputStream(bytes)),
         () -> parquet(FileBytes.of(bytes)));
+  }
+
+  /**
+   * A whole file that can be read once, and isn't Parquet.
+   *
+   * @param tables another way to read on in it, if it is plain text; otherwise null
+   * @param size {@code Long.MAX_VALUE} if it isn't known
+   */
+  public static Source ofStream(
+      String name, InputStream bytes, @Nullable TableSource tables, long size) {
+    Span span =
+        tables == null
+            ? Span.ofWholeFile(bytes)
+            : new Span(bytes, tables, 0, 1, null, true, () -> true, false);
+    return new Source(name, 0, size, null, _ -> span, () -> null).judgedAs(null);
   }
 
   public String path() {
@@ -172,6 +207,44 @@ public final class Source {
 
   Span open(RecordKind kind) throws IOException {
     return opener.open(kind);
+  }
+
+  Source judgedAs(@Nullable FileVerdict verdict) {
+    stored = verdict;
+    return this;
+  }
+
+  /** The same records, none of which is refused on a verdict. */
+  Source beingJudged() {
+    return beingJudged(opener);
+  }
+
+  private Source beingJudged(Opener bytes) {
+    var source = new Source(path, 0, size, reading, bytes, parquet);
+    source.beingJudged = true;
+    return source;
+  }
+
+  /**
+   * The put's verdict, if it read the file so too. Otherwise the file is judged now, if it is all
+   * at hand.
+   */
+  @Nullable FileVerdict verdict(Header header, Dialect dialect, TextOptions options)
+      throws IOException {
+    if (beingJudged || stored == null || options.hasOutput()) {
+      return stored;
+    }
+    String mark = options.getDecimalMark();
+    if (stored.getDelimiter() == dialect.delimiter()
+        && stored.getBodyLine() == header.bodyLine()
+        && (mark.isEmpty()
+            || !stored.hasDecimalComma()
+            || stored.getDecimalComma() == mark.equals(","))) {
+      return stored;
+    }
+    FileVerdict found =
+        whole == null ? null : FileSchema.judge(beingJudged(whole), options).summary().getVerdict();
+    return found == null || found.getDelimiter() == 0 ? null : found;
   }
 
   /** Null unless the file is Parquet. */

@@ -80,6 +80,20 @@ final class StoredSplit {
     }
   }
 
+  /** Whether its chunks are all of a file of no more than so many bytes. */
+  boolean hasWholeFile(long mostBytes) {
+    Chunk last = split.getChunks(split.getChunksCount() - 1);
+    return split.getChunks(0).getOffset() == 0
+        && (split.getEndsFile() || split.getWholeFile())
+        && last.getOffset() + last.getLength() <= mostBytes;
+  }
+
+  /** All the slices, as text. */
+  Source.Span openWholeFile() {
+    return Source.Span.ofWholeFile(
+        new Bodies(split.getChunksList().stream().mapToLong(Chunk::getLength).sum()));
+  }
+
   /** The offset in the file at which the next split's first record starts. */
   private long endOfRecords(RecordKind kind) {
     Chunk last = split.getChunks(split.getChunksCount() - 1);

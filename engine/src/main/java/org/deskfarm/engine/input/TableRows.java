@@ -118,9 +118,15 @@ public final class TableRows implements Row {
     }
   }
 
-  Row moveTo(int index) {
+  TableRows moveTo(int index) {
     row = Objects.checkIndex(index, rows);
     return this;
+  }
+
+  /** As {@link RowReader#rawField}. */
+  Text rawField(int place) {
+    Cells cells = table.column(place).cells();
+    return reader.splitter.value(cells.bytes(), cells.start(row), cells.end(row), values[place]);
   }
 
   TableColumn stored(Column column) {

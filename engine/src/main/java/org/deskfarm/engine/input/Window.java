@@ -53,6 +53,8 @@ final class Window {
   /** Whether filler after the input's last value is left out. */
   boolean dropsFiller;
 
+  int mostRecordBytes = MAX_RECORD_BYTES;
+
   private final InputStream input;
   private final Marker marker;
   private boolean heldReturn;
@@ -165,14 +167,16 @@ final class Window {
   }
 
   private void makeRoom(int from, int kept) {
-    if (kept > MAX_RECORD_BYTES) {
+    if (kept > mostRecordBytes) {
       throw new BadRecordException(
-          "the record is longer than the limit of 64 MB; is a quote left open, or is this not"
+          "the record is longer than the limit of "
+              + mostRecordBytes / 1_000_000
+              + " MB; is a quote left open, or is this not"
               + " text?");
     }
     byte[] old = bytes;
     int capacity = old.length - FRONT - BACK;
-    int largest = MAX_RECORD_BYTES + "\r\n".length();
+    int largest = mostRecordBytes + "\r\n".length();
     if (kept > capacity / 2 && capacity < largest) {
       bytes = new byte[FRONT + Math.min(4 * capacity, largest) + BACK];
     }

@@ -21,6 +21,7 @@ import org.deskfarm.api.Column;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -135,7 +136,10 @@ class AwkwardParquetTest {
     Source parquet = Source.ofBytes("in.parquet", file("accents"));
     Source excel = Source.ofBytes("in.csv", "broker\nZoë\n".getBytes(ISO_8859_1));
 
-    assertThatThrownBy(() -> Records.plainRows(Records.DEFAULTS, parquet, excel))
+    assertThatThrownBy(
+            () ->
+                Records.plainRows(
+                    TextOptions.newBuilder().setHasHeader(true).build(), parquet, excel))
         .hasMessageContaining("UTF-8");
   }
 

@@ -75,6 +75,8 @@ class HeadersTest {
   void aFirstRowWhoseValueComesBackFarDownIsRefused() throws IOException {
     String text = "Al,Bath\n" + "Bo,York\n".repeat(100) + "Cy,Bath\n";
     assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a", text)))
+        .hasMessageContainingAll("line 1", "looks like data", "--columns", "--has-header");
+    assertThatThrownBy(() -> plainRows(DEFAULTS, Records.unjudged(text)))
         .hasMessageContainingAll("line 102", "looks like data", "--columns", "--has-header");
     assertThat(plainRows(HAS_HEADER, fetched("/a", text))).hasSize(101);
   }
@@ -93,13 +95,6 @@ class HeadersTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "first_row_of_words_taken_for_header",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Under `--csv`, a file of words alone that has no header loses its first row, unless"
-              + " `--columns` is given or a capitalised value of that row recurs in its column.",
-      failsWith = "Expecting code to raise a throwable")
   void aFirstRowThatNothingShowsToBeAHeaderIsRefused() {
     assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a", "al,bath\nbo,york\ncy,hull\n")))
         .hasMessageContaining("--columns");
@@ -130,13 +125,6 @@ class HeadersTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "r_row_names_shift_columns",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A file from R's `write.table` whose last column is empty has its columns shifted, if it"
-              + " has no quotes, or has only text beside row names that don't count from 1.",
-      failsWith = "Expecting code to raise a throwable")
   void norAreRowNamesWithNoQuotes() {
     assertThatThrownBy(
             () -> plainRows(HAS_HEADER, fetched("/a.csv", "paid,closed\n1,10,\n2,20,\n")))
@@ -148,6 +136,54 @@ class HeadersTest {
       strings = {"1,10,\n2,20,\n", "\"P1\",10,\n\"P1\",20,\n", "\"71\",\"10\",\n\"72\",\"20\",\n"})
   void otherRowsMayEndWithADelimiter(String rows) throws IOException {
     assertThat(plainRows(DEFAULTS, fetched("/a.csv", "\"id\",\"paid\"\n" + rows))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "paid,closed\nnorth,10,\nsouth,20,\n",
+        "\"kind\",\"closed\"\n\"17\",\"roof\",\n\"4\",\"pipe\",\n"
+      })
+  void norAreRowNamesThatDoNotCount(String text) throws IOException {
+    assertThatThrownBy(() -> plainRows(HAS_HEADER, fetched("/a.csv", text)))
+        .hasMessageContainingAll("line 2", "as R's does", "--allow trailing");
+    assertThat(
+            plainRows(
+                HAS_HEADER.toBuilder().addAllowed("trailing").build(), fetched("/a.csv", text)))
+        .hasSize(2);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "r_row_names_shift_columns",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A file from R's `write.table` has its columns shifted if its last column is all empty,"
+              + " its first is named as keys are, and it has no quotes or only text.",
+      failsWith = "Expecting code to raise a throwable")
+  void norAreRowNamesUnderTheNameOfAKey() {
+    assertThatThrownBy(() -> plainRows(HAS_HEADER, fetched("/a.csv", "id,closed\n1,10,\n2,20,\n")))
+        .hasMessageContaining("as R's does");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Makler,Ort|al,bath|bo,york",
+        "makler,ort|Al,Bath|Bo,York",
+        "makler,akte|al,K-7|bo,K-8"
+      })
+  void aHeaderOfWordsIsShownByItsForm(String lines) throws IOException {
+    assertThat(plainRows(DEFAULTS, fetched("/a", lines.replace('|', '\n')))).hasSize(2);
+  }
+
+  @Test
+  void orByValuesThatRecurBeneathIt() throws IOException {
+    String rows = "al,bath\nbo,york\n".repeat(10);
+    assertThat(plainRows(DEFAULTS, fetched("/a", "makler,ort\n" + rows))).hasSize(20);
+    assertThatThrownBy(
+            () -> plainRows(DEFAULTS, fetched("/a", "cy,hull\n" + rows.repeat(200) + "di,hull")))
+        .hasMessageContaining("--columns");
   }
 
   @Test

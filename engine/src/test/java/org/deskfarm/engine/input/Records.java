@@ -84,6 +84,11 @@ public final class Records {
     return List.of(Source.ofBytes(StoredFile.PATH, content));
   }
 
+  /** As an earlier release stored it, with no verdict. */
+  static Source unjudged(String content) {
+    return Source.ofBytes(StoredFile.PATH, content.getBytes(UTF_8)).judgedAs(null);
+  }
+
   /** One gzip member for each string. */
   static byte[] gzip(String... members) throws IOException {
     var packed = new ByteArrayOutputStream();

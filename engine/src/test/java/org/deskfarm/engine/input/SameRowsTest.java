@@ -19,8 +19,6 @@ import org.deskfarm.api.Row;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TextOptions;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,7 +79,7 @@ class SameRowsTest {
       rows.add(random.nextInt(20_000, 25_000), odd.translateEscapes());
       byte[] file = ("claim,paid,note\n--,--,--\n" + String.join("\n", rows)).getBytes(UTF_8);
 
-      String whole = outcome(Records.local(file));
+      String whole = outcome(List.of(Records.unjudged(new String(file, UTF_8))));
 
       assertThat(whole)
           .contains(
@@ -182,13 +180,6 @@ class SameRowsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "excel_subtotals_double_the_sum",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Excel's French subtotals, such as `Total Incendie`, are read as data. Only the grand"
-              + " total is refused.",
-      failsWith = "Expecting code to raise a throwable")
   void aFrenchSubtotalIsRefused() {
     String file =
         "garantie,montant\nIncendie,1\nIncendie,2\nTotal Incendie,3\nVol,5\nTotal Vol,5\n";
@@ -273,11 +264,11 @@ class SameRowsTest {
         "x|1",
         "z|2");
     assertSettled(
-        "a,b\nx,1\nTotal,2\n",
+        "a,b\nx,2\nTotal,2\n",
         options(),
         "--allow totals",
         options().addAllowed("totals"),
-        "x|1",
+        "x|2",
         "Total|2");
     assertSettled(
         "a,b\nx,1\nz,2\n,3\n",
@@ -304,7 +295,7 @@ class SameRowsTest {
         "a,b\nx,1\nb,a\n",
         options(),
         "--allow lookalikes",
-        options().addAllowed("lookalikes"),
+        options().addAllowed("lookalikes").setHasHeader(true),
         "x|1",
         "b|a");
     assertSettled(

@@ -58,6 +58,12 @@ public record StoredFile(Manifest manifest, List<Extent> extents) {
     }
   }
 
+  /** With the verdict that a put stores. Without it, it is as an earlier release stored it. */
+  StoredFile judged(byte[] content) throws IOException {
+    FileSchema schema = FileSchema.judge(Source.ofBytes(PATH, content), Records.DEFAULTS);
+    return new StoredFile(manifest.toBuilder().setSummary(schema.summary()).build(), extents);
+  }
+
   public List<Source> sources(RecordKind kind, int slices) {
     var workload = Workload.newBuilder().addAllExtents(extents);
     for (int i = 0; i < manifest.getChunksCount(); i++) {

@@ -114,6 +114,20 @@ public final class TableColumn {
     return outside < 0 ? null : numbers;
   }
 
+  /** Whether a field of {@link #figures} may have been written as 007 is. */
+  public boolean mayHaveLeadingZeros() {
+    if (!(form instanceof Numeral numeral) || !numeral.isBare() || numeral.leastDigits() < 2) {
+      return false;
+    }
+    long unpadded = Math.powExact(10L, numeral.leastDigits() - 1);
+    long[] numbers = part(0);
+    boolean padded = false;
+    for (int row = 0; row < rows; row++) {
+      padded |= numbers[row] < unpadded && numbers[row] > -unpadded;
+    }
+    return padded;
+  }
+
   /** True only if every field starts with a digit or a minus, quotes aside. */
   public boolean holdsOnlyFigures() {
     return !hasBlanks

@@ -73,6 +73,12 @@ public final class Inode {
     return new Inode(owner, createdMillis, new PackedManifest(manifest));
   }
 
+  /** For a file that is in no folder. Of those that share their columns, only one counts them. */
+  Inode countColumns(boolean counts) {
+    footprint += counts ? Footprint.ofName(packed().columnsKey().length()) : 0;
+    return this;
+  }
+
   public boolean isFolder() {
     return manifest == null;
   }
@@ -290,6 +296,7 @@ public final class Inode {
     if (manifest != null) {
       fact.setManifest(manifest.serialised()).setSize(size);
       out.number(name, this);
+      out.addColumns(this, fact);
     }
     if (keptState != null) {
       fact.setKeptState(keptState);
@@ -309,8 +316,8 @@ public final class Inode {
         new Inode(
             fact.getOwner().intern(),
             fact.getCreatedMillis(),
-            fact.hasManifest() ? PackedManifest.parse(fact.getManifest()) : null);
-    node.birth = fact.getBirth();
+            fact.hasManifest() ? PackedManifest.parse(fact.getManifest(), in.columns(fact)) : null);
+    node.countColumns(fact.hasColumns()).birth = fact.getBirth();
     node.naming = fact.hasNaming() ? fact.getNaming() : null;
     node.origin = fact.getJob() == 0 ? null : new Origin(fact.getJob(), fact.getAltered());
     if (fact.hasKeptState()) {

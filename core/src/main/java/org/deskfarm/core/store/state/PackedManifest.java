@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.state;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,6 +16,7 @@ import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
@@ -45,6 +48,14 @@ public final class PackedManifest {
   /** {@code Manifest.unpacked}, which {@link #bytes} leaves out. */
   private final @Nullable PackedManifest unpacked;
 
+  /**
+   * {@code Manifest.columns} likewise, a byte to a character. As an interned string it is shared by
+   * all the files that have it, and is freed with the last.
+   */
+  private final String columns;
+
+  private final int columnsChecksum;
+
   PackedManifest(Manifest manifest) {
     this(manifest, manifest);
   }
@@ -52,8 +63,9 @@ public final class PackedManifest {
   /** An unpacked copy goes by the {@link #start} of its file. */
   private PackedManifest(Manifest manifest, Manifest file) {
     unpacked = manifest.hasUnpacked() ? new PackedManifest(manifest.getUnpacked(), file) : null;
-    bytes =
-        (unpacked == null ? manifest : manifest.toBuilder().clearUnpacked().build()).toByteArray();
+    columns = manifest.getColumns().toString(ISO_8859_1).intern();
+    columnsChecksum = ReadBack.checksum(manifest.getColumns().toByteArray(), 0, columns.length());
+    bytes = manifest.toBuilder().clearUnpacked().clearColumns().build().toByteArray();
     starts = chunkStarts(bytes);
     checksums = new int[starts.length];
     Arrays.setAll(checksums, this::checksum);
@@ -74,9 +86,10 @@ public final class PackedManifest {
     rowInEveryChunk = rows;
   }
 
-  static PackedManifest parse(ByteString serialised) {
+  static PackedManifest parse(ByteString serialised, ByteString columns) {
     try {
-      return new PackedManifest(Manifest.parseFrom(serialised));
+      return new PackedManifest(
+          Manifest.newBuilder().mergeFrom(serialised).setColumns(columns).build());
     } catch (IOException e) {
       throw damaged(e);
     }
@@ -123,7 +136,20 @@ public final class PackedManifest {
     return kind == RecordKind.CSV_ROWS ? rowInEveryChunk : lineInEveryChunk;
   }
 
-  /** The manifest without its chunks. */
+  public ByteString columns() {
+    byte[] serialised = columns.getBytes(ISO_8859_1);
+    if (ReadBack.checksum(serialised, 0, serialised.length) != columnsChecksum) {
+      throw new DamagedState("a file's columns");
+    }
+    return UnsafeByteOperations.unsafeWrap(serialised);
+  }
+
+  /** Equal just where the {@link #columns} are, and as long. */
+  public String columnsKey() {
+    return columns;
+  }
+
+  /** The manifest without its chunks and its columns. */
   public Manifest.Builder head() {
     verify(chunkCount());
     int end = starts[chunkCount()];
@@ -136,9 +162,9 @@ public final class PackedManifest {
     }
   }
 
-  /** The serialised size of the {@link #head}, which reading options can make large. */
+  /** The serialised size of the {@link #head} and the columns, which can be large. */
   public int headBytes() {
-    return bytes.length - (starts[chunkCount()] - starts[0]);
+    return columns.length() + bytes.length - (starts[chunkCount()] - starts[0]);
   }
 
   public Chunk chunk(int index) {
@@ -194,13 +220,13 @@ public final class PackedManifest {
   }
 
   Manifest unpack() {
-    Manifest.Builder whole = head().addAllChunks(chunks());
+    Manifest.Builder whole = head().addAllChunks(chunks()).setColumns(columns());
     return (unpacked == null ? whole : whole.setUnpacked(unpacked.unpack())).build();
   }
 
   ByteString serialised() {
     if (unpacked != null) {
-      return unpack().toByteString();
+      return unpack().toBuilder().clearColumns().build().toByteString();
     }
     for (int part = 0; part < checksums.length; part++) {
       verify(part);

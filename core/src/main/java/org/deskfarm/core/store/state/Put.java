@@ -95,14 +95,11 @@ public final class Put {
     if (files.size() == 1
         && files.getFirst().getName().isEmpty()
         && commit.getEmptyFoldersCount() == 0) {
-      return Inode.file(owner, date, manifest(0, files.getFirst(), commit));
+      return file(0, commit, owner, date);
     }
     Inode folder = Inode.folder(owner, date);
     for (int i = 0; i < files.size(); i++) {
-      attach(
-          folder,
-          files.get(i).getName(),
-          Inode.file(owner, date, manifest(i, files.get(i), commit)));
+      attach(folder, files.get(i).getName(), file(i, commit, owner, date));
     }
     for (String name : commit.getEmptyFoldersList()) {
       if (!name.isEmpty()) {
@@ -110,6 +107,18 @@ public final class Put {
       }
     }
     return folder;
+  }
+
+  private Inode file(int number, CommitPut commit, String owner, long date) {
+    PutFile file = commit.getFiles(number);
+    int source = file.hasColumnsOf() ? file.getColumnsOf() : number;
+    if (source < 0 || source > number) {
+      throw new Refused(INVALID, "the put of " + path() + " takes columns from no earlier file");
+    }
+    Manifest.Builder manifest = manifest(number, file, commit);
+    return Inode.file(
+            owner, date, manifest.setColumns(commit.getFiles(source).getColumns()).build())
+        .countColumns(file.hasColumns());
   }
 
   private void attach(Inode folder, String name, Inode node) {
@@ -128,7 +137,7 @@ public final class Put {
         .toList();
   }
 
-  private Manifest manifest(int number, PutFile named, CommitPut commit) {
+  private Manifest.Builder manifest(int number, PutFile named, CommitPut commit) {
     PutFile file =
         commit.hasReading() ? named.toBuilder().setReading(reading(named, commit)).build() : named;
     Manifest.Builder manifest =
@@ -138,7 +147,7 @@ public final class Put {
           manifest(file, file.getUnpackedSize(), start(number, true), start(number + 1, false)));
     }
     manifest.setTailOffset(Math.max(0, file.getTailOffset()));
-    return manifest.setIndivisible(file.getIndivisible()).build();
+    return manifest.setIndivisible(file.getIndivisible());
   }
 
   private Manifest.Builder manifest(PutFile file, long size, PutChunk from, PutChunk to) {
@@ -157,7 +166,7 @@ public final class Put {
     if (file.hasReading()) {
       manifest.setReading(file.getReading());
     }
-    return manifest;
+    return file.hasSummary() ? manifest.setSummary(file.getSummary()) : manifest;
   }
 
   private Refused untiled(PutFile file, long offset) {

@@ -34,7 +34,8 @@ public final class PutNames {
 
   public void add(CommitPut names) {
     for (PutFile file : names.getFilesList()) {
-      add(file.getName(), Put.reading(file, names).getSerializedSize());
+      int schemaBytes = file.getColumns().size() + file.getSummary().getSerializedSize();
+      add(file.getName(), Put.reading(file, names).getSerializedSize() + schemaBytes);
     }
     names.getEmptyFoldersList().forEach(folder -> add(folder, 0));
   }

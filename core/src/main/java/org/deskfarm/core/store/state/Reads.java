@@ -41,6 +41,9 @@ public final class Reads {
       @Override
       protected void add(String path, PackedManifest manifest, int from, int to) {
         var part = manifest.head().addAllChunks(manifest.chunks().subList(from, to));
+        if (request.getColumns()) {
+          part.setColumns(manifest.columns());
+        }
         PackedManifest text = manifest.unpacked();
         if (request.getUnpacked() && text != null && from == 0) {
           part.getUnpackedBuilder().addAllChunks(text.chunks());

@@ -72,7 +72,10 @@ public final class RecoveredFolders {
     tree.add(found.getFoldersList());
     List<Inode> files = new ArrayList<>();
     for (TaggedFile file : SameReadings.unfold(found.getFilesList())) {
-      files.add(Inode.file(file.getOwner(), file.getCreatedMillis(), file.getManifest()));
+      boolean shares = found.getFiles(files.size()).getSameColumns();
+      files.add(
+          Inode.file(file.getOwner(), file.getCreatedMillis(), file.getManifest())
+              .countColumns(!shares));
       boolean removed = tree.isRemoved(file);
       String top =
           found.getIncomplete()

@@ -42,8 +42,14 @@ public final class Salvages {
       for (TaggedFolder folder : found.getFoldersList()) {
         bytes += Footprint.ofPut(1, folder.getName().length(), 0);
       }
+      for (TaggedFile folded : found.getFilesList()) {
+        bytes += Footprint.ofName(folded.getManifest().getColumns().size());
+      }
       for (TaggedFile file : SameReadings.unfold(found.getFilesList())) {
-        int names = file.getName().length() + file.getManifest().getReading().getSerializedSize();
+        int names =
+            file.getName().length()
+                + file.getManifest().getReading().getSerializedSize()
+                + file.getManifest().getSummary().getSerializedSize();
         bytes += Footprint.ofPut(1, names, objectsOf(file).count());
       }
     }

@@ -9,8 +9,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.format.wire.NodeFact;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -51,6 +53,7 @@ final class Snapshot {
     private final List<ByteString> parts = new ArrayList<>();
     private final List<ByteString> pieces = new ArrayList<>();
     private final StorePart.Builder part = StorePart.newBuilder();
+    private final Map<String, Integer> firstWithColumns = new HashMap<>();
     private int bytes;
 
     void add(StoreFact.Builder builder) {
@@ -78,6 +81,19 @@ final class Snapshot {
       count(fact.size());
       flush();
       pieces.add(field(StorePart.FACTS_FIELD_NUMBER, fact));
+    }
+
+    /** Of a file that has its number. Equal columns are written once. */
+    void addColumns(Inode file, NodeFact.Builder fact) {
+      String key = file.packed().columnsKey();
+      if (!key.isEmpty()) {
+        Integer earlier = firstWithColumns.putIfAbsent(key, file.numberInSnapshot);
+        if (earlier == null) {
+          fact.setColumns(file.packed().columns());
+        } else {
+          fact.setColumnsOf(earlier);
+        }
+      }
     }
 
     List<ByteString> finish() {
@@ -138,6 +154,10 @@ final class Snapshot {
     StoreFact next() {
       fill();
       return facts.removeFirst();
+    }
+
+    ByteString columns(NodeFact fact) {
+      return fact.hasColumnsOf() ? file(fact.getColumnsOf()).packed().columns() : fact.getColumns();
     }
 
     private void fill() {

@@ -135,7 +135,8 @@ class PutTest {
     assertThat(files.asReadBy(java).bytes()).isEqualTo(9 + 1);
     assertThat(files.asReadBy(Program.getDefaultInstance()).bytes()).isEqualTo(1 + 1);
     var objects = new LongArrayList();
-    PackedManifest.parse(files.manifest(0).serialised()).forEachObject(objects::add);
+    PackedManifest.parse(files.manifest(0).serialised(), ByteString.EMPTY)
+        .forEachObject(objects::add);
     assertThat(objects.toLongArray())
         .containsExactly(ObjectIds.first(lease), ObjectIds.first(lease) + 1);
   }

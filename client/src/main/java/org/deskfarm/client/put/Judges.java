@@ -1,0 +1,172 @@
+package org.deskfarm.client.put;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.deskfarm.client.Crew;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.FileSchema;
+import org.deskfarm.engine.input.Source;
+import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.text.ColumnNames;
+import org.deskfarm.format.text.FileKind;
+import org.deskfarm.format.text.InputNames;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.TypedColumn;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the schemas of one put's files, beside their upload. Any thread may hand it a file. */
+final class Judges implements AutoCloseable {
+  private final Crew crew = new Crew(Crew.MOST_TASKS);
+  private final PutSource source;
+  private final String path;
+  private final PutOptions options;
+
+  // By the files' numbers.
+  private final @Nullable FileSummary[] summaries;
+  private final ByteString[] columns;
+
+  private final Map<ByteString, ByteString> distinct = new ConcurrentHashMap<>();
+  private volatile @Nullable IOException refusal;
+
+  Judges(PutSource source, String path, PutOptions options) {
+    this.source = source;
+    this.path = path;
+    this.options = options;
+    summaries = new FileSummary[source.files.size()];
+    columns = new ByteString[summaries.length];
+  }
+
+  /** Judges a small file from its first bytes, or Parquet from its footer. False of any other. */
+  boolean judgeAtOnce(int file, byte[] start) throws IOException {
+    if (start.length < Upload.POOLED_BYTES) {
+      if (start.length > 0) {
+        judge(file, Source.ofBytes(nameOf(file), start));
+      }
+      return true;
+    } else if (FileKind.of(start, start.length) != FileKind.PARQUET) {
+      return false;
+    } else if (source.files.get(file) instanceof SourceFile.Regular local) {
+      judge(file, Source.ofFile(local.path()));
+    }
+    return true;
+  }
+
+  /** Judges a file on another thread, as its chunks are added to the result. */
+  SealedText follow(int file, boolean plainText) throws IOException {
+    var text = new SealedText();
+    long size = source.files.get(file).size();
+    var bytes =
+        Source.ofStream(
+            nameOf(file),
+            text,
+            plainText ? text : null,
+            plainText || size == 0 ? Long.MAX_VALUE : size);
+    try {
+      crew.start(
+          1,
+          () -> {
+            try (text) {
+              judge(file, bytes);
+            }
+          });
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException("interrupted");
+    }
+    return text;
+  }
+
+  private void judge(int file, Source whole) throws IOException {
+    String name = source.files.get(file).name();
+    TextOptions reading =
+        Objects.requireNonNullElse(options.readings().of(name), TextOptions.getDefaultInstance());
+    FileSchema schema;
+    try {
+      schema = FileSchema.judge(whole, reading);
+    } catch (TaskException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    // A put stores any bytes, unless it has said what they are.
+    if (reading.getTypesCount() > 0 && Paths.names(name).stream().allMatch(InputNames::isInput)) {
+      String problem =
+          schema.columns().getParquet()
+              ? nameOf(file) + " is a Parquet file, which has types of its own; leave off --types"
+              : schema.problem();
+      if (problem != null) {
+        refusal = new IOException(problem + ". Nothing was stored");
+      }
+    }
+    requireNoRefusal();
+    columns[file] = distinct.computeIfAbsent(schema.storedColumns(), stored -> stored);
+    summaries[file] = schema.summary();
+  }
+
+  /** So that a long put ends at its first value of the wrong type. */
+  void requireNoRefusal() throws IOException {
+    IOException thrown = refusal;
+    if (thrown != null) {
+      throw thrown;
+    }
+  }
+
+  /** Waits for the judges, and gives the files their schemas. */
+  List<PutFile> finish(PutFile[] files) throws IOException, InterruptedException {
+    crew.finish();
+    requireDeclaredColumns();
+    Map<ByteString, Integer> firsts = new HashMap<>();
+    for (int number = 0; number < files.length; number++) {
+      FileSummary summary = summaries[number];
+      if (summary != null) {
+        PutFile.Builder file = files[number].toBuilder().setSummary(summary);
+        Integer first = firsts.putIfAbsent(columns[number], number);
+        if (!columns[number].isEmpty()) {
+          file = first == null ? file.setColumns(columns[number]) : file.setColumnsOf(first);
+        }
+        files[number] = file.build();
+      }
+    }
+    return List.of(files);
+  }
+
+  @Override
+  public void close() {
+    crew.close();
+  }
+
+  /** Older files may lack a column, but a name that no file has is a slip. */
+  private void requireDeclaredColumns() throws IOException {
+    TextOptions given = options.readings().given();
+    if (given == null || given.getTypesCount() == 0 || distinct.isEmpty()) {
+      return;
+    }
+    Set<String> known =
+        distinct.keySet().stream()
+            .flatMap(stored -> ColumnTypes.unpack(stored).getColumnsList().stream())
+            .map(column -> ColumnNames.withoutLayout(column.getName()))
+            .collect(Collectors.toSet());
+    for (TypedColumn declared : given.getTypesList()) {
+      if (!known.contains(ColumnNames.withoutLayout(declared.getName()))) {
+        throw new IOException(
+            "--types names "
+                + declared.getName()
+                + ", but no file has such a column. Nothing was stored");
+      }
+    }
+  }
+
+  private String nameOf(int file) {
+    return source.files.get(file) instanceof SourceFile.Regular local
+        ? local.path().toString()
+        : path;
+  }
+}

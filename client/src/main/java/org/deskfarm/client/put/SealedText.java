@@ -1,0 +1,148 @@
+package org.deskfarm.client.put;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.format.object.ByteSource;
+import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.table.Table;
+import org.deskfarm.format.table.TableSource;
+import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.wire.ObjectRef;
+
+/**
+ * A file's bytes for its judge, read back from its chunks while those are on their way. Sealing has
+ * split the rows into columns and parsed their numbers, so the judge need do neither.
+ */
+final class SealedText extends InputStream implements TableSource {
+  /**
+   * A table that ends this near to its chunk's end is given as text, as a file's last row must be.
+   */
+  private static final int TEXT_AT_END = 16 << 10;
+
+  /** One chunk's place in the queue. Closing it waits until the judge is done with its memory. */
+  static final class Turn implements AutoCloseable {
+    private final CountDownLatch read = new CountDownLatch(1);
+    private final CompletableFuture<InputStream> body = new CompletableFuture<>();
+    private int left;
+
+    private Turn(int length) {
+      left = length;
+    }
+
+    /** Of a chunk that no judge reads. */
+    static Turn unread() {
+      var turn = new Turn(0);
+      turn.read.countDown();
+      return turn;
+    }
+
+    void offer(ObjectRef object, byte[] key, ByteSource sealed) throws IOException {
+      if (read.getCount() > 0) {
+        offer(
+            SectionReader.ofObject(object.getId(), key, Cut.BODY_SECTION, sealed, object.getSize())
+                .asStream());
+      }
+    }
+
+    /** Gives the chunk's bytes, which may be a {@link TableSource} too. */
+    void offer(InputStream bytes) {
+      body.complete(bytes);
+    }
+
+    @Override
+    public void close() throws InterruptedIOException {
+      // With no bytes the put is failing, and the judge need only end.
+      if (!body.complete(InputStream.nullInputStream())) {
+        try {
+          read.await();
+        } catch (InterruptedException e) {
+          throw new InterruptedIOException("interrupted");
+        }
+      }
+    }
+  }
+
+  private final BlockingQueue<Turn> turns = new LinkedBlockingQueue<>();
+  private Turn current = new Turn(0);
+  private InputStream body = InputStream.nullInputStream();
+  private boolean ended;
+  private volatile boolean cutShort;
+
+  /** Guarded by this. */
+  private boolean closed;
+
+  /** Called for each chunk, in order. */
+  synchronized Turn expect(int length) {
+    if (closed) {
+      return Turn.unread();
+    }
+    var turn = new Turn(length);
+    turns.add(turn);
+    return turn;
+  }
+
+  /** {@code whole} is false if the file's text proved to be more than was given. */
+  void endOfChunks(boolean whole) {
+    cutShort = !whole;
+    expect(0).offer(InputStream.nullInputStream());
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] one = new byte[1];
+    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    int count = advance() ? body.read(into, offset, Math.min(length, current.left)) : -1;
+    current.left -= Math.max(0, count);
+    return count;
+  }
+
+  @Override
+  public boolean readTable(Table into, Predicate<Table> wanted) throws IOException {
+    boolean taken =
+        advance()
+            && body instanceof TableSource tables
+            && tables.readTable(
+                into,
+                table -> table.textLength() + TEXT_AT_END <= current.left && wanted.test(table));
+    current.left -= taken ? into.textLength() : 0;
+    return taken;
+  }
+
+  /** No chunk is waited for from now on. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    current.read.countDown();
+    turns.forEach(turn -> turn.read.countDown());
+    turns.clear();
+  }
+
+  private boolean advance() throws IOException {
+    if (current.left == 0 && !ended) {
+      current.read.countDown();
+      try {
+        current = turns.take();
+        body = current.body.get();
+      } catch (InterruptedException | ExecutionException e) {
+        throw new InterruptedIOException("interrupted");
+      }
+      ended = current.left == 0;
+    }
+    if (ended && cutShort) {
+      throw new BadRecordException("its text could not be unpacked; put it as plain text");
+    }
+    return !ended;
+  }
+}

@@ -1,0 +1,52 @@
+package org.deskfarm.engine.input;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.ColumnList;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.FileVerdict;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a whole file was found to be.
+ *
+ * @param problem why it is no table, for people; it then has no columns. It may quote the file, so
+ *     it is never stored
+ */
+public record FileSchema(ColumnList columns, FileSummary summary, @Nullable String problem) {
+  /** Every seat holds them. Wider files are judged again when they are used as tables. */
+  private static final int MOST_STORED_BYTES = 64_000;
+
+  /** Reads all of a source that is a whole file. */
+  public static FileSchema judge(Source source, TextOptions options) throws IOException {
+    try {
+      Source.Parquet parquet = source.parquet();
+      return parquet != null
+          ? ParquetSchema.of(source.path(), parquet.bytes())
+          : TextJudge.judge(source, options);
+    } catch (TaskException e) {
+      if (e.failure().getBlame() != Blame.INPUT) {
+        throw e;
+      }
+      return noTable(String.valueOf(e.getMessage()));
+    }
+  }
+
+  public static FileSchema noTable(String problem) {
+    var summary = FileSummary.newBuilder().setVerdict(FileVerdict.getDefaultInstance());
+    return new FileSchema(ColumnList.getDefaultInstance(), summary.build(), problem);
+  }
+
+  /**
+   * For {@code Manifest.columns}. A first row that may be a record stays out of the seats' logs.
+   */
+  public ByteString storedColumns() {
+    return summary.getVerdict().getHeaderUnproven()
+            || columns.getSerializedSize() > MOST_STORED_BYTES
+        ? ByteString.EMPTY
+        : columns.toByteString();
+  }
+}

@@ -1,0 +1,49 @@
+package org.deskfarm.engine.input;
+
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.engine.totals.TotalFinder;
+import org.deskfarm.format.table.Table;
+import org.deskfarm.format.wire.FileVerdict;
+
+/** Refuses the rows that a file's verdict lists as totals, unless an option has settled them. */
+final class KnownTotals implements TotalCheck {
+  private final RowSplitter splitter;
+  private final long[] lines;
+  private final boolean hasMore;
+  private int next;
+
+  KnownTotals(FileVerdict verdict, RowSplitter splitter) {
+    this.splitter = splitter;
+    lines = verdict.getTotalLinesList().stream().mapToLong(line -> line).toArray();
+    hasMore = verdict.getMoreTotals();
+  }
+
+  @Override
+  public void checkRow() {
+    Window window = splitter.window;
+    if (firstFrom(window.line) != window.line) {
+      return;
+    } else if (next == lines.length) {
+      throw new BadRecordException(
+          "the file has over %d totals of other rows, so only its put can see that none is left; give --skip-prefix to put, or give --allow totals"
+              .formatted(lines.length));
+    }
+    // With its delimiter, the label Total isn't the start of "Total loss".
+    boolean labelled =
+        splitter.fields() > 1 && TotalFinder.hasWordForTotal(Header.values(splitter).getFirst());
+    throw TotalCheck.refusal(window, labelled ? splitter.start(1) : window.end);
+  }
+
+  @Override
+  public boolean canSkip(Table table) {
+    return firstFrom(splitter.window.nextLine) >= splitter.window.nextLine + table.lines();
+  }
+
+  /** The first line from this one on that may have a total. */
+  private long firstFrom(long line) {
+    while (next < lines.length && lines[next] < line) {
+      next++;
+    }
+    return next < lines.length ? lines[next] : hasMore ? line : Long.MAX_VALUE;
+  }
+}

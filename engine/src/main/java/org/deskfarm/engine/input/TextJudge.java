@@ -1,0 +1,202 @@
+package org.deskfarm.engine.input;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Text;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.schema.ValueRanges;
+import org.deskfarm.format.table.Figures;
+import org.deskfarm.format.table.TableColumn;
+import org.deskfarm.format.text.Allowance;
+import org.deskfarm.format.wire.ColumnList;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.FileVerdict;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.TypedColumn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all of a text file once, as a job would, for its types, its ranges and its verdict. Where
+ * its rows are stored by column, only the columns that aren't text are decoded.
+ */
+final class TextJudge {
+  /** A line of a million commas is no table, and would take a gigabyte to survey. */
+  private static final int MOST_COLUMNS = 20_000;
+
+  /** Past this a compressed file is no export of data, and may unpack without end. */
+  private static final int LARGEST_RATIO = 100;
+
+  /** A put stores any bytes, so a file with no line end must not fill its heap. */
+  private static final int HEAP_PER_RECORD_BYTE = 100;
+
+  private final RowReader reader;
+  private final int width;
+  private final ColumnSurvey[] surveys;
+  private final TotalSearch totals;
+  private final @Nullable RowNames rowNames;
+
+  /** Null if the first rows prove the header, or refute it. */
+  private @Nullable HeaderEvidence evidence;
+
+  private @Nullable String problem;
+  private long rows;
+
+  private TextJudge(RowReader reader) {
+    this.reader = reader;
+    width = reader.fieldCount();
+    if (width > MOST_COLUMNS) {
+      throw reader.blame(
+          new BadRecordException("a table can have " + MOST_COLUMNS + " columns at most"));
+    }
+    @Nullable TypedColumn[] declared = new TypedColumn[width];
+    List<Column> named = new ArrayList<>();
+    for (TypedColumn type : reader.options.getTypesList()) {
+      var column = Column.named(type.getName());
+      if (reader.has(column)) {
+        named.add(column);
+        reader.requireColumns(List.of(column));
+        declared[reader.placeOf(column)] = type;
+      }
+    }
+    surveys = new ColumnSurvey[width];
+    Arrays.setAll(surveys, place -> new ColumnSurvey(reader.typedValue(place), declared[place]));
+    totals = new TotalSearch(reader);
+    rowNames =
+        reader.header.width() == width + 1 && !reader.header.declared() ? new RowNames() : null;
+    try {
+      evidence = reader.provesHeader(named) ? null : new HeaderEvidence(reader.columnNames());
+    } catch (TaskException e) {
+      // A job that names its columns can still read it, and needs the verdict.
+      problem = e.getMessage();
+    }
+  }
+
+  static FileSchema judge(Source source, TextOptions options) throws IOException {
+    try (var reader = new RowReader(source.beingJudged(), options)) {
+      reader.window.mostRecordBytes =
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_PER_RECORD_BYTE,
+              1_000_000,
+              Window.MAX_RECORD_BYTES);
+      var judge = new TextJudge(reader);
+      long textLeft = LARGEST_RATIO * (Math.min(source.size(), 1L << 50) + (1 << 20));
+      for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
+        if (table != null) {
+          judge.add(table);
+          continue;
+        }
+        judge.addRow();
+        textLeft -= reader.recordBytes();
+        if (textLeft < 0) {
+          return FileSchema.noTable(
+              source.path() + " unpacks to over a hundred times its size; put it unpacked");
+        }
+      }
+      return judge.finish();
+    }
+  }
+
+  private void addRow() {
+    try {
+      for (int place = 0; place < width; place++) {
+        if (!surveys[place].isSettled()) {
+          add(place, reader.rawField(place));
+        }
+      }
+    } catch (BadRecordException e) {
+      throw reader.blame(e);
+    }
+    if (evidence != null) {
+      evidence.add(place -> RowReader.withoutSpaces(reader.rawField(place)));
+    }
+    if (rowNames != null) {
+      rowNames.add(reader.splitter);
+    }
+    totals.addRow();
+    rows++;
+  }
+
+  private void add(TableRows table) {
+    int count = table.table.rows();
+    for (int place = 0; place < width; place++) {
+      if (!surveys[place].isSettled()
+          && !addStored(surveys[place], table.table.column(place), count)) {
+        addFields(table, place);
+      }
+    }
+    if (evidence != null && !evidence.isSettled()) {
+      for (int row = 0; row < count; row++) {
+        table.moveTo(row);
+        evidence.add(place -> RowReader.withoutSpaces(table.rawField(place)));
+      }
+    }
+    totals.add(table);
+    table.requireIntact();
+    rows += count;
+  }
+
+  /** Returns false unless the column's stored numbers say all that its text would. */
+  private boolean addStored(ColumnSurvey survey, TableColumn stored, int count) {
+    if (!stored.hasForm()
+        || stored.mayHaveLeadingZeros()
+        || (stored.hasBlanks() && !stored.blanksAreEmpty())) {
+      return false;
+    }
+    Figures figures = stored.figures();
+    long[] dates = stored.dates();
+    return figures != null
+        ? reader.numbers.readsAsStored(figures, false) && survey.addNumbers(figures, count)
+        : dates != null && survey.addDates(dates, count, reader.dates);
+  }
+
+  private void addFields(TableRows table, int place) {
+    try {
+      for (int row = 0; row < table.table.rows() && !surveys[place].isSettled(); row++) {
+        table.moveTo(row);
+        add(place, table.rawField(place));
+      }
+    } catch (BadRecordException e) {
+      reader.window.line = table.lineNumber();
+      throw reader.blame(e);
+    }
+  }
+
+  private void add(int place, Text field) {
+    try {
+      surveys[place].add(field);
+    } catch (BadRecordException e) {
+      throw new BadRecordException(
+          "--types has %s, but %s"
+              .formatted(
+                  ColumnTypes.spell(List.of(surveys[place].column().build())), e.getMessage()));
+    }
+  }
+
+  private FileSchema finish() {
+    FileVerdict.Builder verdict =
+        totals
+            .finish()
+            .setDelimiter(reader.splitter.dialect.delimiter())
+            .setBodyLine(Math.toIntExact(reader.header.bodyLine()))
+            .setHeaderUnproven(evidence != null && !evidence.proves())
+            .setRowNames(rowNames != null && rowNames.arePossible(reader.header));
+    if (problem == null && verdict.getRowNames() && !Allowance.TRAILING.isIn(reader.options)) {
+      problem = reader.file() + ": " + RowNames.DOUBT;
+    }
+    FileSummary.Builder summary = FileSummary.newBuilder().setVerdict(verdict);
+    var columns = ColumnList.newBuilder();
+    if (problem == null) {
+      for (int place = 0; place < width; place++) {
+        columns.addColumns(surveys[place].column().setName(reader.columnNames().get(place)));
+      }
+      var ranges = Arrays.stream(surveys).map(ColumnSurvey::range).toList();
+      summary.setRows(rows).addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
+    }
+    return new FileSchema(columns.build(), summary.build(), problem);
+  }
+}
