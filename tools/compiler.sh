@@ -13,6 +13,11 @@ choose_compiler() {
     peer) compiler_options=(-XX:TieredStopAtLevel=1) ;;
     # It runs all day beside an analyst's own programs, and garbage would fill any heap.
     gateway) compiler_options+=(-Xmx640m -Xms48m -Xmn32m -XX:MaxHeapFreeRatio=40 -XX:-ShrinkHeapInSteps) ;;
+    # A night at full size wanders over gigabytes, and spends its time on misses and collections.
+    sim)
+      compiler_options+=(-XX:-UseSerialGC -XX:+UseParallelGC)
+      if [[ $OSTYPE == linux* ]]; then compiler_options+=(-XX:+UseTransparentHugePages); fi
+      ;;
     run | stream | job | ls | mv | rm | trash | fsck | status | df)
       compiler_options=(-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=10)
       ;;

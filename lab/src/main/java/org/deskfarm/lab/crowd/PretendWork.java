@@ -1,21 +1,16 @@
 package org.deskfarm.lab.crowd;
 
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.node.OutputPlace;
 import org.deskfarm.core.node.TaskSlots;
-import org.deskfarm.core.node.Work;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.transfer.FetchPlanner;
-import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Edition;
-import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.ListedRun;
@@ -29,9 +24,10 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.lab.pc.ModelTasks;
 
 /** Tasks that take time, and ask and tell the leader what real ones do, but compute nothing. */
-final class PretendWork implements Work {
+final class PretendWork extends ModelTasks<PretendWork.Cursor> {
   /** A task takes from this long to three times as long. */
   private static final long LEAST_TASK_MILLIS = 2_000;
 
@@ -42,105 +38,102 @@ final class PretendWork implements Work {
   private final StandIn self;
   private final Loop loop;
   private final Caller caller;
-  private final Map<Long, TaskSlots.Ticket> tickets = new HashMap<>();
-
-  private record FeedName(long job, int band) {}
-
-  /** Where it has got to in a feed. */
-  private static final class Cursor {
-    final ListMapOutputs.Builder question = ListMapOutputs.newBuilder();
-    long digest;
-    boolean complete;
-  }
-
-  private final Map<FeedName, Cursor> followed = new HashMap<>();
 
   PretendWork(StandIn self, Loop loop, Caller caller) {
+    super(loop);
     this.self = self;
     this.loop = loop;
     this.caller = caller;
   }
 
   @Override
-  public void start(StartAttempt order, TaskSlots.Ticket ticket) {
-    tickets.put(order.getTask().getAttempt(), ticket);
-    loop.execute(() -> awaitInput(order, ticket));
+  protected ModelTasks.Running newAttempt(StartAttempt order, TaskSlots.Ticket ticket) {
+    return new Pretence(order, ticket);
   }
 
   @Override
-  public void stop(long attempt) {
-    loop.execute(() -> close(attempt, AttemptDone.newBuilder()));
+  protected Cursor newGatherer(long job, Band band) {
+    return new Cursor(job, band);
   }
 
-  @Override
-  public void gather(Gather order) {
-    order.getBandsList().stream()
-        .filter(band -> !KeyRanges.within(band, order.getRangesList()).isEmpty())
-        .forEach(band -> follow(order.getJob(), band));
-  }
+  private final class Pretence implements ModelTasks.Running {
+    private final StartAttempt order;
+    private final TaskSlots.Ticket ticket;
+    private final AttemptDone.Builder done = AttemptDone.newBuilder();
+    private boolean over;
 
-  @Override
-  public void forget(long job) {
-    followed.keySet().removeIf(feed -> feed.job == job);
-  }
+    Pretence(StartAttempt order, TaskSlots.Ticket ticket) {
+      this.order = order;
+      this.ticket = ticket;
+    }
 
-  private void awaitInput(StartAttempt order, TaskSlots.Ticket ticket) {
-    Task task = order.getTask();
-    if (!tickets.containsKey(task.getAttempt())) {
-      return;
+    @Override
+    public void start() {
+      if (over) {
+        return;
+      }
+      Task task = order.getTask();
+      if (task.hasReduce() && !gatherer(task.getJob(), order.getBand()).complete) {
+        ticket.moved(gatherer(task.getJob(), order.getBand()).question.getFrom());
+        loop.after(PAUSE_MILLIS, this::start);
+      } else {
+        long millis = loop.random().nextLong(LEAST_TASK_MILLIS, 3 * LEAST_TASK_MILLIS);
+        ticket.ready(() -> compute(0, millis));
+      }
     }
-    if (task.hasReduce() && !follow(task.getJob(), order.getBand()).complete) {
-      ticket.moved(follow(task.getJob(), order.getBand()).question.getFrom());
-      loop.after(PAUSE_MILLIS, () -> awaitInput(order, ticket));
-    } else {
-      long millis = loop.random().nextLong(LEAST_TASK_MILLIS, 3 * LEAST_TASK_MILLIS);
-      ticket.ready(() -> compute(order, ticket, 0, millis));
-    }
-  }
 
-  private void compute(StartAttempt order, TaskSlots.Ticket ticket, long spent, long millis) {
-    if (!tickets.containsKey(order.getTask().getAttempt())) {
-      return;
+    @Override
+    public void giveUp() {
+      close(AttemptDone.newBuilder());
     }
-    if (spent < millis) {
-      ticket.progress((double) spent / millis, "");
-      loop.after(PAUSE_MILLIS, () -> compute(order, ticket, spent + PAUSE_MILLIS, millis));
-    } else {
-      ticket.computed();
-      var done = AttemptDone.newBuilder();
-      done.getTimesBuilder().setRunMillis(millis);
-      TaskOutput output = output(order);
-      done.getResultBuilder().setOutput(output);
-      store(
-          order.getTask().getAttempt(),
-          OutputPlace.of(order, output, self.info.getContact().getFloor()),
-          done);
-    }
-  }
 
-  private void store(long attempt, List<OutputPlace> objects, AttemptDone.Builder done) {
-    if (done.getStoredCount() == objects.size()) {
-      close(attempt, done);
-      return;
+    private void compute(long spent, long millis) {
+      if (over) {
+        return;
+      }
+      if (spent < millis) {
+        ticket.progress((double) spent / millis, "");
+        loop.after(PAUSE_MILLIS, () -> compute(spent + PAUSE_MILLIS, millis));
+      } else {
+        ticket.computed();
+        done.getTimesBuilder().setRunMillis(millis);
+        TaskOutput output = output(order);
+        done.getResultBuilder().setOutput(output);
+        store(OutputPlace.of(order, output, self.info.getContact().getFloor()));
+      }
     }
-    OutputPlace next = objects.get(done.getStoredCount());
-    Place.Builder place = next.place().toBuilder().setCount(1).setSize(OUTPUT_BYTES);
-    if (!next.crosses()) {
-      place.addHolders(self.info.getContact().getName());
+
+    private void store(List<OutputPlace> objects) {
+      if (done.getStoredCount() == objects.size()) {
+        close(done);
+        return;
+      }
+      OutputPlace next = objects.get(done.getStoredCount());
+      Place.Builder place = next.place().toBuilder().setCount(1).setSize(OUTPUT_BYTES);
+      if (!next.crosses()) {
+        place.addHolders(self.info.getContact().getName());
+      }
+      ask(
+          Request.newBuilder().setStore(StoreRequest.newBuilder().setPlace(place)),
+          reply -> {
+            StoredObject.Builder stored = done.addStoredBuilder().setObject(next.object());
+            if (!next.crosses()) {
+              stored.addCopies(self.write(next.object()));
+            }
+            stored.addAllCopies(
+                StandIn.write(
+                    next.object(), reply.getStore().getPlacements().getPlacements(0), Room::tell));
+            store(objects);
+          },
+          () -> store(objects));
     }
-    ask(
-        Request.newBuilder().setStore(StoreRequest.newBuilder().setPlace(place)),
-        reply -> {
-          StoredObject.Builder stored = done.addStoredBuilder().setObject(next.object());
-          if (!next.crosses()) {
-            stored.addCopies(self.write(next.object()));
-          }
-          stored.addAllCopies(
-              StandIn.write(
-                  next.object(), reply.getStore().getPlacements().getPlacements(0), Room::tell));
-          store(attempt, objects, done);
-        },
-        () -> store(attempt, objects, done));
+
+    private void close(AttemptDone.Builder result) {
+      if (!over) {
+        over = true;
+        ticket.close(result);
+      }
+    }
   }
 
   /** The runs hold no records, so each reduce has read all of them. */
@@ -149,7 +142,7 @@ final class PretendWork implements Work {
     var output = TaskOutput.newBuilder().setEmittedBytes(OUTPUT_BYTES);
     var object = ObjectRef.newBuilder().setId(task.getAttempt()).setSize(OUTPUT_BYTES);
     if (task.hasReduce()) {
-      output.setPiecesDigest(follow(task.getJob(), order.getBand()).digest);
+      output.setPiecesDigest(gatherer(task.getJob(), order.getBand()).digest);
       output.addChunksBuilder().setObject(object).setLength(OUTPUT_BYTES).setLine(1);
     }
     output.addAllSplitHashes(Collections.nCopies(task.getMap().getSplitsCount(), 0L));
@@ -164,49 +157,51 @@ final class PretendWork implements Work {
     return output.build();
   }
 
-  private void close(long attempt, AttemptDone.Builder done) {
-    TaskSlots.Ticket ticket = tickets.remove(attempt);
-    if (ticket != null) {
-      ticket.close(done);
-    }
-  }
+  /** Follows one band's feed. */
+  final class Cursor implements ModelTasks.Gatherer {
+    private final ListMapOutputs.Builder question = ListMapOutputs.newBuilder();
+    private long digest;
+    private boolean complete;
+    private boolean closed;
 
-  private Cursor follow(long job, Band band) {
-    return followed.computeIfAbsent(
-        new FeedName(job, band.getNumber()),
-        feed -> {
-          loop.execute(() -> askForNews(feed));
-          var cursor = new Cursor();
-          cursor.question.setJob(job).setBand(feed.band);
-          return cursor;
-        });
-  }
+    Cursor(long job, Band band) {
+      question.setJob(job).setBand(band.getNumber());
+      loop.execute(this::askForNews);
+    }
 
-  private void askForNews(FeedName feed) {
-    Cursor cursor = followed.get(feed);
-    if (cursor != null) {
-      ask(
-          Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(cursor.question)),
-          reply -> {
-            learn(cursor, reply.getJob().getMapOutputs());
-            askForNews(feed);
-          },
-          () -> askForNews(feed));
-    }
-  }
+    @Override
+    public void order(List<Integer> ranges) {}
 
-  /** Nothing is fetched, so no run is wanted, and none is listed twice. */
-  private static void learn(Cursor cursor, MapOutputs news) {
-    if (news.getFeed() != cursor.question.getFeed()) {
-      cursor.question.setFeed(news.getFeed()).setFrom(0);
-      cursor.digest = 0;
+    @Override
+    public void close() {
+      closed = true;
     }
-    for (Edition edition : FetchPlanner.editions(news)) {
-      cursor.digest += edition.getRunsList().stream().mapToLong(ListedRun::getDigest).sum();
-      cursor.digest -= edition.getRevokedList().stream().mapToLong(Long::longValue).sum();
+
+    private void askForNews() {
+      if (!closed) {
+        ask(
+            Request.newBuilder().setJob(JobRequest.newBuilder().setMapOutputs(question)),
+            reply -> {
+              learn(reply.getJob().getMapOutputs());
+              askForNews();
+            },
+            this::askForNews);
+      }
     }
-    cursor.question.setFrom(cursor.question.getFrom() + news.getEditionsCount());
-    cursor.complete = news.getComplete();
+
+    /** Nothing is fetched, so no run is wanted, and none is listed twice. */
+    private void learn(MapOutputs news) {
+      if (news.getFeed() != question.getFeed()) {
+        question.setFeed(news.getFeed()).setFrom(0);
+        digest = 0;
+      }
+      for (Edition edition : FetchPlanner.editions(news)) {
+        digest += edition.getRunsList().stream().mapToLong(ListedRun::getDigest).sum();
+        digest -= edition.getRevokedList().stream().mapToLong(Long::longValue).sum();
+      }
+      question.setFrom(question.getFrom() + news.getEditionsCount());
+      complete = news.getComplete();
+    }
   }
 
   private void ask(Request.Builder request, Consumer<Reply> answered, Runnable again) {

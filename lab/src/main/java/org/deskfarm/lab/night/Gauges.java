@@ -6,15 +6,18 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Stage;
 
 /** Says how a night is going, and how busy the office has been since it last said so. */
 final class Gauges {
   private final Site site;
   private final Map<Resource, Double> carried = new HashMap<>();
   private long readAt;
+  private long leaderNanos;
 
   Gauges(Site site) {
     this.site = site;
+    leaderNanos = site.seat.chargedNanos;
     Stream.concat(
             Stream.concat(site.trunk.stream(), site.uplinks.stream()),
             site.pcs.stream().flatMap(pc -> Stream.of(pc.cores, pc.drive)))
@@ -25,24 +28,36 @@ final class Gauges {
     List<NightPc> present = site.pcs.stream().filter(NightPc::awake).toList();
     double seconds = (job.getElapsedMillis() - readAt) / 1_000.0;
     readAt = job.getElapsedMillis();
+    double leaderSeconds = (site.seat.chargedNanos - leaderNanos) / 1e9;
+    leaderNanos = site.seat.chargedNanos;
+    site.attempts.removeIf(attempt -> !attempt.running());
     return String.format(
         Locale.ROOT,
-        "%4d s: %d PCs; %.1f%% mapped in %d maps; %d of %d ranges; %d attempts; %s;"
-            + " busy: cores %.0f%%, disks %.0f%%, uplinks %.0f%%, trunk %.0f%% and %.0f%%%s",
+        "%4d s: %d PCs; %.1f%% mapped in %d maps; %d of %d ranges; %s; attempts: %d fetch, %d wait"
+            + " for a slot, %d compute, %d store; busy: cores %.0f%%, disks %.0f%%, uplinks %.0f%%,"
+            + " trunk %.0f%% and %.0f%%, leader %.0f%%%s",
         readAt / 1_000,
         present.size(),
         100.0 * job.getMappedBytes() / job.getInputBytes(),
         job.getMapsDone(),
         job.getRangesDone(),
         job.getRanges(),
-        job.getRunningAttempts(),
         job.hasMillisLeft() ? job.getMillisLeft() / 1_000 + " s left" : "no forecast",
+        attempts(Stage.FETCHING),
+        attempts(Stage.QUEUED),
+        attempts(Stage.COMPUTING),
+        attempts(Stage.STORING),
         percent(present.stream().map(pc -> pc.cores), seconds),
         percent(present.stream().map(pc -> pc.drive), seconds),
         percent(site.uplinks.stream(), seconds),
         percent(Stream.of(site.trunk.getFirst()), seconds),
         percent(Stream.of(site.trunk.getLast()), seconds),
+        100 * leaderSeconds / seconds,
         job.getStall().getObstacle().isEmpty() ? "" : "; " + job.getStall().getObstacle());
+  }
+
+  private long attempts(Stage stage) {
+    return site.attempts.stream().filter(each -> each.stage == stage && each.pc.awake()).count();
   }
 
   private double percent(Stream<Resource> resources, double seconds) {

@@ -37,9 +37,6 @@ public final class Night {
   /** The peers have this long to find the leader before the job is submitted. */
   private static final long LEAD_IN_MILLIS = 15_000;
 
-  /** The serial collector leaves some dead objects in place, except every fourth time. */
-  private static final int COLLECTIONS = 4;
-
   private static final long WATCH_MILLIS = 1_000;
   private static final long PROGRESS_MILLIS = 30_000;
 
@@ -204,11 +201,7 @@ public final class Night {
 
   private static long liveHeapBytes() {
     MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
-    long least = Long.MAX_VALUE;
-    for (int i = 0; i < COLLECTIONS; i++) {
-      memory.gc();
-      least = Math.min(least, memory.getHeapMemoryUsage().getUsed());
-    }
-    return least;
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
   }
 }

@@ -65,6 +65,9 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   private long lastTimer;
   private long busyUntilNanos;
 
+  /** The virtual time that all its actions have taken. */
+  long chargedNanos;
+
   /** Since the last {@link #resetMeters}. */
   long cpuNanos;
 
@@ -229,10 +232,9 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   }
 
   private void charge(int bytes) {
-    busyUntilNanos =
-        Math.max(busyUntilNanos, 1_000 * timeline.micros())
-            + NANOS_PER_MESSAGE
-            + NANOS_PER_BYTE * bytes;
+    long nanos = NANOS_PER_MESSAGE + NANOS_PER_BYTE * bytes;
+    chargedNanos += nanos;
+    busyUntilNanos = Math.max(busyUntilNanos, 1_000 * timeline.micros()) + nanos;
   }
 
   private static Reply accepted(Reply reply) {

@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -44,6 +46,7 @@ final class Site implements World {
   final RiskCosts costs;
   final ClaimKeys keys;
   final List<NightPc> pcs = new ArrayList<>();
+  final Set<TaskRun> attempts = new HashSet<>();
 
   /** By the floor that they lead to. */
   final List<Resource> trunk;

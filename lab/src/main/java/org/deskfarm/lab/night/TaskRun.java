@@ -30,6 +30,7 @@ abstract class TaskRun extends AttemptSteps {
       slim.getTaskBuilder().getMapBuilder().clearSplits().clearBoundaries();
     }
     this.order = slim.build();
+    site.attempts.add(this);
   }
 
   /** Adds what computing reads from disk, and returns the CPU seconds that it takes. */
@@ -53,6 +54,7 @@ abstract class TaskRun extends AttemptSteps {
 
   @Override
   protected void ended(AttemptDone.Builder result) {
+    site.attempts.remove(this);
     if (computing != null) {
       computing.cancel();
     }

@@ -1,18 +1,21 @@
 package org.deskfarm.lab.sim;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.NavigableMap;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** The simulated world's time and dice. One thread runs everything, so a seed replays exactly. */
 public final class Timeline {
   /** By moment. Most events share theirs with others. */
-  private final NavigableMap<Long, Deque<Runnable>> events = new TreeMap<>();
+  private final Long2ObjectMap<Deque<Runnable>> later = new Long2ObjectOpenHashMap<>();
 
+  private final LongHeapPriorityQueue moments = new LongHeapPriorityQueue();
   private final SplittableRandom random;
+  private Deque<Runnable> due = new ArrayDeque<>();
   private long micros;
 
   public Timeline(long seed) {
@@ -33,7 +36,13 @@ public final class Timeline {
 
   /** Events for the same moment run in the order in which they were given. */
   public void atMicros(long moment, Runnable action) {
-    events.computeIfAbsent(Math.max(moment, micros), _ -> new ArrayDeque<>(2)).add(action);
+    Deque<Runnable> events = moment <= micros ? due : later.get(moment);
+    if (events == null) {
+      events = new ArrayDeque<>(2);
+      later.put(moment, events);
+      moments.enqueue(moment);
+    }
+    events.add(action);
   }
 
   public void after(long millis, Runnable action) {
@@ -48,17 +57,15 @@ public final class Timeline {
   public boolean runUntil(BooleanSupplier condition, long millis) {
     long end = micros + millis * 1_000;
     while (!condition.getAsBoolean()) {
-      var next = events.firstEntry();
-      if (next == null || next.getKey() > end) {
-        micros = end;
-        return false;
+      if (due.isEmpty()) {
+        if (moments.isEmpty() || moments.firstLong() > end) {
+          micros = end;
+          return false;
+        }
+        micros = moments.dequeueLong();
+        due = later.remove(micros);
       }
-      micros = next.getKey();
-      Runnable action = next.getValue().remove();
-      if (next.getValue().isEmpty()) {
-        events.pollFirstEntry();
-      }
-      action.run();
+      due.remove().run();
     }
     return true;
   }

@@ -36,8 +36,23 @@ class FlowsTest {
     assertThat(outcomes).containsExactly("copy failed at 3", "paced finished at 5");
   }
 
-  private void start(String name, ResourceDemand demand) {
-    flows.start(demand, () -> note(name + " finished"), () -> note(name + " failed"));
+  @Test
+  void aFlowThatWaitsStandsStillWhileAPcSleepsAndLeavesItsShareToOthers() {
+    var link = new Resource(100);
+    var sleeper = new Resource(100);
+    sleeper.down = true;
+    start("waiting", new ResourceDemand().add(link, 500).add(sleeper, 500))
+        .waitingWhile(() -> true);
+    start("other", new ResourceDemand().add(link, 400));
+    timeline.after(10_000, () -> sleeper.down = false);
+
+    timeline.runFor(30_000);
+
+    assertThat(outcomes).containsExactly("other finished at 4", "waiting finished at 15");
+  }
+
+  private Flows.Flow start(String name, ResourceDemand demand) {
+    return flows.start(demand, () -> note(name + " finished"), () -> note(name + " failed"));
   }
 
   private void note(String outcome) {

@@ -77,6 +77,35 @@ class NightTest {
     assertThat(night.seconds() * 1_000).isLessThan(night.firstRunMillis() / 3.0);
   }
 
+  @Test
+  void theJobCommitsThoughAThirdOfThePcsFallAsleepAndSomeWakeInItsMiddle() {
+    var hardware =
+        new Hardware(
+            40, new Processor(2, 1, 0), 100_000_000_000L, 100_000_000, 1_000_000_000, 500_000_000);
+    var job = new Scenario.Job(120_000_000_000L, 9, Scenario.Start.COLD, 0, 0);
+    Evening crashes = evening(40, 5_000, 1_000);
+    List<Evening.Change> changes = new ArrayList<>(crashes.changes().subList(0, 40));
+    for (Evening.Change crash : crashes.changes().subList(40, 40 + leavers(40))) {
+      changes.add(new Evening.Change(crash.millis(), crash.pc(), Trace.Event.SLEEP));
+      if (crash.pc() < 20) {
+        changes.add(new Evening.Change(crash.millis() + 15_000, crash.pc(), Trace.Event.WAKE));
+      }
+    }
+
+    NightReport night =
+        Night.play(
+            scenario(hardware, job, 100),
+            new Evening(0, crashes.holders(), changes),
+            null,
+            0,
+            _ -> {});
+
+    assertThat(night.committed()).isTrue();
+    assertThat(night.seconds()).isGreaterThan(30);
+    assertThat(night.job().getFigures().getDepartedAttempts()).isPositive();
+    assertThat(night.falseDepartures()).isZero();
+  }
+
   /** Commit d0213ab, whose workers took 7.2 CPU s for a GB, did this in 110 s on real machines. */
   @Test
   void theEveningOnDesksTakesAboutAsLongAsItDid() {

@@ -1,0 +1,57 @@
+package org.deskfarm.core.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.HolderFailure;
+import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.WriteOutcome;
+import org.junit.jupiter.api.Test;
+
+class WritePlanTest {
+  private long now;
+  private final PeerChooser peers = new PeerChooser("here", () -> now, new Random(1), _ -> false);
+  private final WritePlan plan =
+      new WritePlan(peers, ObjectRef.getDefaultInstance(), Place.getDefaultInstance(), List.of());
+
+  @Test
+  void aTargetThatWasGivenUpOnIsAvoidedHoweverLongTheNextTryTakes() {
+    fail("a");
+    now += 16_000;
+    fail("b");
+
+    assertThat(plan.questions(List.of()))
+        .extracting(question -> List.copyOf(question.getAvoidList()))
+        .containsExactly(List.of("a", "b"), List.of());
+  }
+
+  @Test
+  void aSuspectThatIsATargetAfterAllIsWaitedForAndThenNeverUsedAgain() {
+    assertThat(fail("a")).as("in haste").isTrue();
+    assertThat(fail("a")).as("in haste").isFalse();
+
+    assertThat(plan.questions(List.of())).containsExactly(Place.newBuilder().addAvoid("a").build());
+  }
+
+  @Test
+  void aWriteThatEveryTargetFailsIsRefusedWithTheirReasons() {
+    assertThatThrownBy(() -> IntStream.range(0, 100).forEach(peer -> fail("pc" + peer)))
+        .isInstanceOf(Refused.class)
+        .hasMessageContaining("three copies could not be written; peer pc3: it is full");
+  }
+
+  /** Returns whether the try was a hasty one. */
+  private boolean fail(String target) {
+    assertThat(plan.needsAnotherTry()).isTrue();
+    boolean hasty = plan.beginChain(List.of(Contact.newBuilder().setName(target).build()));
+    var failure = HolderFailure.newBuilder().setPeer(target).setReason("it is full");
+    plan.chainEnded(WriteOutcome.newBuilder().setFailure(failure).build());
+    return hasty;
+  }
+}
