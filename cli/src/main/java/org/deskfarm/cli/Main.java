@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.deskfarm.cli.command.EarlyConnection;
 import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.ReleaseHandover;
 import org.deskfarm.cli.command.Root;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.dashboard.DashboardCommand;
@@ -151,7 +152,11 @@ public final class Main {
         .registerConverter(Duration.class, converter(Units::parseDuration))
         .registerConverter(Size.class, converter(text -> new Size(Units.parseBytes(text))))
         .setParameterExceptionHandler((error, _) -> explainUsage(terminal, error))
-        .setExecutionExceptionHandler((error, _, _) -> explainFailure(terminal, error))
+        .setExecutionExceptionHandler(
+            (error, _, _) -> {
+              ReleaseHandover.attempt(error, parser.getCommand(), List.of(arguments));
+              return explainFailure(terminal, error);
+            })
         .execute(arguments);
   }
 

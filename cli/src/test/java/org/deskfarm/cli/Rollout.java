@@ -78,13 +78,17 @@ final class Rollout implements AutoCloseable {
   }
 
   Deskfarm start(String name) throws IOException {
+    return start(name, launcher);
+  }
+
+  Deskfarm start(String name, Path installed) throws IOException {
     // So that the other tests still run on a kernel without Landlock.
     if (!Confinement.allowsTasks(folder.resolve(name))) {
       Path settings = folder.resolve(name).resolve(PeerConfig.FILE);
       Files.writeString(
           settings, Files.readString(settings).replace("jobs = true", "jobs = false"));
     }
-    Deskfarm peer = begin("peer", "run", "--folder", name);
+    Deskfarm peer = beginFrom(installed, "peer", "run", "--folder", name);
     running.put(name, peer);
     return peer;
   }
@@ -131,8 +135,12 @@ final class Rollout implements AutoCloseable {
   }
 
   Deskfarm begin(Object... arguments) throws IOException {
+    return beginFrom(launcher, arguments);
+  }
+
+  Deskfarm beginFrom(Path installed, Object... arguments) throws IOException {
     return new Deskfarm(
-        launcher, folder, Map.of("DESKFARM_PROFILE", "admin/profile", "JAVA_HOME", ""), arguments);
+        installed, folder, Map.of("DESKFARM_PROFILE", "admin/profile", "JAVA_HOME", ""), arguments);
   }
 
   Deskfarm.Result run(Object... arguments) throws Exception {

@@ -11,9 +11,12 @@ import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.quorum.client.Directory;
+import org.deskfarm.core.quorum.log.SealedCopy;
+import org.deskfarm.core.quorum.raft.LoggedState;
 import org.deskfarm.core.quorum.recovery.Recovery;
 import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.core.quorum.recovery.Survey.Source;
@@ -93,7 +96,11 @@ public final class Rescue implements AutoCloseable {
     SealOpener withKey = opener();
     CatalogueCopy sealed = fetch(source);
     try {
-      return withKey.open(sealed);
+      CatalogueCopy opened = withKey.open(sealed);
+      if (!LoggedState.replays(Releases.own(), SealedCopy.batchesOf(opened))) {
+        throw new IOException("it is from before the office switched to this release");
+      }
+      return opened;
     } catch (IOException e) {
       throw new Unusable(
           "the sealed copy on peer " + source.peer().getName() + " is of no use: " + e.getMessage(),

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.deskfarm.core.env.Releases;
@@ -27,6 +28,7 @@ import org.deskfarm.net.Renewal;
 import org.deskfarm.net.Transport;
 import org.deskfarm.peer.PolicyFollower.Allowances;
 import org.deskfarm.peer.disk.PeerStorage;
+import org.deskfarm.peer.release.ReleaseFollower;
 import org.deskfarm.peer.seat.Bookmark;
 import org.deskfarm.peer.seat.CopyFile;
 import org.deskfarm.peer.seat.SeatFiles;
@@ -63,6 +65,8 @@ public final class Peer implements Closeable {
   private final Workers workers;
   private final Thread renewal;
   private final Thread policyFollower;
+  private final Thread releaseFollower;
+  private final CompletableFuture<Boolean> switched = new CompletableFuture<>();
   private volatile @Nullable Node node;
 
   /** Starts the peer whose settings, keys and data are in this folder. */
@@ -128,6 +132,8 @@ public final class Peer implements Closeable {
             policy.allowNow((was, now) -> obey(started, was, now));
           }
         });
+    var releases = new ReleaseFollower(folder);
+    started.followRelease(Releases.own().getVersion(), releases::officeRuns);
     transport.listen(config.listenHost(), config.contact().getPort());
     loop.execute(
         () -> {
@@ -139,6 +145,7 @@ public final class Peer implements Closeable {
         Thread.startVirtualThread(
             () ->
                 policy.keepUp(() -> officeSize(directory), (was, now) -> obey(started, was, now)));
+    releaseFollower = Thread.startVirtualThread(() -> follow(releases, started));
     renewal =
         Thread.startVirtualThread(
             new Renewal(credentials, transport, requests, renewed -> renewed.write(folder))
@@ -177,6 +184,20 @@ public final class Peer implements Closeable {
     transport.whenRevoked(action);
   }
 
+  /** Runs the action once this peer is to stop, so that a later release can take its folder. */
+  public void whenSwitched(Runnable action) {
+    var _ = switched.thenRun(action);
+  }
+
+  private void follow(ReleaseFollower releases, Node running) {
+    try {
+      releases.awaitSwitch(installed -> loop.execute(() -> running.offerReleases(installed)));
+      switched.complete(true);
+    } catch (InterruptedException _) {
+      // The peer is closing.
+    }
+  }
+
   /**
    * Runs the action on the loop every few seconds, for as long as this peer takes part in a job,
    * holds a seat or serves objects.
@@ -211,6 +232,7 @@ public final class Peer implements Closeable {
   public void close() throws IOException {
     renewal.interrupt();
     policyFollower.interrupt();
+    releaseFollower.interrupt();
     loop.close();
     transport.close();
     workers.close();
@@ -244,6 +266,7 @@ public final class Peer implements Closeable {
         .setContact(config.contact())
         .setDisk(disk)
         .setRelease(Releases.own())
+        .addAllInstalledReleases(ReleaseFollower.installed())
         .setSwitchName(config.switchName())
         .setMachine(config.machine())
         .setSlots(allowed.slots())

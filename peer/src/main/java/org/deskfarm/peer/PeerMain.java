@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.peer.tasks.PieceMemory;
@@ -12,6 +13,11 @@ import org.deskfarm.peer.tasks.PieceMemory;
 public final class PeerMain {
   /** The exit status after which a service manager should not start the peer again. */
   public static final int REVOKED = 4;
+
+  /** The exit status after which the peer is to be started again, as another release. */
+  public static final int SWITCHED = 5;
+
+  private static final CountDownLatch switched = new CountDownLatch(1);
 
   private PeerMain() {}
 
@@ -55,6 +61,7 @@ public final class PeerMain {
       var peer = new Peer(folder, limits);
       running.set(peer);
       peer.whileWorking(atWork);
+      peer.whenSwitched(() -> Thread.ofPlatform().start(() -> makeWay(peer)));
       peer.whenRevoked(() -> Thread.ofPlatform().start(PeerMain::stopAsRevoked));
       return config;
     } catch (IOException e) {
@@ -77,6 +84,21 @@ public final class PeerMain {
       }
     } catch (InterruptedException _) {
       // The process is ending.
+    }
+  }
+
+  /** Returns once this process's peer has stopped, to make way for a later release. */
+  public static void awaitSwitch() throws InterruptedException {
+    switched.await();
+  }
+
+  private static void makeWay(Peer peer) {
+    try (peer) {
+      giveNotice(peer);
+    } catch (IOException e) {
+      System.err.println("The peer did not close cleanly: " + e);
+    } finally {
+      switched.countDown();
     }
   }
 

@@ -3,11 +3,15 @@ package org.deskfarm.cli.jobs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.command.ReleaseHandover;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.client.Jobs;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -49,12 +53,33 @@ public final class Waiting {
     format.print(terminal, () -> JobJson.of(job), job::getJob);
   }
 
+  private List<String> sameWait(long job) {
+    List<String> words = new ArrayList<>(List.of("job", "wait", Long.toString(job)));
+    if (report != null) {
+      words.add("--report=" + report);
+    }
+    if (format.wanted()) {
+      words.add("--json");
+    }
+    return words;
+  }
+
   /** Returns the command's exit status. */
   public int await(Terminal terminal, Jobs jobs, JobStatus known)
       throws IOException, InterruptedException {
     JobStatus job;
     try (var watch = new JobWatch(terminal)) {
       job = jobs.await(known, watch);
+    } catch (Refused refused) {
+      String release = refused.toMessage().getOfficeRelease();
+      if (release.isEmpty()) {
+        throw refused;
+      }
+      throw new ReleaseHandover.Unfinished(
+          release,
+          "the office has switched to deskfarm %s, and job %d carries on. Install that release, and use `deskfarm job wait %2$d`"
+              .formatted(release, known.getJob()),
+          sameWait(known.getJob()));
     }
     terminal.message(JobText.outcome(job));
     terminal.message(JobText.counters(job.getFigures().getCountersMap()));

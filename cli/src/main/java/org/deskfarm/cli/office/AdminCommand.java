@@ -23,8 +23,10 @@ import picocli.CommandLine.Parameters;
 /** {@code deskfarm admin}. */
 @Command(
     name = "admin",
-    description = "Invite PCs, set their policy, see who changed what, or recover the cluster.",
-    subcommands = {PolicyCommand.class, RecoverCommand.class})
+    description =
+        "Invite PCs, set their policy, see who changed what, switch releases, or recover the"
+            + " cluster.",
+    subcommands = {PolicyCommand.class, SwitchCommand.class, RecoverCommand.class})
 public final class AdminCommand extends AccessCommand {
   @Command(name = "invite", description = "Print a token with which PCs can join. Keep it secret.")
   void invite(

@@ -23,6 +23,7 @@ import org.deskfarm.net.Tokens;
 import org.deskfarm.peer.ClusterMark;
 import org.deskfarm.peer.Peer;
 import org.deskfarm.peer.owner.Caretaker;
+import org.deskfarm.peer.release.Installation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -73,6 +74,15 @@ public final class PeerCommand extends AccessCommand {
       admitted = enrolment.enrol(options.name(), Keys.keptIn(options.folder.joiningKey()), desktop);
       options.write(guest.peers(), admitted.mayHoldSeat(), !unconfined, false);
       PolicyFile.write(folder, policy);
+    } catch (Refused refused) {
+      // The token has been read, so another release can't simply take the command over.
+      String release = refused.toMessage().getOfficeRelease();
+      throw token.equals("-") && Installation.ofThisProcess().has(release)
+          ? new Refused(
+              refused.reason(),
+              "the office runs deskfarm %s; join with releases/%1$s/bin/deskfarm"
+                  .formatted(release))
+          : refused;
     }
     Peer.forgetCoordinator(folder, admitted.mayHoldSeat());
     admitted.credentials().write(folder);

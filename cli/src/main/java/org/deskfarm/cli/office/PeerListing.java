@@ -125,6 +125,7 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
     fields.put("version", info.getRelease().getVersion());
     fields.put("last_seen", row.lastSeen().map(date).orElse(""));
     fields.put("invitation", row.invitation);
+    fields.put("installed", String.join(",", info.getInstalledReleasesList()));
     return fields;
   }
 

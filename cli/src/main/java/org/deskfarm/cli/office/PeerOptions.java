@@ -11,12 +11,14 @@ import java.util.Map;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Subnet;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Settings;
 import org.deskfarm.peer.Confinement;
+import org.deskfarm.peer.release.ReleaseNote;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -153,6 +155,7 @@ final class PeerOptions {
             peers,
             founder)
         .write(folder.path(), others);
+    ReleaseNote.write(folder.path(), Releases.own().getVersion());
   }
 
   /** What a former peer's file says that no option can, such as its owner's limits. */

@@ -59,6 +59,7 @@ public final class StatusJson {
     json.addProperty("state", StatusText.state(peer));
     json.addProperty("draining", peer.getInfo().getDraining());
     json.addProperty("release", peer.getInfo().getRelease().getVersion());
+    json.add("installed_releases", JsonOption.strings(peer.getInfo().getInstalledReleasesList()));
     json.addProperty("removed", peer.getRemoved());
     json.addProperty("floor", peer.getInfo().getContact().getFloor());
     json.addProperty("slots", peer.getInfo().getSlots());

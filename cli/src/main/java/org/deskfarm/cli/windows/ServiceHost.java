@@ -20,10 +20,12 @@ import java.lang.invoke.MethodHandles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.peer.PeerMain;
+import org.deskfarm.peer.owner.Caretaker;
+import org.deskfarm.peer.release.Installation;
+import org.deskfarm.peer.release.ReleaseNote;
 
 /** What Windows starts as the service. It runs {@code peer run}, and keeps that one's log. */
 @SuppressWarnings("restricted")
@@ -96,19 +98,10 @@ public final class ServiceHost {
     // Every process that follows inherits the priority, and ends with this one.
     KERNEL.require("SetPriorityClass", THIS_PROCESS, BELOW_NORMAL);
     Platform.CURRENT.adoptOrphans();
+    var installation = Installation.ofThisProcess();
+    String release = ReleaseNote.choose(folder, installation);
     Process peer =
-        new ProcessBuilder(
-                java().toString(),
-                "@" + lib("jvm.options"),
-                "@" + lib("peer.options"),
-                "-Xmx" + Objects.requireNonNullElse(System.getenv("DESKFARM_PEER_MEMORY"), "2g"),
-                "-cp",
-                lib("deskfarm.jar").toString(),
-                "org.deskfarm.cli.Main",
-                "peer",
-                "run",
-                "--folder",
-                folder.toString())
+        new ProcessBuilder(installation.windowsCommand(release, Caretaker.arguments(folder)))
             .redirectErrorStream(true)
             .start();
     Thread logger =

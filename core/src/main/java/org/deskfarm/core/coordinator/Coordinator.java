@@ -201,7 +201,9 @@ public final class Coordinator implements Replica {
 
   private Reply.Builder changeAccess(LogRecord record) {
     AccessRequest change = record.getAccess();
-    if (change.hasChangePolicy()) {
+    if (change.hasSwitchRelease()) {
+      return Reply.newBuilder();
+    } else if (change.hasChangePolicy()) {
       policy.apply(change.getChangePolicy(), record.getTimeMillis());
       return Reply.newBuilder();
     }

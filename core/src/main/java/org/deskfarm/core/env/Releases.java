@@ -1,5 +1,6 @@
 package org.deskfarm.core.env;
 
+import java.util.Arrays;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
 
@@ -17,6 +18,20 @@ public final class Releases {
 
   public static Release own() {
     return Release.newBuilder().setVersion(VERSION).setLogFormat(LOG_FORMAT).build();
+  }
+
+  /** Whether this is a release's number, such as 1.2.0, and that release follows the other. */
+  public static boolean isAfter(String version, String other) {
+    return isVersion(version)
+        && (!isVersion(other) || Arrays.compare(numbers(version), numbers(other)) > 0);
+  }
+
+  public static boolean isVersion(String text) {
+    return text.matches("[0-9]{1,9}(\\.[0-9]{1,9}){2}");
+  }
+
+  private static int[] numbers(String version) {
+    return Arrays.stream(version.split("\\.")).mapToInt(Integer::parseInt).toArray();
   }
 
   /** What a process of another release is told. */

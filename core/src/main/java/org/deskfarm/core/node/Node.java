@@ -1,6 +1,7 @@
 package org.deskfarm.core.node;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.deskfarm.core.coordinator.Coordinator;
 import org.deskfarm.core.env.Link;
@@ -83,6 +84,20 @@ public final class Node implements Network.Receiver {
   /** Stops its attempts, which run again elsewhere, and offers this many slots from now on. */
   public void resetSlots(int slots, long memoryBytes) {
     sessionClient.resetSlots(slots, memoryBytes);
+  }
+
+  /**
+   * The listener hears which release the office runs: this one, as each session opens, or a later
+   * one, once the seat's log is ready for it.
+   */
+  public void followRelease(String own, Consumer<String> listener) {
+    sessionClient.onWelcome(() -> listener.accept(own));
+    seats.onHandover(listener);
+  }
+
+  /** Tells the leader which later releases this PC has. */
+  public void offerReleases(List<String> installed) {
+    sessionClient.offerReleases(installed);
   }
 
   public void tell(StoreEvent event) {

@@ -1,5 +1,6 @@
 package org.deskfarm.core.node;
 
+import java.util.List;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
@@ -37,6 +38,7 @@ public final class SessionClient implements Network.Receiver {
   private final long boot;
 
   private PeerInfo self;
+  private Runnable welcomed = () -> {};
   private long policyVersion;
   private Node.PolicyListener policyListener = (_, _) -> {};
   private @Nullable Link link;
@@ -83,6 +85,17 @@ public final class SessionClient implements Network.Receiver {
     self = self.toBuilder().setSlots(slots).setTaskMemoryBytes(memoryBytes).build();
     taskSlots.reset(slots, memoryBytes);
     open();
+  }
+
+  void onWelcome(Runnable listener) {
+    welcomed = listener;
+  }
+
+  void offerReleases(List<String> installed) {
+    if (!installed.equals(self.getInstalledReleasesList())) {
+      self = self.toBuilder().clearInstalledReleases().addAllInstalledReleases(installed).build();
+      open();
+    }
   }
 
   /** Without a session the event is dropped: the next one reconciles the disk anyway. */
@@ -135,7 +148,9 @@ public final class SessionClient implements Network.Receiver {
       open();
     } else if (orders.getNumber() == nextOrders) {
       storage.noteQuarantine(orders.getQuarantined() ? orders.getSeen().getEpoch() : 0);
-      nextOrders++;
+      if (nextOrders++ == 0) {
+        welcomed.run();
+      }
       heardAt = loop.now();
       if (orders.hasPolicy()) {
         policyVersion = orders.getPolicy().getVersion();

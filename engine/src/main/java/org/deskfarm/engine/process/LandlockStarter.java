@@ -1,10 +1,6 @@
 package org.deskfarm.engine.process;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -52,7 +48,7 @@ public final class LandlockStarter {
     List<Path> installation = HelperJvm.installation();
     Landlock.bindThisThread(
         enclosure, installation, inNamespaces && OwnSharedMemory.mount(enclosure, installation));
-    become(List.copyOf(words));
+    Exec.become(List.copyOf(words));
   }
 
   private static List<Path> folders(Deque<String> words) {
@@ -61,16 +57,5 @@ public final class LandlockStarter {
       folders.add(Path.of(word));
     }
     return folders;
-  }
-
-  /** The JVM's other threads end here, and the program inherits this thread's confinement. */
-  private static void become(List<String> command) throws IOException {
-    Arena arena = Arena.global();
-    MemorySegment words = arena.allocate(ADDRESS, command.size() + 1L);
-    for (int index = 0; index < command.size(); index++) {
-      words.setAtIndex(ADDRESS, index, arena.allocateFrom(command.get(index)));
-    }
-    CLibrary.call(CLibrary.EXECVP, words.get(ADDRESS, 0).address(), words.address());
-    throw new IOException(command.getFirst() + " could not be started");
   }
 }

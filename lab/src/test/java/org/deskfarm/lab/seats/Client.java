@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.core.quorum.log.SealedCopy;
@@ -20,6 +21,7 @@ import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
@@ -45,11 +47,15 @@ final class Client {
   final List<Long> commits = new ArrayList<>();
 
   Client(Office office, Identity.Role role, VirtualSeatDisk disk) {
+    this(office, role, disk, Releases.own());
+  }
+
+  Client(Office office, Identity.Role role, VirtualSeatDisk disk, Release release) {
     this.office = office;
     loop = new VirtualLoop(office.timeline);
     port = office.network.attach(loop, new Identity(role, "someone"));
     directory = new Directory(loop, port, disk.mount(loop).memory(), office.seeds);
-    caller = new Caller(loop, port, directory);
+    caller = new Caller(loop, port, directory, release);
     recovery = new Recovery(loop, port, directory);
     port.receiveWith(directory, caller, recovery);
   }

@@ -126,6 +126,11 @@ final class Office {
         .orElse(Seating.getDefaultInstance());
   }
 
+  /** That of the last leader to begin. */
+  Replica.Log log() {
+    return leaders.getLast();
+  }
+
   Pc leader() {
     return pc(seating().getLeader());
   }

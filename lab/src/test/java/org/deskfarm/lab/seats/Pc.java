@@ -10,6 +10,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Release;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
@@ -22,6 +23,10 @@ final class Pc {
   VirtualLoop loop;
   VirtualNetwork.Port port;
   Tally tally;
+
+  /** The later release that it has, if any. */
+  Release installed;
+
   private Seats seats;
 
   Pc(Office office, PeerInfo info, VirtualSeatDisk disk) {
@@ -60,12 +65,23 @@ final class Pc {
     network.receiveWith(new Sceptic(directory), seats);
     network.listen(info.getContact());
     directory.onLeader(_ -> greet(directory, network));
+    seats.onHandover(_ -> switchOnceInstalled(own));
     own.execute(seats::start);
     own.execute(() -> beat(own, directory, network));
   }
 
   void crash() {
     stop(true);
+  }
+
+  private void switchOnceInstalled(Loop own) {
+    if (installed == null) {
+      own.after(1_000, () -> switchOnceInstalled(own));
+    } else {
+      crash();
+      info = info.toBuilder().setRelease(installed).build();
+      office.timeline.after(500, this::start);
+    }
   }
 
   /** Nobody is told, as when the plug is pulled. */

@@ -1,10 +1,15 @@
 package org.deskfarm.peer.owner;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
+import org.deskfarm.core.env.Releases;
+import org.deskfarm.engine.process.Exec;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.PolicyFile;
@@ -12,6 +17,8 @@ import org.deskfarm.peer.Peer;
 import org.deskfarm.peer.PeerMain;
 import org.deskfarm.peer.owner.Lookout.Duty;
 import org.deskfarm.peer.owner.Lookout.Verdict;
+import org.deskfarm.peer.release.Installation;
+import org.deskfarm.peer.release.ReleaseNote;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +37,11 @@ public final class Caretaker {
    */
   private static final Duration LONGEST_STAY = Duration.ofMillis(1_300);
 
+  /** Left for the next release, which then doesn't wait again for the owner to have gone. */
+  private static final String AT_WORK = "switched-at-work";
+
+  private static final Duration LONGEST_SWITCH = Duration.ofMinutes(1);
+
   private final Path folder;
   private final Lookout lookout;
   private OwnerPolicy policy;
@@ -44,6 +56,29 @@ public final class Caretaker {
 
   /** Runs the peer in this folder until it stops by itself, and returns a failing exit status. */
   public static int run(Path folder) throws IOException, InterruptedException {
+    handOverIfDue(folder);
+    int status = tend(folder);
+    // Windows can't replace a process, and its service starts the right release by itself.
+    if (status == PeerMain.SWITCHED && !Platform.WINDOWS) {
+      Exec.closeFilesThen();
+      handOverIfDue(folder);
+    }
+    return status;
+  }
+
+  public static List<String> arguments(Path folder) {
+    return List.of("peer", "run", "--folder", folder.toString());
+  }
+
+  private static void handOverIfDue(Path folder) throws IOException, InterruptedException {
+    var installation = Installation.ofThisProcess();
+    String release = ReleaseNote.choose(folder, installation);
+    if (!release.equals(Releases.own().getVersion())) {
+      installation.handOver(release, arguments(folder));
+    }
+  }
+
+  private static int tend(Path folder) throws IOException, InterruptedException {
     if (!Files.exists(folder.resolve(Credentials.FILE))) {
       throw new IOException(folder + " holds no peer; enrol this PC with `peer join`");
     }
@@ -58,13 +93,26 @@ public final class Caretaker {
           folder,
           new Peer.Limits(config.slots(), policy.memoryAllowanceBytes(), false),
           Wakefulness.ofThisPc());
-      Thread.currentThread().join();
+      PeerMain.awaitSwitch();
+      return PeerMain.SWITCHED;
     }
     var caretaker = new Caretaker(folder, policy);
+    File atWork = folder.resolve(AT_WORK).toFile();
+    boolean justSwitched =
+        Math.abs(System.currentTimeMillis() - atWork.lastModified()) < LONGEST_SWITCH.toMillis();
+    if (atWork.delete() && justSwitched) {
+      caretaker.lookout.skipWait();
+    }
     OptionalInt stopped;
     do {
       stopped = caretaker.doDuty();
     } while (stopped.isEmpty());
+    if (stopped.getAsInt() == PeerMain.SWITCHED) {
+      if (caretaker.verdict.duty() == Duty.WORK) {
+        Files.writeString(folder.resolve(AT_WORK), "");
+      }
+      return PeerMain.SWITCHED;
+    }
     log.error("The peer stopped with status {}", stopped.getAsInt());
     return stopped.getAsInt() == PeerMain.REVOKED ? PeerMain.REVOKED : 1;
   }

@@ -25,6 +25,11 @@ final class Lookout {
     busyAt = now;
   }
 
+  /** As if the PC had been free for long enough already. */
+  void skipWait() {
+    busyAt = busyAt.minus(policy.idle());
+  }
+
   void follow(OwnerPolicy changed) {
     policy = changed;
   }

@@ -32,8 +32,19 @@ public final class Shift {
     // An owner who is at the PC decides when it sleeps.
     PeerMain.start(
         Path.of(arguments[0]), limits, limits.slots() > 0 ? Wakefulness.ofThisPc() : () -> {});
+    Thread.startVirtualThread(Shift::endAtSwitch);
     System.in.transferTo(OutputStream.nullOutputStream());
     System.exit(0);
+  }
+
+  private static void endAtSwitch() {
+    try {
+      PeerMain.awaitSwitch();
+      // The peer has given its notice already.
+      Runtime.getRuntime().halt(PeerMain.SWITCHED);
+    } catch (InterruptedException _) {
+      // The process is ending.
+    }
   }
 
   static Process begin(Path folder, Duty duty, OwnerPolicy policy) throws IOException {

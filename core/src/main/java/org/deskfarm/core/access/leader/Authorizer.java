@@ -47,10 +47,13 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revocation;
 import org.deskfarm.format.wire.Revoke;
+import org.deskfarm.format.wire.SwitchRelease;
 
 /** The leader's door: decides who is heard, and answers requests about who belongs. */
 public final class Authorizer {
   private static final Duration CERTIFICATE_LIFETIME = Duration.ofDays(365);
+  private static final String UNSETTLED =
+      "a new leader is still learning who is present; try again";
 
   /** The replicated state that a porter consults. */
   public record Books(
@@ -140,6 +143,7 @@ public final class Authorizer {
         check(request.getChangePolicy());
         logged.accept(reply -> call.answer(reply.toBuilder()));
       }
+      case SWITCH_RELEASE -> switchRelease(request.getSwitchRelease(), call, logged);
       case SHOW_POLICY -> read(call, reply -> reply.setPolicy(policy.current()));
       case DRAIN -> remove(List.of(request.getDrain()), call, logged);
       case REVOKE -> {
@@ -223,6 +227,21 @@ public final class Authorizer {
     }
   }
 
+  /** The record only says who asked. The switch itself is an entry of its own. */
+  private void switchRelease(SwitchRelease asked, Call call, Consumer<Consumer<Reply>> logged) {
+    if (!sessionManager.settled()) {
+      throw new Refused(UNAVAILABLE, UNSETTLED);
+    }
+    SwitchCheck.require(asked, log, sessionManager.present());
+    logged.accept(
+        reply -> {
+          call.answer(reply.toBuilder());
+          if (reply.getKindCase() == Reply.KindCase.KIND_NOT_SET) {
+            log.switchTo(asked.getRelease());
+          }
+        });
+  }
+
   private void enrol(Enrol enrol, Call call, Consumer<Consumer<Reply>> logged) {
     if (!isOwn(enrol.getRelease())) {
       throw Releases.mismatch(log.release().getVersion());
@@ -230,7 +249,7 @@ public final class Authorizer {
     boolean replacing = register.wouldReplace(call.caller(), enrol);
     List<String> replaced = replacing ? List.of(enrol.getName()) : List.of();
     if (replacing && !sessionManager.settled()) {
-      throw new Refused(UNAVAILABLE, "a new leader is still learning who is present; try again");
+      throw new Refused(UNAVAILABLE, UNSETTLED);
     } else if (replacing && sessionManager.session(enrol.getName()) != null) {
       throw new Refused(
           EXISTS, "a peer named " + enrol.getName() + " is running now; choose another --name");

@@ -126,6 +126,7 @@ public final class Changes {
                   change.getGrantPriority().getUser(), change.getGrantPriority().getPriority());
       case REVOKE_PEERS ->
           "revoke peer " + String.join(", ", change.getRevokePeers().getNamesList());
+      case SWITCH_RELEASE -> "switch to release " + change.getSwitchRelease().getRelease();
       case CHANGE_POLICY -> describe(change.getChangePolicy());
       case DRAIN -> "drain peer " + change.getDrain();
       default -> "";

@@ -9,6 +9,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.quorum.log.Lineages;
 import org.deskfarm.core.quorum.log.Positions;
@@ -16,6 +17,7 @@ import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.WhoLeads;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,8 @@ public final class Directory implements Network.Receiver {
   private final Search search;
   private final VoidEpochs voidEpochs = new VoidEpochs();
   private Runnable epochVoided = () -> {};
+  private Runnable switched = () -> {};
+  private ReleaseSwitch lastSwitch;
   private WhoLeads question = WhoLeads.getDefaultInstance();
   private Seating seating;
   private Seating saved;
@@ -86,6 +90,7 @@ public final class Directory implements Network.Receiver {
     search = new Search(loop, this);
     seating = memory.load();
     saved = seating;
+    lastSwitch = seating.getLastSwitch();
     voidEpochs.add(seating.getVoidEpochsList());
     seen = seating.getSeen();
     rumoured = seen;
@@ -140,6 +145,7 @@ public final class Directory implements Network.Receiver {
         .setSeen(seen)
         .clearVoidEpochs()
         .addAllVoidEpochs(voidEpochs.list())
+        .setLastSwitch(lastSwitch)
         .clearSeated()
         .clearAbstention()
         .clearElectorate()
@@ -345,6 +351,7 @@ public final class Directory implements Network.Receiver {
     boolean firstHand = news.hasLeader() && news.getLeader().getName().equals(teller);
     forgetStray(teller);
     declareVoid(news.getVoidEpochsList());
+    noteSwitch(news.getLastSwitch());
     if (gaveWay(teller, news)) {
       forgetEpoch();
     }
@@ -390,6 +397,24 @@ public final class Directory implements Network.Receiver {
 
   public void onVoidEpoch(Runnable listener) {
     epochVoided = listener;
+  }
+
+  /** The office's latest change of release, as far as this process has heard. */
+  public ReleaseSwitch lastSwitch() {
+    return lastSwitch;
+  }
+
+  public void noteSwitch(ReleaseSwitch heard) {
+    if (!heard.equals(lastSwitch)
+        && Releases.isAfter(heard.getRelease(), lastSwitch.getRelease())) {
+      lastSwitch = heard;
+      save();
+      switched.run();
+    }
+  }
+
+  public void onSwitch(Runnable listener) {
+    switched = listener;
   }
 
   private void forgetEpoch() {

@@ -76,6 +76,14 @@ public interface Replica {
       return Releases.own();
     }
 
+    /**
+     * Ends this release's part of the log, if this leadership lasts. Records that are appended
+     * later are dropped, and every peer stops its seat.
+     */
+    default void switchTo(String release) {
+      throw new IllegalStateException("this log has only one release");
+    }
+
     /** Runs {@code read} once the state holds everything that was committed before this call. */
     void read(Runnable read);
 

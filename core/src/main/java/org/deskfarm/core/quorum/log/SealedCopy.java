@@ -5,10 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CopyHead;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
+import org.deskfarm.format.wire.RaftBatch;
 
 /** The rules by which pieces make a copy of the catalogue, for keepers and for recovery. */
 public final class SealedCopy {
@@ -88,6 +90,20 @@ public final class SealedCopy {
   public static CopyPiece pieceOf(ByteString piece) {
     try {
       return CopyPiece.parseFrom(piece);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** What follows the snapshot in an opened copy. */
+  public static Stream<RaftBatch> batchesOf(CatalogueCopy opened) {
+    int state = opened.getPartsCount() - opened.getHead().getBatches();
+    return opened.getPartsList().stream().skip(state).map(SealedCopy::parseBatch);
+  }
+
+  private static RaftBatch parseBatch(ByteString batch) {
+    try {
+      return RaftBatch.parseFrom(batch);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

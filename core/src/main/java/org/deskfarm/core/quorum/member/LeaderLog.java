@@ -40,6 +40,7 @@ final class LeaderLog implements Replica.Log {
   private final Deque<Consumer<Reply>> unapplied = new ArrayDeque<>();
   private List<Runnable> reads = new ArrayList<>();
   private boolean confirming;
+  private boolean switching;
   private boolean over;
 
   LeaderLog(
@@ -80,7 +81,27 @@ final class LeaderLog implements Replica.Log {
     return machine.release;
   }
 
+  @Override
+  public void switchTo(String release) {
+    decide(
+        () -> {
+          if (!switching) {
+            switching = true;
+            proposeSwitch(release);
+          }
+        });
+  }
+
+  private void proposeSwitch(String release) {
+    if (!over && !consensus.proposeSwitch(release)) {
+      loop.after(RETRY_MILLIS, () -> proposeSwitch(release));
+    }
+  }
+
   private void enqueue(LogRecord record, Consumer<Reply> applied) {
+    if (switching) {
+      return;
+    }
     if (unproposed.isEmpty()) {
       loop.execute(this::propose);
     }

@@ -11,6 +11,9 @@ import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.core.quorum.raft.BranchGuard;
+import org.deskfarm.core.quorum.raft.Checkpoint;
+import org.deskfarm.core.quorum.raft.LoggedState;
+import org.deskfarm.core.quorum.raft.RaftStateMachine;
 import org.deskfarm.core.quorum.raft.RaftTransport;
 import org.deskfarm.core.quorum.raft.StoredSeat;
 import org.deskfarm.format.wire.Contact;
@@ -19,6 +22,7 @@ import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatEcho;
 import org.deskfarm.format.wire.SeatInquiry;
@@ -63,6 +67,13 @@ final class RaftMemberLifecycle {
   private @Nullable String distrust;
 
   private boolean frozen;
+
+  /** The office has gone on to a later release, so this process takes no further part. */
+  private boolean handedOver;
+
+  /** The log was found with records that only another release can apply. */
+  private boolean foreign;
+
   private boolean erasing;
   private @Nullable Runnable left;
 
@@ -92,6 +103,7 @@ final class RaftMemberLifecycle {
     }
     if (dormant != null) {
       charter = dormant.charter();
+      foreign = !LoggedState.replays(raftTransport.release(), dormant.batches());
       lone = loneEpochOf(charter);
       if (distrust == null) {
         doubt.begin(dormant);
@@ -116,12 +128,24 @@ final class RaftMemberLifecycle {
 
   /** Whether the peer has a log that votes, or will if it is needed. */
   boolean seated() {
-    return charter != null && distrust == null && doubt.mayWake() && !unheardOf() && !pause.lasts();
+    return charter != null
+        && distrust == null
+        && doubt.mayWake()
+        && !unheardOf()
+        && !pause.lasts()
+        && isOfThisRelease();
   }
 
   /** Why a peer that has a log can't vote. Otherwise empty. */
   String abstention() {
-    if (distrust != null) {
+    if (handedOver) {
+      return "it lacks deskfarm "
+          + directory.lastSwitch().getRelease()
+          + ", which the office has switched to";
+    } else if (!isOfThisRelease()) {
+      return "only the release that wrote its log can replay it. Install that one again beside"
+          + " this, and then use `deskfarm admin switch`";
+    } else if (distrust != null) {
       return distrust + ". It votes again once it has a leader, or after `deskfarm admin recover`";
     } else if (seat != null && seat.diskIsStuck()) {
       return "its disk is full or failing, so it can't write its log";
@@ -175,8 +199,41 @@ final class RaftMemberLifecycle {
   }
 
   void thaw() {
-    frozen = false;
+    frozen = handedOver;
     inquiries.countAfresh();
+  }
+
+  /** Stops for good, and leaves the log as the next release needs it. */
+  void handOver(Position switched) {
+    handedOver = true;
+    Seat running = seat;
+    freeze();
+    // A doubtful log that is written anew would pass for a sound one.
+    if (dormant != null
+        && distrust == null
+        && !onDisk.copied()
+        && Checkpoint.isDue(dormant, switched)) {
+      RaftStateMachine machine =
+          running != null
+              ? running.machine()
+              : new RaftStateMachine(
+                  loop, ports.replicas().get(), raftTransport.release(), switched.getEpoch());
+      dormant = Checkpoint.at(switched.getIndex(), dormant, machine);
+      onDisk.replace(dormant.records(), false);
+    }
+  }
+
+  /**
+   * A log that ends before the switch is never replayed: it can't be elected, and every leader's
+   * snapshot lies beyond it.
+   */
+  private boolean isOfThisRelease() {
+    ReleaseSwitch last = directory.lastSwitch();
+    return !handedOver
+        && (!foreign
+            || dormant == null
+            || (last.getRelease().equals(raftTransport.release().getVersion())
+                && !Checkpoint.isDue(dormant, last.getPosition())));
   }
 
   /** Begins a new history from this state, as its only member. */
@@ -338,6 +395,7 @@ final class RaftMemberLifecycle {
     return dormant != null
         && distrust == null
         && !pause.lasts()
+        && isOfThisRelease()
         && onDisk.belongsAt(raftTransport.contact(), dormant);
   }
 
@@ -410,6 +468,7 @@ final class RaftMemberLifecycle {
 
   private void replaceLog(List<SeatRecord> records, boolean superseded) {
     onDisk.replace(records, superseded);
+    foreign = false;
     distrust = null;
     pause.end();
     branch.reset();

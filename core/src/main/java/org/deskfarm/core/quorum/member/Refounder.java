@@ -1,8 +1,6 @@
 package org.deskfarm.core.quorum.member;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,7 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.log.Lineages;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.quorum.log.SealedCopy;
 import org.deskfarm.core.quorum.raft.LoggedState;
 import org.deskfarm.core.quorum.raft.RaftStateMachine;
 import org.deskfarm.core.quorum.raft.StoredSeat;
@@ -162,7 +161,9 @@ final class Refounder {
       holdings.setCopy(copy.getHead());
     }
     StoredSeat log = lifecycle.stored();
-    if (log != null) {
+    if (log != null && !LoggedState.replays(ports.raftTransport().release(), log.batches())) {
+      holdings.setUnreadable(true);
+    } else if (log != null) {
       CopyHead head = describe(log);
       holdings
           .setLog(head)
@@ -246,15 +247,7 @@ final class Refounder {
   private List<ByteString> replay(CatalogueCopy opened) {
     List<ByteString> parts = opened.getPartsList();
     int state = parts.size() - opened.getHead().getBatches();
-    return replay(parts.subList(0, state), parts.stream().skip(state).map(Refounder::parse));
-  }
-
-  private static RaftBatch parse(ByteString batch) {
-    try {
-      return RaftBatch.parseFrom(batch);
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
+    return replay(parts.subList(0, state), SealedCopy.batchesOf(opened));
   }
 
   private List<ByteString> replay(List<ByteString> state, Stream<RaftBatch> batches) {

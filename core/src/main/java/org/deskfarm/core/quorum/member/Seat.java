@@ -145,6 +145,10 @@ final class Seat {
     return consensus.stored();
   }
 
+  RaftStateMachine machine() {
+    return machine;
+  }
+
   /** Notes on disk that the epoch is no longer a {@link LoneEpoch}. */
   void establish() {
     consensus.amend(charter.toBuilder().clearOrigin().build());
@@ -324,6 +328,7 @@ final class Seat {
 
   private void observe() {
     elections.observe();
+    directory.noteSwitch(machine.lastSwitch());
     if (machine.includes(directory.seen())) {
       directory.see(machine.position());
     }
@@ -336,7 +341,7 @@ final class Seat {
       membershipManager = new MembershipManager(ports, consensus, clock, charter, machine.digests);
     }
     if (membershipManager != null) {
-      if (lead == null && machine.reigning()) {
+      if (lead == null && machine.reigning() && !machine.superseded()) {
         LOG.info("This peer now leads the cluster (term {})", consensus.term());
         var backupSender = new MetadataBackupSender(ports, machine, clock, membershipManager);
         var acknowledgements =

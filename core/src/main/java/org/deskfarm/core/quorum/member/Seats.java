@@ -3,6 +3,7 @@ package org.deskfarm.core.quorum.member;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
@@ -25,6 +26,7 @@ import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RecoveryMessage;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Seating;
@@ -47,6 +49,7 @@ public final class Seats implements Network.Receiver {
   private final Loop loop;
   private final Network network;
   private final Directory directory;
+  private final SeatDisk disk;
   private final RaftTransport raftTransport;
   private final RaftMemberLifecycle lifecycle;
   private final Refounder refounder;
@@ -57,6 +60,8 @@ public final class Seats implements Network.Receiver {
    * is known.
    */
   private final Set<Link> askers = new LinkedHashSet<>();
+
+  private Consumer<String> handedOver = _ -> {};
 
   public Seats(
       Loop loop,
@@ -69,6 +74,7 @@ public final class Seats implements Network.Receiver {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
+    this.disk = disk;
     directory.speakFor(self.getContact());
     raftTransport = new RaftTransport(loop, network, directory.addresses(), self);
     var ports = new SeatPorts(loop, network, raftTransport, directory, disk, shelf, replicas);
@@ -76,12 +82,30 @@ public final class Seats implements Network.Receiver {
     keeper = new MetadataBackupReceiver(shelf, network.notary());
     refounder = new Refounder(ports, lifecycle, self);
     directory.onLeader(_ -> announce());
+    directory.onSwitch(() -> loop.execute(this::followSwitch));
     directory.onVoidEpoch(() -> loop.execute(this::passOnVoidEpochs));
   }
 
   /** Reads the disk, and takes up what it finds there. */
   public void start() {
     lifecycle.start();
+    followSwitch();
+  }
+
+  /** The listener hears the release that the office has switched to, once it may have the disk. */
+  public void onHandover(Consumer<String> listener) {
+    handedOver = listener;
+  }
+
+  private void followSwitch() {
+    ReleaseSwitch last = directory.lastSwitch();
+    if (Releases.isAfter(last.getRelease(), release())) {
+      if (lifecycle.seat() != null) {
+        tellEveryPeer();
+      }
+      lifecycle.handOver(last.getPosition());
+      disk.sync(() -> handedOver.accept(last.getRelease()));
+    }
   }
 
   public boolean seated() {
@@ -119,6 +143,10 @@ public final class Seats implements Network.Receiver {
       }
       case REQUEST -> serve(from, message, message.getRequest().getSeen());
       case HELLO, REPORT -> {
+        String theirs = message.getHello().getInfo().getRelease().getVersion();
+        if (!theirs.isEmpty() && !theirs.equals(release())) {
+          directory.tell(from);
+        }
         if (fromPeer) {
           serve(from, message, message.getHello().getSeen());
         }
@@ -260,6 +288,7 @@ public final class Seats implements Network.Receiver {
         .setSeen(directory.seen())
         .clearVoidEpochs()
         .addAllVoidEpochs(directory.voidEpochs())
+        .setLastSwitch(directory.lastSwitch())
         .setSeated(lifecycle.seated())
         .setLone(lead != null && lifecycle.lone() != null)
         .setAbstention(lifecycle.abstention())

@@ -23,6 +23,7 @@ import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftAppended;
+import org.deskfarm.format.wire.RaftBatch;
 import org.deskfarm.format.wire.RaftOperation;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatMessage;
@@ -204,6 +205,17 @@ public final class Consensus {
     long before = lastIndex();
     step(() -> node.replicate(entry).isDone());
     return lastIndex() > before;
+  }
+
+  /** As {@link #propose}. Each member takes a snapshot there, so empty entries may come first. */
+  public boolean proposeSwitch(String release) {
+    var filler = RaftOperation.newBuilder().setBatch(RaftBatch.getDefaultInstance()).build();
+    while (!SnapshotSpacing.leavesRoomAfter(lastIndex() + 1)) {
+      if (!propose(filler)) {
+        return false;
+      }
+    }
+    return propose(RaftOperation.newBuilder().setSwitchTo(release).build());
   }
 
   /** Finds out, by a round of messages and no clock, whether this member still leads. */

@@ -3,6 +3,7 @@ package org.deskfarm.core.quorum.raft;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.deskfarm.core.quorum.log.ClientChanges;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.LogRecord;
@@ -29,9 +30,13 @@ public final class LoggedState {
     this.release = release;
   }
 
-  /** Whether a release can apply records of this format. */
-  public static boolean replays(Release release, int logFormat) {
-    return logFormat == Converter.LOG_FORMAT || logFormat == release.getLogFormat();
+  /** Whether a release can apply all of these. */
+  public static boolean replays(Release release, Stream<RaftBatch> batches) {
+    return batches.allMatch(
+        batch ->
+            batch.getRecordsCount() == 0
+                || batch.getLogFormat() == Converter.LOG_FORMAT
+                || batch.getLogFormat() == release.getLogFormat());
   }
 
   public void restore(List<ByteString> snapshot) {

@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.Lineages;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.Replica;
@@ -18,6 +19,7 @@ import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftOperation;
 import org.deskfarm.format.wire.Reigns;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.Reply;
 
 /**
@@ -43,6 +45,8 @@ public final class RaftStateMachine implements StateMachine {
   private Consumer<Reply> listener = _ -> {};
   private long replayEnd;
   private LongConsumer replaying = _ -> {};
+  private ReleaseSwitch lastSwitch = ReleaseSwitch.getDefaultInstance();
+  private boolean superseded;
   private long lastOutput;
   private long outputsKept;
   private long snapshotBytes;
@@ -90,6 +94,20 @@ public final class RaftStateMachine implements StateMachine {
   /** The last entry applied. */
   public Position position() {
     return position;
+  }
+
+  public ReleaseSwitch lastSwitch() {
+    return lastSwitch;
+  }
+
+  /** Whether the log has been handed to a later release. */
+  public boolean superseded() {
+    return superseded;
+  }
+
+  private void noteSwitch(ReleaseSwitch latest) {
+    lastSwitch = latest;
+    superseded = Releases.isAfter(latest.getRelease(), release.getVersion());
   }
 
   /** The index at which a job last committed. */
@@ -168,7 +186,14 @@ public final class RaftStateMachine implements StateMachine {
     position = position.toBuilder().setChange(change).build();
     outputsKept = Math.max(outputsKept, entry.getBatch().getOutputsKept());
     state.follow(entry.getLogFormat(), entry.getBatch(), this::applied);
-    recent.applied(position, held);
+    if (entry.hasSwitchTo()) {
+      noteSwitch(
+          ReleaseSwitch.newBuilder().setRelease(entry.getSwitchTo()).setPosition(position).build());
+    }
+    // No keeper's copy gets as far as a switch, so the next release begins each from its snapshot.
+    if (!superseded) {
+      recent.applied(position, held);
+    }
     digests.applied(index);
   }
 
@@ -193,6 +218,7 @@ public final class RaftStateMachine implements StateMachine {
                   .addAllStarts(reigns)
                   .setChange(Positions.change(position))
                   .setLastOutput(lastOutput)
+                  .setLastSwitch(lastSwitch)
                   .setOutputsKept(outputsKept)
                   .build();
           List<Checksummed> snapshot =
@@ -227,6 +253,7 @@ public final class RaftStateMachine implements StateMachine {
     reigns.addAll(head.getStartsList());
     position = positionOf(head, epoch, index);
     lastOutput = head.getLastOutput();
+    noteSwitch(head.getLastSwitch());
     outputsKept = head.getOutputsKept();
     state.restore(stateIn(parts));
     digests.installed(index);

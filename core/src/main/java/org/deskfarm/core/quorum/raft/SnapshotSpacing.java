@@ -17,7 +17,10 @@ final class SnapshotSpacing {
   /** Whether the last applied entry is far enough from the last snapshot, and from the next. */
   static boolean allowsOne(RaftState state) {
     long applied = state.lastApplied();
-    return applied - state.log().snapshotIndex() >= FEWEST_ENTRIES
-        && Math.floorMod(-applied, MOST_ENTRIES) >= FEWEST_ENTRIES;
+    return applied - state.log().snapshotIndex() >= FEWEST_ENTRIES && leavesRoomAfter(applied);
+  }
+
+  static boolean leavesRoomAfter(long index) {
+    return Math.floorMod(-index, MOST_ENTRIES) >= FEWEST_ENTRIES;
   }
 }

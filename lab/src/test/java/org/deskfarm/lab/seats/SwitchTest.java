@@ -1,0 +1,155 @@
+package org.deskfarm.lab.seats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Releases;
+import org.deskfarm.core.quorum.log.QuorumStatus;
+import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.format.wire.Release;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The office switches to a release that can replay none of this one's records. */
+class SwitchTest {
+  private static final Release NEXT =
+      Release.newBuilder().setVersion("99.0.0").setLogFormat(999).build();
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noAcknowledgedChangeIsLostWhateverFailsAroundTheSwitch(long seed) {
+    var office = new Office(seed, 3 + (int) (seed % 10));
+    RandomGenerator random = office.timeline.random();
+    office.syncsTake(() -> random.nextLong(20_000));
+    office.pcs.forEach(pc -> pc.installed = NEXT);
+    Client old = office.client();
+    for (int round = 0; office.pcs.stream().noneMatch(SwitchTest::switched); round++) {
+      assertThat(round).isLessThan(30);
+      var _ = old.change();
+      for (Pc pc : office.pcs) {
+        Runnable fault =
+            List.<Runnable>of(
+                    pc::crash, pc::cutPower, () -> pc.freezeFor(3_000), () -> {}, () -> {})
+                .get(random.nextInt(5));
+        office.timeline.after(random.nextLong(120), fault);
+        office.timeline.after(120 + random.nextLong(8_000), pc::start);
+      }
+      Replica.Log log = office.log();
+      office.leader().loop.after(random.nextLong(60), () -> log.switchTo(NEXT.getVersion()));
+      for (int change = 0; change < 5; change++) {
+        var _ = old.await(true, 300);
+      }
+      office.timeline.runFor(30_000);
+    }
+
+    assertThat(office.pcs).allMatch(SwitchTest::switched);
+    var _ = clientOfNext(office).change();
+    assertThat(old.await(true, 5_000).orElseThrow().getRefusal().getMessage())
+        .contains("install 99.0.0");
+    office.awaitFullSeats();
+    office.assertOneHistory();
+  }
+
+  @Test
+  void aSeatThatWasOffMakesAMajorityWithThoseThatSwitched() {
+    var office = new Office(1, 3);
+    office.pcs.forEach(pc -> pc.installed = NEXT);
+    Pc off = office.followers().getFirst();
+    off.crash();
+    long count = office.client().change();
+    switchOffice(office);
+
+    office.leader().crash();
+    off.start();
+
+    assertThat(clientOfNext(office).change()).isEqualTo(count + 1);
+  }
+
+  @Test
+  void aSeatThatLacksTheReleaseVotesOnlyOnceItIsInstalled() {
+    var office = new Office(1, 3);
+    office.pcs.forEach(pc -> pc.installed = NEXT);
+    Pc lacking = office.leader();
+    lacking.installed = null;
+    long count = office.client().change();
+    switchOffice(office);
+    office.leader().crash();
+    Client client = clientOfNext(office);
+    assertThat(client.await(false, 10_000)).isEmpty();
+    assertThat(client.<QuorumStatus>await(client.directory::rollCall).reasons().get(lacking.name()))
+        .contains("lacks deskfarm 99.0.0");
+
+    lacking.installed = NEXT;
+
+    assertThat(client.change()).isEqualTo(count + 1);
+  }
+
+  @Test
+  void aReleaseThatIsStartedWithoutASwitchLeavesTheLogsAlone() {
+    var office = new Office(1, 3);
+    long count = office.client().change();
+    restartAll(office, NEXT);
+    Client early = clientOfNext(office);
+    assertThat(early.await(false, 10_000)).isEmpty();
+    assertThat(early.<QuorumStatus>await(early.directory::rollCall).reasons().values())
+        .hasSize(3)
+        .allMatch(why -> why.contains("admin switch"));
+
+    restartAll(office, Releases.own());
+
+    assertThat(office.client().change()).isEqualTo(count + 1);
+  }
+
+  @Test
+  void aSwitchShortlyBeforeOneOfTheRaftLibrarysOwnSnapshotsLeavesItsLogSound() {
+    var office = new Office(1, 3);
+    office.pcs.forEach(pc -> pc.installed = NEXT);
+    Client client = office.client();
+    while (office.log().position().getIndex() < 32_700) {
+      var _ = client.change();
+    }
+    Pc off = office.followers().getFirst();
+    off.crash();
+    switchOffice(office);
+    client = clientOfNext(office);
+    for (int change = 0; change < 200; change++) {
+      var _ = client.change();
+    }
+
+    off.start();
+    office.timeline.runFor(10_000);
+    office.leader().crash();
+
+    var _ = client.change();
+    office.assertOneHistory();
+  }
+
+  private static void switchOffice(Office office) {
+    office.log().switchTo(NEXT.getVersion());
+    office.timeline.runFor(10_000);
+  }
+
+  private static void restartAll(Office office, Release release) {
+    office.pcs.forEach(Pc::crash);
+    for (Pc pc : office.pcs) {
+      pc.info = pc.info.toBuilder().setRelease(release).build();
+      pc.start();
+    }
+  }
+
+  private static boolean switched(Pc pc) {
+    return pc.info.getRelease().equals(NEXT);
+  }
+
+  private static Client clientOfNext(Office office) {
+    return new Client(office, Identity.Role.USER, office.newDisk(false), NEXT);
+  }
+}

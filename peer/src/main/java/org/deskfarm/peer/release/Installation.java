@@ -1,0 +1,69 @@
+package org.deskfarm.peer.release;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Releases;
+import org.deskfarm.engine.process.Exec;
+import org.deskfarm.engine.process.Platform;
+
+/** The releases that are unpacked side by side on this PC, each in {@code releases/VERSION}. */
+public record Installation(Path releases) {
+  /** A package unpacks this last. */
+  private static final String MARK = "installed";
+
+  /** A package runs on its own runtime. A checkout has no releases. */
+  public static Installation ofThisProcess() {
+    return new Installation(
+        Path.of(System.getProperty("java.home"), "../../../releases").normalize());
+  }
+
+  public boolean has(String version) {
+    return Releases.isVersion(version) && Files.exists(releases.resolve(version).resolve(MARK));
+  }
+
+  List<String> after(String version) {
+    String[] names = Objects.requireNonNullElse(releases.toFile().list(), new String[0]);
+    return Stream.of(names)
+        .filter(name -> Releases.isAfter(name, version) && has(name))
+        .sorted()
+        .toList();
+  }
+
+  /** Has that release run the command in place of this process. It returns only by throwing. */
+  public void handOver(String version, List<String> arguments)
+      throws IOException, InterruptedException {
+    if (Platform.WINDOWS) {
+      // Or Java leaves the quotes inside an argument unescaped.
+      System.setProperty("jdk.lang.Process.allowAmbiguousCommands", "false");
+      System.exit(
+          new ProcessBuilder(windowsCommand(version, arguments)).inheritIO().start().waitFor());
+    }
+    String launcher = releases.resolve(version).resolve("bin/deskfarm").toString();
+    Exec.become(Stream.concat(Stream.of(launcher), arguments.stream()).toList());
+  }
+
+  /**
+   * As deskfarm.cmd would run it. That is passed over, since cmd.exe would parse the arguments
+   * again.
+   */
+  public List<String> windowsCommand(String version, List<String> arguments) {
+    Path lib = releases.resolve(version).resolve("lib");
+    List<String> command = new ArrayList<>();
+    command.add(lib.resolveSibling("runtime/bin/java.exe").toString());
+    command.add("@" + lib.resolve("jvm.options"));
+    if (Collections.indexOfSubList(arguments, List.of("peer", "run")) == 0) {
+      command.add("@" + lib.resolve("peer.options"));
+      command.add("-Xmx" + Objects.requireNonNullElse(System.getenv("DESKFARM_PEER_MEMORY"), "2g"));
+    }
+    command.add("-Ddeskfarm.examples=" + lib.resolve("examples.jar"));
+    command.addAll(List.of("-cp", lib.resolve("deskfarm.jar").toString(), "org.deskfarm.cli.Main"));
+    command.addAll(arguments);
+    return command;
+  }
+}
