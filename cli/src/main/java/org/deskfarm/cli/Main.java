@@ -43,6 +43,8 @@ import org.deskfarm.cli.office.DiskFreeCommand;
 import org.deskfarm.cli.office.PeerCommand;
 import org.deskfarm.cli.office.StatusCommand;
 import org.deskfarm.cli.office.UserCommand;
+import org.deskfarm.cli.tables.DescribeCommand;
+import org.deskfarm.cli.tables.HeadCommand;
 import org.deskfarm.cli.text.Causes;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.cli.text.Units;
@@ -69,6 +71,8 @@ public final class Main {
           PutCommand.class,
           GetCommand.class,
           CatCommand.class,
+          DescribeCommand.class,
+          HeadCommand.class,
           MoveCommand.class,
           RemoveCommand.class,
           TrashCommand.class,

@@ -3,6 +3,7 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.deskfarm.client.table.Tables;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.quorum.log.QuorumStatus;
@@ -35,6 +36,10 @@ public final class Cluster implements AutoCloseable {
 
   public Store store() {
     return new Store(requests, transfers);
+  }
+
+  public Tables tables() {
+    return new Tables(names(), store(), jobs());
   }
 
   public Jobs jobs() {

@@ -9,6 +9,7 @@ import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
+import org.deskfarm.format.wire.KeepSchemas;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.NamedFile;
@@ -99,6 +100,15 @@ public final class Names {
         OpenFiles.newBuilder()
             .setPath(paths.getFirst())
             .addAllMorePaths(paths.subList(1, paths.size())));
+  }
+
+  /** With {@code Manifest.columns}. */
+  public OpenedFiles openWithColumns(String path) throws Unreachable, InterruptedException {
+    return open(OpenFiles.newBuilder().setPath(path).setColumns(true));
+  }
+
+  public void keep(KeepSchemas schemas) throws Unreachable, InterruptedException {
+    ask(StoreRequest.newBuilder().setKeepSchemas(schemas));
   }
 
   /** With kept states too, whose copies can be checked but not read. */

@@ -99,7 +99,7 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
     return ExitStatus.DONE;
   }
 
-  static String leftOut(List<String> hidden) {
+  public static String leftOut(List<String> hidden) {
     return hidden.stream()
         .map(path -> "left out " + path + ", which is hidden or a shortcut")
         .collect(Collectors.joining("\n"));

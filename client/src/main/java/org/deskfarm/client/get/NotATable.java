@@ -6,11 +6,11 @@ import java.io.IOException;
 public final class NotATable extends IOException {
   private static final long serialVersionUID = 1;
 
-  NotATable(String why) {
+  public NotATable(String why) {
     super(why);
   }
 
-  NotATable(String why, Exception cause) {
+  public NotATable(String why, Exception cause) {
     super(why, cause);
   }
 }

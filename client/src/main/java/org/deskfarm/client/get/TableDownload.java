@@ -13,12 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.deskfarm.client.Progress;
-import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.output.CsvExport;
-import org.deskfarm.format.text.InputNames;
-import org.deskfarm.format.text.InputNames.Kind;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
@@ -28,7 +25,7 @@ import org.deskfarm.format.wire.TextOptions;
 public final class TableDownload {
   private final Download download;
   private final TextOptions options;
-  private final List<NamedFile> files = new ArrayList<>();
+  private final List<NamedFile> files;
   private final List<String> hidden;
 
   /**
@@ -40,27 +37,9 @@ public final class TableDownload {
       throws NotATable {
     this.download = download;
     this.options = options;
-    int depth = Paths.names(opened.getBase()).size();
-    hidden = new ArrayList<>(opened.getTableLogsList());
-    for (NamedFile file : opened.getFilesList()) {
-      List<Kind> kinds =
-          Paths.names(file.getPath()).stream().skip(depth).map(InputNames::kindOf).toList();
-      if (kinds.stream().allMatch(Kind.INPUT::equals)) {
-        files.add(file);
-      } else if (!kinds.contains(Kind.LITTER)) {
-        hidden.add(file.getPath());
-      }
-    }
-    String objection = InputNames.objectionToLeavingOut(hidden);
-    if (objection != null) {
-      throw new NotATable(objection);
-    }
-    if (files.isEmpty()) {
-      throw new NotATable(
-          opened.getBase()
-              + " has no files to read"
-              + (hidden.isEmpty() ? "" : "; " + hidden.getFirst() + " is hidden, and left out"));
-    }
+    var chosen = InputFiles.of(opened);
+    files = chosen.files();
+    hidden = chosen.leftOut();
     String unused =
         OptionsInForce.unused(options, files.stream().map(NamedFile::getManifest).iterator());
     if (unused != null) {

@@ -11,12 +11,15 @@ final class RequestSizes {
 
   private static final int ACCESS_BYTES = 1_000_000;
 
+  private static final int SCHEMAS_BYTES = 1_000_000;
+
   private RequestSizes() {}
 
   static void check(Request request) {
     int most =
         switch (request.getStore().getKindCase()) {
           case BEGIN_PUT, ABORT_PUT, MOVE, REMOVE, RESTORE, EMPTY_TRASH -> NAMES_BYTES;
+          case KEEP_SCHEMAS -> SCHEMAS_BYTES;
           default -> request.hasAccess() ? ACCESS_BYTES : Integer.MAX_VALUE;
         };
     if (request.getSerializedSize() > most) {

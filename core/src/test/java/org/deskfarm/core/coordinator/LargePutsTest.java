@@ -12,11 +12,14 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.ListArrived;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
@@ -44,6 +47,38 @@ class LargePutsTest {
     var columns = TextOptions.newBuilder().addColumns("c".repeat(2_000));
     assertThat(refusal(files("/wide", 10_000, "%d").setReading(columns)))
         .contains("this put would need");
+  }
+
+  @Test
+  void equalColumnsAreWeighedAndSavedOnce() {
+    var columns = ByteString.copyFromUtf8("é".repeat(1_000));
+    CommitPut.Builder apart = files("/apart", 10_000, "%d");
+    apart
+        .getFilesBuilderList()
+        .forEach(file -> file.setColumns(columns.concat(file.getNameBytes())));
+    assertThat(refusal(apart)).contains("this put would need");
+
+    CommitPut.Builder alike = files("/alike", 10_000, "%d");
+    alike.getFilesBuilderList().forEach(file -> file.setColumnsOf(0));
+    alike.getFilesBuilder(0).setColumns(columns);
+    assertThat(refusal(alike)).isEmpty();
+    assertThat(snapshotBytes()).isLessThan(1_000_000);
+
+    var restored = new Coordinator(seat.loop);
+    restored.restore(seat.coordinator.snapshot());
+    assertThat(restored.snapshot()).isEqualTo(seat.coordinator.snapshot());
+    assertThat(columnsOf("/alike/9999")).isEqualTo(columns);
+  }
+
+  @Test
+  void aSchemaIsKeptOnceAndOnlyForItsOwnersUnchangedFile() {
+    seat.have(ANN, commit(files("/old", 1, "%d")));
+    long start = PackedManifest.startOf(Manifest.getDefaultInstance());
+    keep(LoneSeat.BOB, start, "another user's");
+    keep(ANN, start + 1, "another file's");
+    keep(ANN, start, "right");
+    keep(ANN, start, "a second");
+    assertThat(columnsOf("/old/0").toStringUtf8()).isEqualTo("right");
   }
 
   @Test
@@ -146,6 +181,28 @@ class LargePutsTest {
 
   private String refusal(CommitPut.Builder put) {
     return seat.ask(ANN, commit(put)).getRefusal().getMessage();
+  }
+
+  private void keep(Identity user, long start, String columns) {
+    var request = StoreRequest.newBuilder();
+    request
+        .getKeepSchemasBuilder()
+        .addFilesBuilder()
+        .setPath("/old/0")
+        .setStart(start)
+        .setColumns(ByteString.copyFromUtf8(columns));
+    seat.have(user, store(request));
+  }
+
+  private ByteString columnsOf(String path) {
+    var open =
+        StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath(path).setColumns(true));
+    return seat.have(ANN, store(open))
+        .getStore()
+        .getOpened()
+        .getFiles(0)
+        .getManifest()
+        .getColumns();
   }
 
   private long snapshotBytes() {

@@ -1,13 +1,14 @@
 package org.deskfarm.engine.input;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 
 /** A file that is read at any position, and by any thread. */
-interface FileBytes {
+public interface FileBytes {
   long size();
 
   /** Exactly so many bytes, which must lie within the file. */
@@ -15,6 +16,22 @@ interface FileBytes {
 
   /** What is read from now on comes from the disk, and not from what was kept in memory. */
   default void forget() {}
+
+  default InputStream asStream() {
+    return new BulkInputStream() {
+      private long position;
+
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        int count = (int) Math.min(length, size() - position);
+        if (count > 0) {
+          System.arraycopy(FileBytes.this.read(position, count), 0, into, offset, count);
+          position += count;
+        }
+        return count > 0 || length == 0 ? count : -1;
+      }
+    };
+  }
 
   static FileBytes of(byte[] bytes) {
     return new FileBytes() {

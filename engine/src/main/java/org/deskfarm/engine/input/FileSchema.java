@@ -6,6 +6,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.FileVerdict;
+import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ public record FileSchema(ColumnList columns, FileSummary summary, @Nullable Stri
   /** Every seat holds them. Wider files are judged again when they are used as tables. */
   private static final int MOST_STORED_BYTES = 64_000;
 
-  /** Reads all of a source that is a whole file. */
+  /** Reads all of a source. The verdict holds only if that is a whole file. */
   public static FileSchema judge(Source source, TextOptions options) throws IOException {
     try {
       Source.Parquet parquet = source.parquet();
@@ -48,5 +49,14 @@ public record FileSchema(ColumnList columns, FileSummary summary, @Nullable Stri
             || columns.getSerializedSize() > MOST_STORED_BYTES
         ? ByteString.EMPTY
         : columns.toByteString();
+  }
+
+  public FoundSchema found(String path) {
+    return FoundSchema.newBuilder()
+        .setPath(path)
+        .setColumns(columns.toByteString())
+        .setSummary(summary)
+        .setProblem(problem == null ? "" : problem)
+        .build();
   }
 }

@@ -1,10 +1,9 @@
 package org.deskfarm.engine.input;
 
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,9 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import org.apache.commons.io.input.BoundedInputStream;
 import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.text.FileKind;
+import org.deskfarm.format.text.Head;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.FileVerdict;
@@ -141,25 +140,20 @@ public final class Source {
 
   /** A stored file, whose bytes the caller has fetched into a local one, from a position on. */
   public static Source ofFetched(NamedFile file, Path local, long position) {
+    return ofStored(file, FileBytes.of(local, position, file.getManifest().getSize()));
+  }
+
+  /** All of a stored file. */
+  public static Source ofStored(NamedFile file, FileBytes bytes) {
     Manifest manifest = file.getManifest();
     TextOptions reading = manifest.hasReading() ? manifest.getReading() : null;
-    long size = manifest.getSize();
     Opener opener =
-        _ -> {
-          InputStream rest = Channels.newInputStream(FileChannel.open(local).position(position));
-          return Span.ofWholeFile(
-              BoundedInputStream.builder().setInputStream(rest).setMaxCount(size).get());
-        };
-    var source =
-        new Source(
-            file.getPath(),
-            0,
-            size,
-            reading,
-            opener,
-            () -> parquet(FileBytes.of(local, position, size)));
-    return source.judgedAs(
-        manifest.getSummary().hasVerdict() ? manifest.getSummary().getVerdict() : null);
+        _ ->
+            Span.ofWholeFile(
+                new BufferedInputStream(
+                    bytes.asStream(), Math.clamp(bytes.size(), 1, Head.LOOKAHEAD)));
+    return new Source(file.getPath(), 0, bytes.size(), reading, opener, () -> parquet(bytes))
+        .judgedAs(manifest.getSummary().hasVerdict() ? manifest.getSummary().getVerdict() : null);
   }
 
   public static Source ofBytes(String name, byte[] bytes) {

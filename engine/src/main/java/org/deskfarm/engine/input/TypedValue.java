@@ -126,6 +126,22 @@ public final class TypedValue {
     return true;
   }
 
+  /** A field of any type in that type's plain spelling. NULL is empty. */
+  public String spell(Text field, TypedColumn as) {
+    if (as.getType() == ColumnType.VARCHAR) {
+      return string(field);
+    } else if (!read(field, as)) {
+      return "";
+    }
+    return switch (as.getType()) {
+      case BOOLEAN -> Boolean.toString(truth);
+      case FLOAT, DOUBLE -> Double.toString(real);
+      default ->
+          ValueRange.spell(
+              as, ColumnTypes.isExact(as.getType()) ? decimal() : BigDecimal.valueOf(micros));
+    };
+  }
+
   /** A whole number, or a DECIMAL of up to 18 digits times ten to its type's scale. */
   public long unscaled() {
     return digits;
@@ -155,19 +171,19 @@ public final class TypedValue {
     if (strip(field).isEmpty()) {
       return ColumnType.NO_VALUES;
     }
+    // No text but a row of digits is both a number and a date, so the likelier is tried first.
+    boolean momentFirst = dated || (wasMoment && numbers.scan(bare) == NOT_PLAIN);
+    ColumnType type = tryAs(momentFirst, field);
+    if (type == ColumnType.VARCHAR && (momentFirst || mayBeMoment())) {
+      type = tryAs(!momentFirst, field);
+      wasMoment = !momentFirst;
+    }
+    return type == ColumnType.VARCHAR && readTruth("true", "false") ? ColumnType.BOOLEAN : type;
+  }
+
+  private ColumnType tryAs(boolean moment, Text field) {
     try {
-      ColumnType type =
-          dated || (wasMoment && numbers.scan(bare) == NOT_PLAIN)
-              ? readMoment()
-              : ColumnType.VARCHAR;
-      if (type == ColumnType.VARCHAR) {
-        type = judgeNumber(field);
-      }
-      if (type == ColumnType.VARCHAR && mayBeMoment()) {
-        type = readMoment();
-        wasMoment = true;
-      }
-      return type == ColumnType.VARCHAR && readTruth("true", "false") ? ColumnType.BOOLEAN : type;
+      return moment ? readMoment() : judgeNumber(field);
     } catch (BadRecordException noneOrDoubtful) {
       return ColumnType.VARCHAR;
     }

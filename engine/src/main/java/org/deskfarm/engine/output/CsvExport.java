@@ -92,6 +92,14 @@ public final class CsvExport {
     }
   }
 
+  /** Writes a table that is in memory, whose first row is its header. */
+  public void add(List<List<String>> table) {
+    names = table.getFirst();
+    for (List<String> row : table) {
+      IntStream.range(0, row.size()).forEach(field -> write(Text.of(row.get(field)), field));
+    }
+  }
+
   public void finish() {
     out.finish();
   }

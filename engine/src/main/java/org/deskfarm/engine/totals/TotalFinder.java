@@ -45,9 +45,10 @@ public final class TotalFinder {
   private static final int MOST_LEVELS = 4;
   private static final int SAMPLE_ROWS = 256;
 
-  // The places in `starts`. Those up to MOST_LEVELS follow the latest total of so many levels.
-  private static final int TABLE = 0;
-  private static final int GAPS = MOST_LEVELS + 1;
+  // The places in `starts`. Those up to MOST_LEVELS follow the latest total of so many levels, and
+  // the first follows the last but one of one level.
+  private static final int TABLE = MOST_LEVELS + 1;
+  private static final int GAPS = TABLE + 1;
   private static final int MATCHES = GAPS + 2;
   private static final int STARTS = MATCHES + 4;
 
@@ -180,7 +181,7 @@ public final class TotalFinder {
     if (best != null && best.score() >= ENOUGH) {
       confirm(best);
       latest = new SumMatch(best.line(), figures, best.label(), best.sums(), ENOUGH, null);
-      start(bestLevels, bestLevels + 1, ENOUGH, latest);
+      start(bestLevels == 1 ? 0 : bestLevels, bestLevels + 1, ENOUGH, latest);
     } else if (best != null) {
       start(MATCHES, STARTS, best.score(), best);
     }
@@ -255,7 +256,12 @@ public final class TotalFinder {
   /** "Total" is also a kind of loss. Then most of the rows that have it are no sums. */
   private boolean standsOut(SumMatch match, long totalsSoLabelled) {
     return match.sums() >= (match.label().saysTotal() ? BEYOND_DOUBT / 2 : BEYOND_DOUBT)
-        || sample.stream()
+        || IntStream.range(0, sample.size())
+                // A group that adds up to nothing has a total too, but no telling one.
+                .filter(
+                    row ->
+                        Arrays.stream(sampleFigures.get(row)).anyMatch(each -> Math.abs(each) > 0))
+                .mapToObj(sample::get)
                 .filter(row -> row.line() != match.line() && !found.containsKey(row.line()))
                 .filter(match.label()::isOn)
                 .count()

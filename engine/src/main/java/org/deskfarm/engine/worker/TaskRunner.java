@@ -47,6 +47,9 @@ final class TaskRunner {
 
   private TaskOutput run(Workload workload, Path shipped, TaskContext context, LogTail log)
       throws IOException {
+    if (workload.getTask().getProgram().hasSurvey()) {
+      return SurveyTask.run(workload, context);
+    }
     if (!workload.getTask().getProgram().getJava().getSelfContained()) {
       // It can start programs. They mustn't signal the peer, and are ended here if that is killed.
       Platform.CURRENT.leaveProcessGroup();

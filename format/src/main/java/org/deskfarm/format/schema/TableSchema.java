@@ -12,6 +12,8 @@ import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.FoundSchema;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.TypedColumn;
 
@@ -74,6 +76,46 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
       }
     }
     return new TableSchema(columns.stream().map(Widening::field).toList(), List.copyOf(files));
+  }
+
+  /** The schema of a file, from those of all its splits. */
+  public static FoundSchema ofSplits(List<FoundSchema> splits) {
+    FoundSchema first = splits.getFirst();
+    ColumnList own = ColumnTypes.unpack(first.getColumns());
+    Optional<FoundSchema> failed =
+        splits.stream().filter(each -> !each.getProblem().isEmpty()).findFirst();
+    if (failed.isPresent() || own.getParquet() || splits.size() == 1) {
+      // Every split of a Parquet file has read the one footer.
+      return failed.orElse(first);
+    }
+    List<Widening> columns =
+        own.getColumnsList().stream().map(each -> new Widening(each.getName())).toList();
+    var summary = FileSummary.newBuilder();
+    for (FoundSchema split : splits) {
+      var manifest = Manifest.newBuilder().setSummary(split.getSummary());
+      var part =
+          new TableFile(
+              NamedFile.newBuilder().setManifest(manifest).build(),
+              ColumnTypes.unpack(split.getColumns()),
+              List.of());
+      List<Optional<ValueRange>> ranges = part.ranges();
+      for (int place = 0; place < ranges.size(); place++) {
+        columns.get(place).add(part, part.own.getColumns(place), ranges.get(place));
+      }
+      summary.setRows(summary.getRows() + split.getSummary().getRows());
+    }
+    // One split can't tell totals, but it can show that the header is one.
+    summary
+        .getVerdictBuilder()
+        .setHeaderUnproven(
+            splits.stream().allMatch(each -> each.getSummary().getVerdict().getHeaderUnproven()));
+    List<Field> fields = columns.stream().map(Widening::fieldOfParts).toList();
+    List<TypedColumn> types = fields.stream().map(Field::column).toList();
+    summary.addAllRanges(ValueRanges.pack(types, fields.stream().map(Field::range).toList()));
+    return first.toBuilder()
+        .setColumns(ColumnList.newBuilder().addAllColumns(types).build().toByteString())
+        .setSummary(summary)
+        .build();
   }
 
   public long rows() {

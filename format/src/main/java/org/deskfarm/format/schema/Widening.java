@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -60,12 +61,28 @@ final class Widening {
   }
 
   TableSchema.Field field() {
-    TypedColumn column = widest().setName(name).build();
+    return field(Optional.ofNullable(widest()).orElseThrow(this::conflict));
+  }
+
+  /** For the splits of one text file, which can't conflict: text holds anything. */
+  TableSchema.Field fieldOfParts() {
+    var type = TypedColumn.newBuilder();
+    return field(
+        Objects.requireNonNullElse(
+            widest(),
+            all(Widening::isNumber) && !all(ColumnTypes::isExact)
+                ? type.setType(ColumnType.DOUBLE)
+                : type.setType(ColumnType.VARCHAR).setText(TextKind.MIXED_TEXT)));
+  }
+
+  private TableSchema.Field field(TypedColumn.Builder type) {
+    TypedColumn column = type.setName(name).build();
     boolean ranged = rangeKnown && column.getType() != ColumnType.VARCHAR;
     return new TableSchema.Field(column, Optional.ofNullable(ranged ? range : null), files);
   }
 
-  private TypedColumn.Builder widest() {
+  /** Null if they conflict. */
+  private TypedColumn.@Nullable Builder widest() {
     var widest = TypedColumn.newBuilder();
     if (found.isEmpty()) {
       return widest;
@@ -87,7 +104,7 @@ final class Widening {
     } else if (areCodes()) {
       return widest.setType(ColumnType.VARCHAR).setText(textKind());
     }
-    throw conflict();
+    return null;
   }
 
   /** One file's postcodes may all look like numbers. Its text is still there, as it was written. */

@@ -78,6 +78,9 @@ final class Decisions {
         case COMMIT_PUT -> checkCommit(asked.getCommitPut());
         case SALVAGE ->
             memory.check("bringing these files back", Salvages.weigh(asked.getSalvage()));
+        case KEEP_SCHEMAS ->
+            memory.check(
+                "these schemas", Footprint.ofMessage(asked.getKeepSchemas().getSerializedSize()));
         case REMOVE -> resolve(asked.getRemoveBuilder());
         case MOVE -> respell(asked.getMoveBuilder());
         case RESTORE -> respell(asked.getRestoreBuilder());

@@ -134,6 +134,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case MOVE -> change(call, record.setMove(request.getMove()));
       case REMOVE -> change(call, record.setRemove(request.getRemove()));
       case RESTORE -> change(call, record.setRestore(request.getRestore()));
+      case KEEP_SCHEMAS -> change(call, record.setKeepSchemas(request.getKeepSchemas()));
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
       case SALVAGE -> change(call, record.setSalvage(request.getSalvage()));
       case DISCARD_UNNAMED -> {

@@ -179,6 +179,7 @@ public final class Catalogue implements JobStorage {
       case MOVE -> names.move(record.getMove(), user);
       case REMOVE -> names.remove(record.getRemove(), user);
       case RESTORE -> names.restore(record.getRestore(), user);
+      case KEEP_SCHEMAS -> names.keep(record.getKeepSchemas(), user);
       case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash().getPath(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
       case DISCARD_UNNAMED -> {

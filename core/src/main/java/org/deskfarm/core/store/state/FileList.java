@@ -64,7 +64,7 @@ public final class FileList {
    * such a file whole, as it would from Hadoop.
    */
   public FileList asReadBy(Program program) {
-    return program.hasJava() ? new FileList(this) : this;
+    return program.hasJava() || program.hasSurvey() ? new FileList(this) : this;
   }
 
   /** When its put, or the job that wrote it, committed. */

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.NodeFact;
@@ -77,6 +78,31 @@ public final class Inode {
   Inode countColumns(boolean counts) {
     footprint += counts ? Footprint.ofName(packed().columnsKey().length()) : 0;
     return this;
+  }
+
+  /** Whether it is a file that starts so, and has no schema. */
+  boolean lacksSchema(long start) {
+    return manifest != null
+        && !isKeptState()
+        && manifest.start() == start
+        && !manifest.head().hasSummary();
+  }
+
+  /** Gives one to the file with these names. It has no verdict, so jobs read the file as before. */
+  void addSchema(List<String> names, FoundSchema found, boolean countsColumns) {
+    if (names.isEmpty()) {
+      var summary = found.getSummary().toBuilder().clearVerdict();
+      manifest =
+          new PackedManifest(
+              manifest().toBuilder().setColumns(found.getColumns()).setSummary(summary).build());
+      footprint = Footprint.ofNode(manifest);
+      countColumns(countsColumns);
+      return;
+    }
+    Inode child = child(names.getFirst());
+    footprint -= child.footprint;
+    child.addSchema(names.subList(1, names.size()), found, countsColumns);
+    footprint += child.footprint;
   }
 
   public boolean isFolder() {

@@ -6,12 +6,17 @@ import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.FoundSchema;
+import org.deskfarm.format.wire.KeepSchemas;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.Match;
 import org.deskfarm.format.wire.Move;
@@ -148,6 +153,16 @@ public final class Namespace {
   void rewriteStates(Consumer<Inode> change) {
     root.rewriteStates(change);
     trash.rewriteStates(change);
+  }
+
+  void keep(KeepSchemas schemas, Identity user) {
+    Set<ByteString> counted = new HashSet<>();
+    for (FoundSchema found : schemas.getFilesList()) {
+      Inode file = find(found.getPath());
+      if (file != null && file.changeableBy(user) && file.lacksSchema(found.getStart())) {
+        root.addSchema(Paths.names(found.getPath()), found, counted.add(found.getColumns()));
+      }
+    }
   }
 
   void move(Move move, Identity user) {

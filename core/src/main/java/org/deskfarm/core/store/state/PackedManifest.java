@@ -144,6 +144,15 @@ public final class PackedManifest {
     return UnsafeByteOperations.unsafeWrap(serialised);
   }
 
+  /**
+   * The {@link #head} with the schema that the file was committed with. One that was found later
+   * can be found again, and changes no tag.
+   */
+  public Manifest.Builder headAsCommitted() {
+    Manifest.Builder head = head();
+    return head.getSummary().hasVerdict() ? head.setColumns(columns()) : head.clearSummary();
+  }
+
   /** Equal just where the {@link #columns} are, and as long. */
   public String columnsKey() {
     return columns;

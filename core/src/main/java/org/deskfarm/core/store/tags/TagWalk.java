@@ -135,7 +135,7 @@ final class TagWalk {
 
   private TaggedFile describe(Named named) {
     PackedManifest packed = named.file().packed();
-    Manifest.Builder manifest = packed.head().setColumns(packed.columns());
+    Manifest.Builder manifest = packed.headAsCommitted();
     var file = TaggedFile.newBuilder();
     if (packed.chunkCount() > 0) {
       manifest.addChunks(packed.chunk(0));

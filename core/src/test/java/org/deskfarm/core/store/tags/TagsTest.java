@@ -14,6 +14,8 @@ import org.deskfarm.core.store.state.Inode;
 import org.deskfarm.core.store.state.Salvages;
 import org.deskfarm.core.store.state.SameReadings;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Salvage;
@@ -64,6 +66,33 @@ class TagsTest {
 
     assertThat(Salvages.weigh(salvage)).isGreaterThan(catalogue.names.footprint() * 9 / 10);
     assertThat(catalogue.names.get("/recovered/f99").manifest().getReading()).isEqualTo(WIDE);
+  }
+
+  @Test
+  void aPutsSchemaComesBackFromItsTagAndOneFoundLaterIsInNone() throws Exception {
+    var columns = ByteString.copyFromUtf8("c".repeat(10_000));
+    var late = FileSummary.newBuilder().setRows(7).build();
+    var judged = late.toBuilder().setVerdict(FileVerdict.newBuilder().addTotalLines(8)).build();
+    for (int file = 0; file < 100; file++) {
+      name(
+          "/days/" + file,
+          chunk(OBJECT, file).setColumns(columns).setSummary(file == 0 ? late : judged));
+    }
+    List<TagWalk.Made> made = new ArrayList<>();
+    TagWalk.ofAll(catalogue).step(Integer.MAX_VALUE, made::add);
+    assertThat(made.getFirst().tag().size()).isLessThan(20_000);
+
+    var tag = org.deskfarm.format.wire.Tag.parseFrom(made.getFirst().tag());
+    salvage(
+        Salvage.newBuilder()
+            .addFound(
+                SalvagedFiles.newBuilder()
+                    .addAllFiles(tag.getFilesList())
+                    .addAllFolders(tag.getFoldersList())));
+
+    assertThat(catalogue.names.get("/recovered/days/99").manifest())
+        .isEqualTo(catalogue.names.get("/days/99").manifest());
+    assertThat(catalogue.names.get("/recovered/days/0").manifest().hasSummary()).isFalse();
   }
 
   /** A walk of the folder for each file would take several minutes. */

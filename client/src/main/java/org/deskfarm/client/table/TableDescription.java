@@ -1,0 +1,44 @@
+package org.deskfarm.client.table;
+
+import java.util.List;
+import org.deskfarm.client.get.NotATable;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.FileVerdict;
+import org.deskfarm.format.wire.NamedFile;
+
+/**
+ * What the files at a name or a pattern are, whether or not they make a table.
+ *
+ * @param files those that a job would read, each with its schema if it is a table
+ * @param leftOut the hidden paths
+ * @param problems why some of the files are no tables
+ * @param version the {@code OpenedVersion}, by which a job is submitted on just these files
+ */
+public record TableDescription(
+    List<NamedFile> files, List<String> leftOut, List<String> problems, long version) {
+  /** The table, if each of its rows is a record. */
+  public TableSchema table() throws NotATable {
+    TableSchema table = withAnyTotals();
+    for (TableSchema.TableFile file : table.files()) {
+      FileVerdict verdict = file.summary().getVerdict();
+      if (verdict.getTotalLinesCount() > 0) {
+        throw new NotATable(
+            "%s, line %d: the row looks like a total of other rows; put the file with --skip-prefix to leave it out, or with --allow totals if it is data"
+                .formatted(file.file().getPath(), verdict.getTotalLines(0)));
+      }
+    }
+    return table;
+  }
+
+  /** The table, though some of its rows may be totals of others. */
+  public TableSchema withAnyTotals() throws NotATable {
+    if (!problems.isEmpty()) {
+      throw new NotATable(problems.getFirst());
+    }
+    try {
+      return TableSchema.of(files);
+    } catch (IllegalArgumentException conflict) {
+      throw new NotATable(String.valueOf(conflict.getMessage()), conflict);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package org.deskfarm.client.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.deskfarm.api.Column;
+import org.deskfarm.client.Crew;
+import org.deskfarm.client.Jobs;
+import org.deskfarm.client.Names;
+import org.deskfarm.client.Store;
+import org.deskfarm.client.get.InputFiles;
+import org.deskfarm.client.get.RangeReader;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.OpenedVersion;
+import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.FileSchema;
+import org.deskfarm.engine.input.Readers;
+import org.deskfarm.engine.input.RowInput;
+import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.FileVerdict;
+import org.deskfarm.format.wire.FoundSchema;
+import org.deskfarm.format.wire.KeepSchemas;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.TextOptions;
+
+/**
+ * Finds the table at a name or a pattern. A put stores its files' schemas. Those of older files and
+ * of jobs' outputs are found by reading them once, and are then kept with them.
+ */
+public final class Tables {
+  // Any more is read by the peers.
+  private static final long MOST_FETCHED_BYTES = 32_000_000;
+  private static final int MOST_FETCHED_FILES = 200;
+
+  private static final int REQUEST_BYTES = 100_000;
+  private static final int READERS = 8;
+
+  private final Names names;
+  private final Store store;
+  private final SurveyJob survey;
+
+  public Tables(Names names, Store store, Jobs jobs) {
+    this.names = names;
+    this.store = store;
+    survey = new SurveyJob(names, store, jobs);
+  }
+
+  /**
+   * The files as of one moment. {@link TableDescription#table} gives the table, or says why there
+   * is none.
+   *
+   * @param watcher hears of the job, if one is needed
+   */
+  public TableDescription describe(String path, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return describe(path, names.openWithColumns(path), watcher);
+      } catch (Refused refused) {
+        if (refused.reason() != Refusal.Reason.CHANGED || tries == Jobs.MOST_SUBMITS) {
+          throw refused;
+        }
+      }
+    }
+  }
+
+  /** A table's first rows, in the plain spellings of its types. NULL is empty. */
+  public List<List<String>> head(TableSchema table, int count) throws IOException {
+    List<List<String>> rows = new ArrayList<>();
+    var readers = new Readers(RecordKind.CSV_ROWS, TextOptions.getDefaultInstance());
+    try (RangeReader chunks = store.rangeReader()) {
+      for (int next = 0; next < table.files().size() && rows.size() < count; next++) {
+        TableSchema.TableFile file = table.files().get(next);
+        List<Column> named = List.of(Column.named(file.own().getColumns(0).getName()));
+        try (RowInput input = readers.rows(new FetchedBytes(file.file(), chunks).source(), named)) {
+          while (rows.size() < count && input.next()) {
+            rows.add(spell(table, file, input));
+          }
+        }
+      }
+    } catch (TaskException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    return rows;
+  }
+
+  private static List<String> spell(TableSchema table, TableSchema.TableFile file, RowInput row) {
+    String[] values = new String[table.fields().size()];
+    Arrays.fill(values, "");
+    for (int place = 0; place < file.fields().size(); place++) {
+      int field = file.fields().get(place);
+      if (field >= 0 && file.own().getColumns(place).getType() != ColumnType.UNSUPPORTED) {
+        values[field] =
+            row instanceof RowReader text
+                ? text.typedValue(place)
+                    .spell(text.field(place), table.fields().get(field).column())
+                : new String(row.plainField(place).toByteArray(), UTF_8);
+      }
+    }
+    return List.of(values);
+  }
+
+  private TableDescription describe(String path, OpenedFiles opened, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    var input = InputFiles.of(opened);
+    long version = OpenedVersion.of(opened);
+    // A file that is no table is read again too, since the reason may quote it and isn't stored.
+    List<NamedFile> unknown =
+        input.files().stream().filter(file -> file.getManifest().getColumns().isEmpty()).toList();
+    List<NamedFile> filled =
+        unknown.stream().filter(file -> file.getManifest().getSize() > 0).toList();
+    Map<String, FoundSchema> found = new ConcurrentHashMap<>();
+    if (filled.size() > MOST_FETCHED_FILES
+        || filled.stream().mapToLong(file -> file.getManifest().getSize()).sum()
+            > MOST_FETCHED_BYTES) {
+      survey
+          .run(path, version, filled, watcher)
+          .forEach(schema -> found.put(schema.getPath(), schema));
+    }
+    judgeHere(unknown.stream().filter(file -> !found.containsKey(file.getPath())).toList(), found);
+    keep(filled, found);
+    List<NamedFile> files = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    for (NamedFile file : input.files()) {
+      FoundSchema schema =
+          file.getManifest().getColumns().isEmpty() ? found.get(file.getPath()) : null;
+      files.add(schema == null ? file : withSchema(file, schema));
+      if (schema != null && !schema.getProblem().isEmpty()) {
+        problems.add(schema.getProblem());
+      }
+    }
+    return new TableDescription(files, input.leftOut(), problems, version);
+  }
+
+  private static NamedFile withSchema(NamedFile file, FoundSchema schema) {
+    NamedFile.Builder known = file.toBuilder();
+    known.getManifestBuilder().setColumns(schema.getColumns()).setSummary(schema.getSummary());
+    FileVerdict ofPut = file.getManifest().getSummary().getVerdict();
+    if (ofPut.getDelimiter() != 0) {
+      known.getManifestBuilder().getSummaryBuilder().setVerdict(ofPut);
+    }
+    return known.build();
+  }
+
+  private void judgeHere(List<NamedFile> files, Map<String, FoundSchema> found)
+      throws IOException, InterruptedException {
+    try (RangeReader chunks = store.rangeReader();
+        var crew = new Crew(READERS)) {
+      for (NamedFile file : files) {
+        crew.start(
+            1,
+            () -> {
+              var source = new FetchedBytes(file, chunks).source();
+              found.put(
+                  file.getPath(),
+                  FileSchema.judge(source, TextOptions.getDefaultInstance()).found(file.getPath()));
+            });
+      }
+      crew.finish();
+    } catch (TaskException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** A kept schema has no verdict, so a doubtful file's is found afresh each time. */
+  private void keep(List<NamedFile> files, Map<String, FoundSchema> found)
+      throws IOException, InterruptedException {
+    var request = KeepSchemas.newBuilder();
+    int bytes = 0;
+    for (NamedFile file : files) {
+      FoundSchema schema = Objects.requireNonNull(found.get(file.getPath()));
+      FileVerdict verdict = schema.getSummary().getVerdict();
+      if (!file.getManifest().hasSummary()
+          && !schema.getColumns().isEmpty()
+          && schema.getSerializedSize() < REQUEST_BYTES
+          && !verdict.getHeaderUnproven()
+          && verdict.getTotalLinesCount() == 0) {
+        request.addFiles(schema.toBuilder().setStart(PackedManifest.startOf(file.getManifest())));
+        bytes += schema.getSerializedSize();
+      }
+      if (bytes >= REQUEST_BYTES) {
+        names.keep(request.build());
+        request.clear();
+        bytes = 0;
+      }
+    }
+    if (bytes > 0) {
+      names.keep(request.build());
+    }
+  }
+}

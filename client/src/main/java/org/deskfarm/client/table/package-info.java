@@ -1,0 +1,2 @@
+/** Stored files as typed tables. */
+package org.deskfarm.client.table;

@@ -1,0 +1,289 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.schema.ValueRange;
+import org.deskfarm.format.wire.ColumnList;
+import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.FoundSchema;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.TypedColumn;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Columns' types and ranges, in one file and in many. Values have bars between them. */
+class TypesTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          1|-20||300                  => BIGINT -20 300
+          12.50|7.00|-0.25            => DECIMAL(18,2) -0.25 12.50
+          12.5|13.0|7|12.25           => DECIMAL(18,2) 7.00 13.00
+          $1,234.50|($12.00)          => DECIMAL(18,2) -12.00 1234.50
+          0.123456789012345678|1.000000000000000000 => DECIMAL(38,18) 0.123456789012345678 1.000000000000000000
+          9223372036854775807|-9223372036854775807 => BIGINT -9223372036854775807 9223372036854775807
+          9223372036854775808|1       => DECIMAL(38,0)
+          0.5|0.30000000000000004     => DOUBLE 0.30000000000000004 0.5
+          1e-05|2                     => DOUBLE 1.0E-5 2.0
+          1.5|NaN                     => DOUBLE
+          10115|01067                 => VARCHAR MIXED_TEXT
+          1|NA                        => VARCHAR MIXED_TEXT
+          +4420794609|+4930123        => VARCHAR MIXED_TEXT
+          12E3|45E1                   => VARCHAR MIXED_TEXT
+          65-|18                      => VARCHAR MIXED_TEXT
+          roof|pipe                   => VARCHAR WORDS
+          1,5|2                       => VARCHAR UNMARKED_NUMBERS
+          01/02/2024|31/12/2024       => VARCHAR UNFORMATTED_DATES
+          true|FALSE                  => BOOLEAN
+          2024-02-29|1-Mar-1850       => DATE 1850-03-01 2024-02-29
+          2024-02-29|2023-02-29       => VARCHAR MIXED_TEXT
+          2024-02-29|7                => VARCHAR MIXED_TEXT
+          20240229|20240301           => BIGINT 20240229 20240301
+          2024-02-29|2024-03-01T13:05:09.25 => TIMESTAMP 2024-02-29 00:00:00 2024-03-01 13:05:09.25
+          2024-03-01 00:30:00+02:00   => TIMESTAMPTZ 2024-02-29 22:30:00+00 2024-02-29 22:30:00+00
+          9:05|1:05:09 PM             => TIME 09:05:00 13:05:09
+          |                           => VARCHAR
+          """)
+  void aColumnIsJudgedFromAllItsValues(String values, String expected) throws IOException {
+    assertThat(column(Records.DEFAULTS, values)).isEqualTo(expected);
+  }
+
+  @Test
+  void theOptionsSayHowNumbersAndDatesAreSpelled() throws IOException {
+    var german = TextOptions.newBuilder().setDecimalMark(",").setDateFormat("dd.MM.yyyy");
+    assertThat(column(german.build(), "1.250,5|2.000")).isEqualTo("DECIMAL(18,1) 1250.5 2000.0");
+    assertThat(column(german.build(), "7.5.2024")).isEqualTo("DATE 2024-05-07 2024-05-07");
+    assertThat(column(german.setDateFormat("ddMMyy").addDateColumns("v").build(), "070524"))
+        .isEqualTo("DATE 2024-05-07 2024-05-07");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          v varchar       => 1|2         => VARCHAR DECLARED_TEXT
+          V DECIMAL(4, 2) => 007|99.5    => DECIMAL(4,2) 7.00 99.50
+          "v" DATE, n INT => 20240229    => DATE 2024-02-29 2024-02-29
+          v DOUBLE        => 12.50       => DOUBLE 12.5 12.5
+          v BOOLEAN       => Y|0         => BOOLEAN
+          v DECIMAL(4,2)  => 1|100       => line 3: --types has v DECIMAL(4,2), but the value "100" is no
+          v DECIMAL(4,2)  => 1.005       => has more than 2 decimals
+          v TINYINT       => -128|128    => line 3
+          v BIGINT        => NA          => is not a number
+          v DATE          => 2024-02-29 13:00 => is no DATE
+          """)
+  void declaredTypesOverruleAndAreChecked(String types, String values, String expected)
+      throws IOException {
+    assertThat(
+            column(TextOptions.newBuilder().addAllTypes(ColumnTypes.parse(types)).build(), values))
+        .contains(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "v",
+        "v MONEY",
+        "v DECIMAL",
+        "v DECIMAL(39,2)",
+        "v DECIMAL(2,3)",
+        "v INT,",
+        "v INT, v INT"
+      })
+  void aBadListOfTypesIsRefused(String types) {
+    assertThatThrownBy(() -> ColumnTypes.parse(types)).hasMessageStartingWith("--types");
+  }
+
+  /** Files have ampersands between them, and their order doesn't matter. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          1 & 2.50 & 0.125               => DECIMAL(18,3) 0.125 2.500
+          999999999999999999 & 0.5       => DECIMAL(38,1) 0.5 999999999999999999.0
+          1.25 & 1e+20                   => DOUBLE 1.25 1.0E20
+          | & 7                          => BIGINT 7 7
+          10115 & 01067                  => VARCHAR MIXED_TEXT
+          2024-01-01 & 2024-01-02 08:00  => TIMESTAMP 2024-01-01 00:00:00 2024-01-02 08:00:00
+          9007199254740993 & 1e+20       => no type holds them all
+          2024-01-01 & 7                 => no type holds them all
+          roof & 7                       => no type holds them all
+          2024-01-02 08:00 & 2024-01-02 08:00Z => no type holds them all
+          """)
+  void typesWidenWithoutLossOrConflict(String files, String expected) throws IOException {
+    List<String> each = List.of(files.split(" & ", -1));
+    assertThat(column(Records.DEFAULTS, each.toArray(String[]::new))).contains(expected);
+    assertThat(column(Records.DEFAULTS, each.reversed().toArray(String[]::new))).contains(expected);
+  }
+
+  @Test
+  void columnsMatchByName() throws IOException {
+    TableSchema table =
+        TableSchema.of(
+            List.of(
+                judged("policy_id,Dx,\n1,2,\n", Records.DEFAULTS),
+                judged(",dx,Dx,Policy ID,dx\n0,1,2,3,4\n", Records.DEFAULTS)));
+    assertThat(table.fields())
+        .map(field -> field.column().getName() + field.files())
+        .containsExactly("policy_id2", "Dx2", "column01", "dx1", "dx_11");
+    assertThat(table.files())
+        .map(TableSchema.TableFile::fields)
+        .containsExactly(List.of(0, 1, -1), List.of(2, 3, 1, 0, 4));
+  }
+
+  /** Stored numbers and single splits must give what the whole text gives. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0012", "NA", "1.005", "2023-02-29", "1e+05", "2024-01-01 08:00"})
+  void aRareValueCountsHoweverTheFileIsStored(String rare) throws IOException {
+    var random = new Random(1);
+    var text = new StringBuilder("id,code,paid,day,at\n");
+    for (int row = 0; row < 20_000; row++) {
+      String day = LocalDate.ofEpochDay(random.nextInt(20_000)).toString();
+      text.append(row + ",");
+      text.append(
+          row == 15_000
+              ? String.join(",", Collections.nCopies(4, rare))
+              : "%d,%s,%s,%3$s 10:%d"
+                  .formatted(
+                      random.nextInt(1_000, 9_999),
+                      BigDecimal.valueOf(random.nextInt(), 2),
+                      day,
+                      random.nextInt(10, 60)));
+      text.append('\n');
+    }
+    Manifest whole = judged(text.toString(), Records.DEFAULTS).getManifest();
+    for (int chunkSize : new int[] {100_000, 22_000_000}) {
+      List<FoundSchema> splits = new ArrayList<>();
+      for (Source split :
+          StoredFile.put(folder, text.toString().getBytes(UTF_8), chunkSize)
+              .sources(RecordKind.CSV_ROWS, 1)) {
+        splits.add(FileSchema.judge(split, Records.DEFAULTS).found(split.path()));
+      }
+      FoundSchema joined = TableSchema.ofSplits(splits);
+      assertThat(ColumnTypes.unpack(joined.getColumns()))
+          .isEqualTo(ColumnTypes.unpack(whole.getColumns()));
+      assertThat(joined.getSummary().getRangesList()).isEqualTo(whole.getSummary().getRangesList());
+      assertThat(joined.getSummary().getRows()).isEqualTo(20_000);
+    }
+  }
+
+  /** A put stores any bytes, and a query must be able to read what the put has judged. */
+  @Test
+  void anyValueCanBeReadAsTheTypeThatItWasJudgedToHave() throws IOException {
+    List<String> pieces =
+        List.of(
+            "0",
+            "1",
+            "12",
+            "345",
+            "99999999999999999",
+            ".",
+            ",",
+            "-",
+            "+",
+            "e",
+            "E+",
+            "e-9",
+            " ",
+            "(",
+            ")",
+            "$",
+            "€",
+            "%",
+            ":",
+            "/",
+            "2024-05-07",
+            "10:30",
+            "T",
+            "Z",
+            "May",
+            "inf",
+            "true",
+            "Total",
+            "All",
+            "\u00a0");
+    var random = new Random(1);
+    for (int round = 0; round < 10_000; round++) {
+      var text = new StringBuilder("v\tw\n");
+      for (int field = 2 * random.nextInt(1, 3); field > 0; field--) {
+        random
+            .ints(random.nextInt(5), 0, pieces.size())
+            .forEach(piece -> text.append(pieces.get(piece)));
+        text.append(field % 2 == 0 ? '\t' : '\n');
+      }
+      var options =
+          TextOptions.newBuilder()
+              .setHasHeader(true)
+              .setDecimalMark(List.of("", ".", ",").get(round % 3))
+              .build();
+      Source file = Records.fetched("/a", text.toString());
+      ColumnList columns = FileSchema.judge(file, options).columns();
+      try (var reader = new RowReader(file.beingJudged(), options)) {
+        while (columns.getColumnsCount() > 0 && reader.next()) {
+          assertThatCode(() -> reader.typedValue(0).spell(reader.field(0), columns.getColumns(0)))
+              .as(text.toString())
+              .doesNotThrowAnyException();
+        }
+      }
+    }
+  }
+
+  private static String column(TextOptions options, String... valuesByFile) throws IOException {
+    List<NamedFile> files = new ArrayList<>();
+    try {
+      for (String values : valuesByFile) {
+        files.add(judged("n\tv\n1\t" + values.replace("|", "\n1\t") + "\n", options));
+      }
+      TableSchema.Field field = TableSchema.of(files).fields().getLast();
+      TypedColumn column = field.column();
+      return ColumnTypes.spell(column)
+          + field
+              .range()
+              .map(
+                  range ->
+                      " "
+                          + ValueRange.spell(column, range.least())
+                          + " "
+                          + ValueRange.spell(column, range.greatest()))
+              .orElse(column.getType() == ColumnType.VARCHAR ? " " + column.getText() : "");
+    } catch (IllegalArgumentException refusal) {
+      return String.valueOf(refusal.getMessage());
+    }
+  }
+
+  private static NamedFile judged(String text, TextOptions options) throws IOException {
+    FileSchema schema = FileSchema.judge(Records.fetched("/a", text), options);
+    if (schema.problem() != null) {
+      throw new IllegalArgumentException(schema.problem());
+    }
+    var manifest =
+        Manifest.newBuilder().setColumns(schema.storedColumns()).setSummary(schema.summary());
+    return NamedFile.newBuilder().setPath("/a").setManifest(manifest).build();
+  }
+}
