@@ -123,6 +123,7 @@ final class MembershipManager {
             .setTerm(term)
             .setLineage(Lineages.abridge(wholeLineage))
             .setSize(directory.size())
+            .setLastSwitch(directory.lastSwitch())
             .setLeader(raftTransport.contact())
             .addAllKeepers(
                 // The last leader's keepers must not hear of a lone epoch by losing their copies.
