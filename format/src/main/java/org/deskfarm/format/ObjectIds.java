@@ -36,6 +36,15 @@ public final class ObjectIds {
     return (int) (id >>> SERIAL_BITS);
   }
 
+  /** An id for a tag of empty files, which have no object. Such ids have lease 0. */
+  public static long objectless(long chance) {
+    return start(0, chance) + 1;
+  }
+
+  public static boolean isObjectless(long id) {
+    return lease(id) == 0;
+  }
+
   /** The id as a file name. */
   public static String name(long id) {
     return HexFormat.of().toHexDigits(id);

@@ -35,6 +35,12 @@ final class SalvageReport {
                   RecoveredFolders.WHOLE,
                   RecoveredFolders.TRASH));
     }
+    if (!found.uncertain().isEmpty()) {
+      lines.add(
+          "These are whole, but their put or job may not have been committed: "
+              + some(found.uncertain())
+              + ".");
+    }
     if (!found.incomplete().isEmpty()) {
       lines.add(
           "These lack a chunk or a file, and are left out: " + some(found.incomplete()) + ".");

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.SameReadings;
 import org.deskfarm.core.store.state.TaggedTree;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.SalvagedFiles;
 import org.deskfarm.format.wire.TaggedFile;
 import org.deskfarm.format.wire.TaggedFolder;
@@ -18,10 +19,15 @@ import org.deskfarm.format.wire.TaggedFolder;
  */
 record Commit(List<Link> links, boolean incomplete, boolean resumed) {
   /** The files that begin in one object, and the object that follows it in their commit's ring. */
-  record Link(long object, List<TaggedFile> files, long next) {}
+  record Link(long object, List<TaggedFile> files, long next, boolean prepared) {}
 
   Stream<TaggedFile> files() {
     return links.stream().flatMap(link -> link.files.stream());
+  }
+
+  /** If not, it was about to be made when its tags were sealed, and may have failed. */
+  boolean isKnownToBeMade() {
+    return !links.stream().allMatch(Link::prepared);
   }
 
   long createdMillis() {
@@ -39,6 +45,9 @@ record Commit(List<Link> links, boolean incomplete, boolean resumed) {
       var readings = new SameReadings();
       Set<TaggedFolder> folders = new LinkedHashSet<>();
       for (long size = 0; link < links.size() && size < bytes; link++) {
+        if (ObjectIds.isObjectless(links.get(link).object)) {
+          piece.addObjectless(links.get(link).object);
+        }
         for (TaggedFile file : links.get(link).files) {
           TaggedFile folded = readings.fold(file);
           piece.addFiles(folded);

@@ -12,9 +12,11 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.deskfarm.client.salvage.Commit.Link;
+import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.store.state.RecoveredFolders;
 import org.deskfarm.core.store.state.SameReadings;
 import org.deskfarm.core.store.state.TaggedTree;
@@ -27,16 +29,13 @@ import org.deskfarm.format.wire.TaggedFolder;
 
 /**
  * Puts files together from tags. A file is whole if its chunks tile it, and a put or an output if
- * its ring of whole files closes.
+ * its ring of whole files closes. Tags of different preparations never fit together.
  */
 final class FileReassembler {
-  private static final Comparator<Position> AGE =
-      Comparator.comparingLong(Position::getEpoch)
-          .thenComparingInt(Position::getTerm)
-          .thenComparingLong(Position::getIndex);
 
   /**
-   * @param commits every whole file is in one of them. The latest come first
+   * @param commits every whole file is in one of them. Those that are known to have been made come
+   *     first, and otherwise the latest
    * @param incomplete the paths of what lacks a chunk or a file
    * @param nameless how many more files there are chunks of, but not the first, which has the name
    */
@@ -51,7 +50,9 @@ final class FileReassembler {
     newest.merge(
         objectOf(tag),
         new Dated(position, tag),
-        (one, other) -> AGE.compare(one.position, other.position) >= 0 ? one : other);
+        BinaryOperator.maxBy(
+            Comparator.comparing((Dated dated) -> !dated.tag.getPrepared())
+                .thenComparing(Dated::position, Positions.ORDER)));
   }
 
   /** Uses only the objects that are at hand. {@code awaited} are those of the staging folders. */
@@ -60,7 +61,7 @@ final class FileReassembler {
         newest.values().stream()
             .filter(dated -> atHand.test(objectOf(dated.tag)))
             .sorted(
-                Comparator.comparing(Dated::position, AGE.reversed())
+                Comparator.comparing(Dated::position, Positions.ORDER.reversed())
                     .thenComparingLong(dated -> objectOf(dated.tag)))
             .map(Dated::tag)
             .toList();
@@ -71,11 +72,22 @@ final class FileReassembler {
     for (Tag tag : tags.stream().filter(tag -> !tag.hasChunk()).toList()) {
       tree.add(tag.getFoldersList());
       List<TaggedFile> files = SameReadings.unfold(tag.getFilesList());
-      List<Tag> rest = Optional.ofNullable(later.remove(objectOf(tag))).orElse(List.of());
+      List<Tag> rest =
+          Optional.ofNullable(later.remove(objectOf(tag))).orElse(List.of()).stream()
+              .filter(
+                  chunk ->
+                      chunk.getCommit() == tag.getCommit()
+                          || !(chunk.getPrepared() || tag.getPrepared()))
+              .toList();
       files.set(0, withChunks(files.getFirst(), rest));
       byCommit
           .computeIfAbsent(tag.getCommit(), _ -> new ArrayList<>(1))
-          .add(new Link(objectOf(tag), files, tag.getNext()));
+          .add(
+              new Link(
+                  objectOf(tag),
+                  files,
+                  tag.getNext(),
+                  tag.getPrepared() && rest.stream().allMatch(Tag::getPrepared)));
     }
     var sorting = new Sorting(tree, awaited);
     byCommit.values().forEach(sorting::add);
@@ -136,7 +148,10 @@ final class FileReassembler {
         known = gapped.size();
         commits.replaceAll(this::heldBackIfInAGap);
       }
-      commits.sort(Comparator.comparingLong(Commit::createdMillis).reversed());
+      commits.sort(
+          Comparator.comparing(Commit::isKnownToBeMade)
+              .thenComparingLong(Commit::createdMillis)
+              .reversed());
       return commits;
     }
 
@@ -245,6 +260,9 @@ final class FileReassembler {
   }
 
   private static long objectOf(Tag tag) {
+    if (tag.getObjectless() != 0) {
+      return tag.getObjectless();
+    }
     Chunk chunk = tag.hasChunk() ? tag.getChunk() : tag.getFiles(0).getManifest().getChunks(0);
     return chunk.getObject().getId();
   }

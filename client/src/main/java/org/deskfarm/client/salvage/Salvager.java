@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
@@ -20,6 +21,7 @@ import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.store.state.RecoveredFolders;
 import org.deskfarm.core.store.state.Salvages;
 import org.deskfarm.core.store.state.TaggedTree;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.CopyPiece;
 import org.deskfarm.format.wire.Entry;
@@ -70,6 +72,7 @@ public final class Salvager {
    * What a search found.
    *
    * @param files can be brought back
+   * @param uncertain the paths of those that were about to be committed, and may not have been
    * @param waiting more files are whole, but in what is {@code incomplete}
    * @param incomplete the paths of files and folders that lack a chunk or a file
    * @param nameless how many more files lack their first chunk, which has the name
@@ -79,6 +82,7 @@ public final class Salvager {
    */
   public record Findings(
       long files,
+      SortedSet<String> uncertain,
       long waiting,
       SortedSet<String> incomplete,
       long nameless,
@@ -127,10 +131,16 @@ public final class Salvager {
     tree = solution.tree();
     return new Findings(
         commits(false).flatMap(Commit::files).count(),
+        commits(false)
+            .filter(commit -> !commit.isKnownToBeMade())
+            .flatMap(Commit::files)
+            .map(tree::pathOf)
+            .collect(Collectors.toCollection(TreeSet::new)),
         commits(true).flatMap(Commit::files).count(),
         solution.incomplete(),
         solution.nameless(),
-        holders.size() - objectsOf(commits.stream().flatMap(Commit::files)).size(),
+        holders.keySet().stream().filter(id -> !ObjectIds.isObjectless(id)).count()
+            - objectsOf(commits.stream().flatMap(Commit::files)).size(),
         absent,
         doubts);
   }
@@ -156,6 +166,7 @@ public final class Salvager {
               .formatted(String.join(", ", unreadable)));
     }
     distrusted.removeAll(opened);
+    distrusted.retainAll(holders.keySet());
     if (!distrusted.isEmpty()) {
       throw new Refused(
           Refusal.Reason.UNAVAILABLE,
@@ -235,8 +246,11 @@ public final class Salvager {
       if (page.getObjectsCount() == 0) {
         return true;
       }
+      Set<Long> notHeld = Set.copyOf(page.getNotHeldList());
       for (long object : page.getObjectsList()) {
-        holders.computeIfAbsent(object, _ -> new ArrayList<>(4)).add(holder);
+        if (!notHeld.contains(object)) {
+          holders.computeIfAbsent(object, _ -> new ArrayList<>(4)).add(holder);
+        }
       }
       for (TagBatch batch : page.getBatchesList()) {
         open(batch);

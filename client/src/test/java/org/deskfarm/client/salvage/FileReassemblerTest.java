@@ -88,6 +88,18 @@ class FileReassemblerTest {
     assertThat(files(solve(_ -> true), true)).hasSize(1);
   }
 
+  /** A reduce ran again between two preparations, and only its first output is at hand. */
+  @Test
+  void aChunkOfAnotherPreparationFillsNoGap() {
+    add(2, part(100, 2), 100);
+    var stale =
+        Tag.newBuilder().setFirst(100).setChunk(chunk(300, 1)).setCommit(9).setPrepared(true);
+    jigsaw.add(Position.getDefaultInstance(), stale.build());
+
+    assertThat(solve(id -> id != 101).commits()).isEmpty();
+    assertThat(whole(solve(_ -> true))).containsExactly(part(100, 2).build());
+  }
+
   @Test
   void theLatestNameCounts() {
     add(1, file("first", 100, 2), 100);

@@ -1,7 +1,6 @@
 package org.deskfarm.core.coordinator;
 
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.DamagedState;
@@ -12,7 +11,6 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.log.DurabilityLevel;
 import org.deskfarm.core.quorum.log.Instalments;
 import org.deskfarm.core.roster.Call;
-import org.deskfarm.core.store.tags.PendingReply;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.LogRecord;
@@ -30,7 +28,10 @@ final class PendingRequest implements Call {
 
   private final Departments leader;
 
-  /** The requests that have had to wait for their turn in the log, until they are answered. */
+  /**
+   * The requests that have had to wait, for tags or for their turn in the log, until they are
+   * answered.
+   */
   private final Map<RequestId, PendingRequest> inTurn;
 
   private final Request request;
@@ -58,8 +59,22 @@ final class PendingRequest implements Call {
 
   @Override
   public void decide(Runnable decision) {
-    inTurn.put(request.getId(), this);
+    postpone();
     leader.jobs().decide(() -> orRefuse(decision));
+  }
+
+  @Override
+  public void postpone() {
+    inTurn.put(request.getId(), this);
+  }
+
+  @Override
+  public void resume(Runnable step) {
+    if (anyJobMayWait()) {
+      decide(step);
+    } else {
+      orRefuse(step);
+    }
   }
 
   private void dispatch() {
@@ -163,22 +178,20 @@ final class PendingRequest implements Call {
             });
   }
 
-  /** The two waits run side by side. */
   private void answerWhenSafe(Reply.Builder reply) {
-    var waits = new AtomicInteger(2);
-    Runnable over =
-        () -> {
-          if (waits.decrementAndGet() == 0) {
-            answer(reply);
-          }
-        };
-    Consumer<Reply.Builder> instead =
-        other -> leader.log().whenKept(DurabilityLevel.CATALOGUE, () -> answer(other));
-    leader.store().whenTagged(request, reply, new PendingReply(over, this::encourage, instead));
-    leader.log().whenKept(DurabilityLevel.of(request, reply), over);
+    DurabilityLevel level = DurabilityLevel.of(request, reply);
+    Runnable answer = () -> leader.log().whenKept(level, () -> answer(reply));
+    if (request.getStore().getOpen().getForPut() && reply.getStore().hasOpened()) {
+      leader.store().whenTagged(reply.getStore().getOpened().getBase(), this, answer);
+    } else if (level != DurabilityLevel.CATALOGUE) {
+      leader.store().confirmations().whenAnnounced(answer);
+    } else {
+      answer.run();
+    }
   }
 
-  private void encourage() {
+  @Override
+  public void encourage() {
     var working = Reply.newBuilder().setId(request.getId()).setWorking(true);
     link.send(Message.newBuilder().setReply(working).build());
   }

@@ -24,6 +24,17 @@ public interface Call {
     decision.run();
   }
 
+  /** The answer will be a while. Until then, repeats of the request are not handled again. */
+  default void postpone() {}
+
+  /** Tells the caller of a postponed request to keep waiting. */
+  default void encourage() {}
+
+  /** Goes on with a postponed request, in its turn among the changes of names. */
+  default void resume(Runnable step) {
+    step.run();
+  }
+
   /**
    * Logs the record in the caller's name, and answers with what applying it gave. However often the
    * request is repeated, the record takes effect once.

@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Request;
@@ -54,7 +55,9 @@ class JobsTest {
     }
     seat.append(won(first, 0), _ -> {});
     var commit =
-        LogRecord.newBuilder().setJob(JobRecord.newBuilder().setJob(first).setCommit(true));
+        LogRecord.newBuilder()
+            .setJob(
+                JobRecord.newBuilder().setJob(first).setCommit(Preparation.getDefaultInstance()));
     seat.append(commit.build(), _ -> seat.send(ANN, move("/tomorrow", "/in/")));
     seat.loop.run(10_000);
 

@@ -16,6 +16,7 @@ import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Remove;
@@ -228,7 +229,7 @@ final class ProductStore implements ModelledStore {
     catalogue.reserve(
         catalogue.planOutput(path, ModelLog.USER, true).toBuilder().setJob(1).build(),
         ModelLog.USER);
-    catalogue.publish(path, ModelLog.USER.name(), List.of(part));
+    catalogue.publish(path, ModelLog.USER.name(), List.of(part), Preparation.getDefaultInstance());
     chunks.forEach(object -> catalogue.release(object.getId()));
   }
 }

@@ -74,7 +74,7 @@ public abstract class DiskOrders implements Storage {
   /** False if there is no room. */
   public final boolean write(ObjectRef object, long bytes) {
     if (read(object.getId()).isEmpty()) {
-      if (disk.full || disk.freeBytes() < object.getSize()) {
+      if (disk.full || disk.refusesObjects || disk.freeBytes() < object.getSize()) {
         return false;
       }
       disk.add(new ObjectDisk.Held(object, bytes, false));

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.deskfarm.format.wire.SealedTag;
 import org.deskfarm.format.wire.TagBatch;
 import org.deskfarm.format.wire.TagEvent;
@@ -26,6 +27,10 @@ public final class ModelTags {
 
   public boolean containsKey(long object) {
     return digests.containsKey(object);
+  }
+
+  public LongStream objects() {
+    return digests.keySet().longStream();
   }
 
   public boolean isEmpty() {

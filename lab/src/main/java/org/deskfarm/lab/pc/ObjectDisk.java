@@ -47,6 +47,9 @@ public final class ObjectDisk {
   /** It fails to read or write any tag. */
   public boolean failsTags;
 
+  /** Every write of an object fails, though it reports room. */
+  public boolean refusesObjects;
+
   public long quarantinedInEpoch;
   public long capacity;
 

@@ -74,7 +74,7 @@ public final class JobLeader implements SessionManager.Listener {
     retries = new Retries(jobs, principals, context, this::follow);
     chains = new Chains(jobs, admission, principals, retries, context, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
-    queries = new JobQueries(jobs, this::status, store::asReported);
+    queries = new JobQueries(jobs, this::status);
   }
 
   public void handle(JobRequest request, Call call) {

@@ -3,7 +3,6 @@ package org.deskfarm.core.jobs.leader;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.state.JobHistory;
@@ -24,15 +23,9 @@ final class JobQueries {
   private final JobTable jobs;
   private final JobStorage storage;
   private final Function<JobHistory, JobStatus> current;
-  private final UnaryOperator<JobStatus> reported;
 
-  /**
-   * {@code current} adds what the leader sees of a job to what the log says. A list can't wait for
-   * an output's tags, as one job's status does, so it goes by {@code reported}.
-   */
-  JobQueries(
-      JobTable jobs, Function<JobHistory, JobStatus> current, UnaryOperator<JobStatus> reported) {
-    this.reported = reported;
+  /** {@code current} adds what the leader sees of a job to what the log says. */
+  JobQueries(JobTable jobs, Function<JobHistory, JobStatus> current) {
     this.jobs = jobs;
     this.current = current;
     storage = jobs.storage();
@@ -66,7 +59,7 @@ final class JobQueries {
       JobHistory job = found.next();
       JobStatus status = filter.getWithRecipes() ? withRecipe(job, caller) : current.apply(job);
       bytes += status.getSerializedSize();
-      page.addJobs(reported.apply(status)).setNext(found.hasNext() ? job.id() : 0);
+      page.addJobs(status).setNext(found.hasNext() ? job.id() : 0);
     }
     return page;
   }
@@ -78,7 +71,7 @@ final class JobQueries {
         && (filter.getToken().isEmpty()
             || (job.belongsTo(caller) && filter.getToken().equals(job.token())))
         && (filter.getStatesCount() == 0
-            || filter.getStatesList().contains(JobStates.word(reported.apply(job.status()))))
+            || filter.getStatesList().contains(JobStates.word(job.status())))
         && job.view().getSubmittedMillis() >= filter.getSubmittedSinceMillis();
   }
 

@@ -1,19 +1,32 @@
 package org.deskfarm.core.jobs.schedule;
 
+import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.LongStream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.shuffle.LostOutputs;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.NamedFile;
+import org.jspecify.annotations.Nullable;
 
-/** Takes a job from its last winner to the record that publishes its output. */
+/**
+ * Takes a job from its last winner to the record that publishes its output. Each part had its three
+ * copies when it won, so all that is left is one round of tags, which no departure sets back.
+ */
 final class JobCommit {
+  private static final long STALL_MILLIS = 3_000;
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final LostOutputs losses;
   private final BiConsumer<JobRecord.Builder, Runnable> log;
+  private Confirmations.@Nullable Wait tags;
+
+  /** A digest of the objects that {@link #tags} is for. */
+  private long taggedObjects;
+
   private boolean logging;
 
   JobCommit(
@@ -29,18 +42,50 @@ final class JobCommit {
 
   /** The log counts the copies of absent PCs too, so only the leader knows what can be read. */
   void advance() {
-    if (job.winners.complete()
-        && losses.partsInReach(context.now())
-        && !logging
-        && job.history.state() == JobState.RUNNING
-        && job.ready()
-        && context.store.readyToCommit(job.id(), job.outputObjects())) {
-      logging = true;
-      log.accept(JobRecord.newBuilder().setCommit(true), () -> logging = false);
+    if (!job.winners.complete()
+        || !losses.partsInReach(context.now())
+        || logging
+        || !job.ready()
+        || job.history.state() != JobState.RUNNING) {
+      return;
+    } else if (tags == null && job.flaw() != null) {
+      append(JobRecord.newBuilder().setStop(job.flaw()));
+    } else if (tags == null || (tags.isOver() && taggedObjects != job.digestOfObjects())) {
+      close();
+      taggedObjects = job.digestOfObjects();
+      List<NamedFile> files = job.outputFiles();
+      tags =
+          context
+              .store
+              .confirmations()
+              .prepare(preparation -> job.draft(files, preparation), _ -> advance());
+    } else if (tags.isOver() && job.outputObjects().allMatch(this::hasHolderThatAnswers)) {
+      append(
+          JobRecord.newBuilder()
+              .setCommit(tags.preparation().toBuilder().setObjects(taggedObjects)));
     }
   }
 
+  /** For people. Empty unless the job is waiting for tags in vain. */
+  String obstacle() {
+    return tags == null || tags.isOver() || tags.idleMillis() < STALL_MILLIS
+        ? ""
+        : "its output is written, but " + context.store.confirmations().obstacle();
+  }
+
   void close() {
-    context.store.readyToCommit(job.id(), LongStream.empty());
+    if (tags != null) {
+      tags.close();
+    }
+  }
+
+  private boolean hasHolderThatAnswers(long object) {
+    return context.store.presentHolders(object).stream()
+        .anyMatch(holder -> !holder.quiet(context.now()));
+  }
+
+  private void append(JobRecord.Builder record) {
+    logging = true;
+    log.accept(record, () -> logging = false);
   }
 }

@@ -59,6 +59,7 @@ public final class JobExecution implements Winners.Listener {
   final LoggedJob job;
   final Planner planner;
   final LostOutputs losses;
+  final JobCommit commit;
   final JobStallDetector stallDetector;
 
   private final SchedulerContext context;
@@ -67,7 +68,7 @@ public final class JobExecution implements Winners.Listener {
   private final MapDisagreements disputes;
   private final BaseReach base;
   private final AttemptLease lease;
-  private final JobCommit commit;
+
   private final AttemptOrders orders;
   private final StalledFetchDetector stalledFetches;
   private final List<MapOutputFeed> feeds = new ArrayList<>();

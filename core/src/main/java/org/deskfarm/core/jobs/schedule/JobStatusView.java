@@ -66,8 +66,8 @@ public final class JobStatusView {
       return "finished work is on PCs that are away, and is done again if none is back soon: "
           + String.join(", ", holders.stream().limit(NAMED).toList());
     }
-    if (run.job.winners.complete() && !context.store.obstacleToCommit(run.job.id()).isEmpty()) {
-      return context.store.obstacleToCommit(run.job.id());
+    if (!run.commit.obstacle().isEmpty()) {
+      return run.commit.obstacle();
     }
     String refusal = context.store.writeRefusal();
     long since = context.now() - STORING_MILLIS;

@@ -165,6 +165,14 @@ public final class JobHistory {
     status.setRetryUntilMillis(until);
   }
 
+  /** Under 0.3.0 a job could lose a part between its commit and its tags. */
+  void failedAfterCommit() {
+    status
+        .setState(JobState.FAILED)
+        .setFailure("every copy of a part of its output was lost as it was being committed");
+    abandoned("remove " + status.getOutput() + ", which lacks that part");
+  }
+
   void abandoned(String why) {
     status.clearRetryUntilMillis().setNotRetryable(why);
   }

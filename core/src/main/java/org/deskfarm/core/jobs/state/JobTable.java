@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs.state;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
@@ -49,6 +50,10 @@ public final class JobTable {
     this.storage = storage;
     lastJob = image.getLastJob();
     image.getJobsList().forEach(this::enter);
+    storage.failedAfterCommit().stream()
+        .map(histories::get)
+        .filter(Objects::nonNull)
+        .forEach(JobHistory::failedAfterCommit);
   }
 
   public void save(CoordinatorImage.Builder image) {
@@ -221,10 +226,8 @@ public final class JobTable {
       case STOP -> job.end(JobState.FAILED, record.getStop(), time);
       case COMMIT, SUBMIT, RESTART_UNDER, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
     }
-    if (job.history.state() == JobState.RUNNING
-        && job.ready()
-        && (record.hasCommit() || !job.awaitsCommitOrder())) {
-      job.commit(time);
+    if (job.history.state() == JobState.RUNNING && record.hasCommit() && job.ready()) {
+      job.commit(record.getCommit(), time);
     }
     if (job.history.state() != JobState.RUNNING) {
       running.remove(job.id());

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.TaskMemory;
+import org.deskfarm.core.store.state.Draft;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.InputAgreement;
@@ -28,6 +29,7 @@ import org.deskfarm.format.wire.LeaseRenewal;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.PathVersion;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.PurityVerdict;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Refusal.Reason;
@@ -281,34 +283,30 @@ public final class LoggedJob {
     return winners.complete() && !kept.unchecked() && winners.parts().stream().allMatch(this::safe);
   }
 
-  /** Only the leader knows whether the parts' holders are present. */
-  boolean awaitsCommitOrder() {
-    return !winners.parts().isEmpty();
-  }
-
   public LongStream outputObjects() {
     return winners.parts().stream()
         .flatMap(part -> Tasks.objects(part.getOutput()).stream())
         .mapToLong(Long::longValue);
   }
 
+  public long digestOfObjects() {
+    return outputObjects().reduce(0, (sum, id) -> ObjectIds.hash(sum) + id);
+  }
+
   private boolean safe(Winner part) {
     return Tasks.objects(part.getOutput()).stream().allMatch(id -> storage.copies(id) >= COPIES);
   }
 
-  /** Publishes the whole output in this one step. */
-  void commit(long time) {
+  /** Why a job that is {@link #ready} must fail instead of committing; null if it need not. */
+  public @Nullable String flaw() {
     if (!winners.audit() || !kept.audit()) {
-      end(JobState.FAILED, "the winning tasks don't account for each record exactly once", time);
-      return;
+      return "the winning tasks don't account for each record exactly once";
     }
-    String disagreement =
-        agreement.conclude(
-            IntStream.range(0, splits.files().count()).mapToObj(splits.files()::path).iterator());
-    if (disagreement != null) {
-      end(JobState.FAILED, disagreement, time);
-      return;
-    }
+    return agreement.conclude(
+        IntStream.range(0, splits.files().count()).mapToObj(splits.files()::path).iterator());
+  }
+
+  public List<NamedFile> outputFiles() {
     TextOptions reading =
         Misfits.reading(
             spec.getOutputColumnsList(), winners.parts().stream().map(Winner::getOutput).toList());
@@ -318,7 +316,26 @@ public final class LoggedJob {
       files.add(file(name, part, reading));
     }
     files.add(file("_SUCCESS", List.of(), reading));
-    storage.publish(spec.getOutput(), history.user(), files);
+    return files;
+  }
+
+  public Draft draft(List<NamedFile> files, Preparation preparation) {
+    return storage.draft(spec.getOutput(), history.user(), files, preparation);
+  }
+
+  /**
+   * Publishes the whole output in this one step, unless other parts have won since it was tagged.
+   */
+  void commit(Preparation preparation, long time) {
+    if (preparation.getNumber() != 0 && preparation.getObjects() != digestOfObjects()) {
+      return;
+    }
+    String flaw = flaw();
+    if (flaw != null) {
+      end(JobState.FAILED, flaw, time);
+      return;
+    }
+    storage.publish(spec.getOutput(), history.user(), outputFiles(), preparation);
     history.published(JobDigests.output(winners.parts()), splits.count());
     kept.publish();
     end(JobState.COMMITTED, "", time);

@@ -74,7 +74,6 @@ public final class Caller implements Network.Receiver {
     @Nullable Link sentOn;
     long sentInTerm;
     int copies;
-    boolean awaitsCopies;
 
     Pending(Request request, long patience, Consumer<Reply> answered, Consumer<String> expired) {
       this.request = request;
@@ -186,7 +185,7 @@ public final class Caller implements Network.Receiver {
     }
     if (reply.hasWorking()) {
       call.patience = call.patienceMillis;
-      call.awaitsCopies = true;
+
     } else if (!reply.hasRedirect()) {
       if (reply.getStamp() != 0 || call.request.getGreeting()) {
         stamps.heard(reply.getStamp());
@@ -300,10 +299,7 @@ public final class Caller implements Network.Receiver {
       if (call.patience < 0) {
         drop(call);
         call.expired.accept(
-            call.awaitsCopies
-                ? "it was committed, but isn't known to be safe: some chunks have fewer than three"
-                    + " working holders, and no other PC has taken a copy. See `deskfarm fsck`"
-                : "the coordinator did not answer within " + call.patienceMillis / 1_000 + " s");
+            "the coordinator did not answer within " + call.patienceMillis / 1_000 + " s");
       } else if (loop.now() >= call.repeatAt) {
         send(call);
       }

@@ -2,9 +2,8 @@ package org.deskfarm.core.store.leader;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.deskfarm.core.roster.Session;
-import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.wire.Locations;
 
 /** What the leader's scheduler asks of, and tells, the leader's side of the store. */
@@ -18,17 +17,8 @@ public interface ObjectLocations {
   /** Whether a holder is present, or parity can rebuild it from what is. */
   boolean readable(long object);
 
-  /**
-   * Whether three present holders of each object could keep its tag. The others are copied first,
-   * until this is asked again for the job.
-   */
-  boolean readyToCommit(long job, LongStream output);
-
-  /** For people: why {@link #readyToCommit} last said no. Empty if it didn't. */
-  String obstacleToCommit(long job);
-
-  /** A job that has committed shows as running until its output has its tags. */
-  JobStatus asReported(JobStatus job);
+  /** Through which an output gets its tags before it is committed. */
+  Confirmations confirmations();
 
   /** Recipes are made of what is on the reader's floor, as far as they can be. */
   Locations locate(List<Long> objects, String readerFloor);

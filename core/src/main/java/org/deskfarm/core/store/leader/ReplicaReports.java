@@ -64,7 +64,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
     this.recorder = recorder;
     this.members = members;
     this.moreCopiesCount = moreCopiesCount;
-    tagger = new Tagger(catalogue, sessionManager, members, recorder, this::suspect);
+    tagger = new Tagger(catalogue, sessionManager, members, recorder, placer);
     repairer =
         new Repairer(
             recorder.loop(),
@@ -73,7 +73,8 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
             locator,
             placer,
             demands,
-            tagger.shortfalls::awaitsACopyOf,
+            _ -> false,
+            tagger.relay,
             this::reconciler);
     unnamedRepairer =
         new UnnamedRepairer(recorder.loop(), catalogue, members, placer, tagger.reader, repairer);
@@ -143,6 +144,11 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
     discarded.add(new Discarded(object, holders, catalogue.objects.kind(object)));
   }
 
+  @Override
+  public void published(String path) {
+    tagger.confirmations.published(path);
+  }
+
   /** Frees garbage at once on the peers that are here. Reconciling finds all that this misses. */
   void deleteDiscarded() {
     var deletes = new LinkedHashMap<Member, LongList>();
@@ -198,10 +204,6 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
             logIfChanged(name);
           }
         });
-  }
-
-  private void suspect(long object) {
-    repairer.monitor.suspect(object);
   }
 
   private void screenAgain(Session session) {

@@ -3,13 +3,13 @@ package org.deskfarm.core.store.leader;
 import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
@@ -30,22 +30,20 @@ import org.deskfarm.core.store.repair.DecommissionCheck;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
-import org.deskfarm.core.store.tags.PendingReply;
-import org.deskfarm.core.store.tags.Shortfalls;
+import org.deskfarm.core.store.state.Put;
+import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.core.store.tags.UnnamedObjects;
 import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
-import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Reply;
-import org.deskfarm.format.wire.ReplyOrBuilder;
 import org.deskfarm.format.wire.Report;
-import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TimePassed;
@@ -74,6 +72,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private final Decisions decisions;
   private final MemoryLimit memory;
   private final Demands demands;
+  private final WaitingPuts waitingPuts;
   private long tickedAt;
   private long unloggedMillis;
   private boolean everSettled;
@@ -103,6 +102,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
             () -> loop.execute(queries::retryHeld));
     memory = new MemoryLimit(catalogue, log);
     decisions = new Decisions(catalogue, members, locator, memory);
+    waitingPuts = new WaitingPuts(catalogue.puts, confirmations());
     catalogue.holdings.watch(replicaReports);
     tickedAt = loop.now();
   }
@@ -111,7 +111,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   public void close() {
     catalogue.holdings.watch(null);
     queries.close();
-    replicaReports.tagger.confirmations.close();
+    confirmations().close();
   }
 
   /** Answers the call, now or later, or throws {@link Refused}. */
@@ -129,7 +129,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     switch (request.getKindCase()) {
       case BEGIN_PUT -> change(call, record.setBeginPut(request.getBeginPut()));
       case ADD_CHUNKS -> change(call, record.setAddChunks(request.getAddChunks()));
-      case COMMIT_PUT -> change(call, record.setCommitPut(request.getCommitPut()));
+      case COMMIT_PUT -> commit(request.getCommitPut(), call);
       case ABORT_PUT -> change(call, record.setAbortPut(request.getAbortPut()));
       case MOVE -> change(call, record.setMove(request.getMove()));
       case REMOVE -> change(call, record.setRemove(request.getRemove()));
@@ -163,9 +163,9 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     }
   }
 
-  /** Answers once the holders have the tags of any put or output that the reply tells of. */
-  public void whenTagged(Request request, ReplyOrBuilder reply, PendingReply waiter) {
-    replicaReports.tagger.confirmations.whenTagged(request, reply, waiter);
+  /** Answers once three peers have each tag of what is at this path. */
+  public void whenTagged(String path, Call call, Runnable answer) {
+    waitingPuts.confirm(path, call, answer);
   }
 
   /** To be called every 100 ms. */
@@ -176,6 +176,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     queries.retryHeld();
     replicaReports.deleteDiscarded();
     replicaReports.tagger.tick();
+    waitingPuts.tick(now);
     if (!sessionManager.settled()) {
       return;
     }
@@ -240,7 +241,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       return decommissions.ofRevoked(request.getToRevokeList());
     }
     unnamed.requireSpare(List.of(request.getRelianceOn()), COPIES);
-    return decommissions.ofDraining(request.getRelianceOn(), replicaReports.tagger.reader);
+    return decommissions.ofDraining(request.getRelianceOn());
   }
 
   /** How many peers that may hold a seat are present or away. */
@@ -286,19 +287,8 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
-  public boolean readyToCommit(long job, LongStream output) {
-    return replicaReports.tagger.readyToCommit(job, output);
-  }
-
-  @Override
-  public String obstacleToCommit(long job) {
-    Shortfalls shortfalls = replicaReports.tagger.shortfalls;
-    return shortfalls.of(job).isEmpty() ? "" : shortfalls.explain(shortfalls.of(job));
-  }
-
-  @Override
-  public JobStatus asReported(JobStatus job) {
-    return replicaReports.tagger.confirmations.asReported(job);
+  public Confirmations confirmations() {
+    return replicaReports.tagger.confirmations;
   }
 
   @Override
@@ -451,6 +441,21 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private double absence(Session session) {
     PeerRecord peer = catalogue.peers.named(session.name());
     return peer == null ? 0 : peer.absence(catalogue.clock.elapsed);
+  }
+
+  private void commit(CommitPut commit, Call call) {
+    Put put = catalogue.puts.find(commit.getLease());
+    var record = StoreRecord.newBuilder().setCommitPut(commit);
+    if (put == null || put.request.getCode() || commit.getPart()) {
+      change(call, record);
+    } else if (!decisions.decide(record).hasRefusal()) {
+      waitingPuts.commit(commit, call, prepared -> change(call, prepared));
+    } else if (record.getRefusal().getReason() == UNAVAILABLE && !sessionManager.settled()) {
+      // Its holders may still be on their way to a leader that is new.
+      waitingPuts.putOff(call, () -> commit(commit, call));
+    } else {
+      change(call, record);
+    }
   }
 
   private void change(Call call, StoreRecord.Builder record) {

@@ -56,10 +56,17 @@ public final class DecommissionCheck {
   private final Members members;
   private final Locator locator;
   private final ReplicaVerifier verifier;
+  private final TagRelay relay;
   private final Map<Question, Handover> decommissions = new HashMap<>();
 
   DecommissionCheck(
-      Loop loop, Catalogue catalogue, Members members, Locator locator, ReplicaVerifier verifier) {
+      Loop loop,
+      Catalogue catalogue,
+      Members members,
+      Locator locator,
+      ReplicaVerifier verifier,
+      TagRelay relay) {
+    this.relay = relay;
     this.loop = loop;
     this.catalogue = catalogue;
     this.members = members;
@@ -75,7 +82,7 @@ public final class DecommissionCheck {
   /**
    * For a drain, which needs three sound copies of everything on peers that stay, with any tags.
    */
-  public Reliance ofDraining(String name, TagReader reader) {
+  public Reliance ofDraining(String name) {
     PeerRecord peer = catalogue.peers.named(name);
     Handover handover = handover(true, List.of(name));
     if (peer == null) {
@@ -101,19 +108,17 @@ public final class DecommissionCheck {
       wanting = withFewerCopies(COPIES, handover);
     }
     if (wanting == 0) {
-      if (handover.tags == null) {
-        handover.tags = new TagHandover(table, members, reader, peer);
-      }
-      wanting = handover.tags.left();
+      Reliance tags = tags(handover, List.of(peer), COPIES);
+      wanting = tags.getShortOfCopies() + tags.getUnread();
     }
     return Reliance.newBuilder().setShortOfCopies(wanting).build();
   }
 
   /**
-   * For a revocation, which is refused if the peers have every copy of something. Another copy of
-   * each is read first, so that the catalogue no longer lists those that have rotted. A peer that
-   * is absent may have been stolen, and is not kept waiting for that, once it is known to be
-   * absent.
+   * For a revocation, which is refused if the peers have every copy of something, or of its tag.
+   * Another copy of each is read first, so that the catalogue no longer lists those that have
+   * rotted. A peer that is absent may have been stolen, and is not kept waiting for that, once it
+   * is known to be absent.
    */
   public Reliance ofRevoked(List<String> names) {
     List<PeerRecord> leaving =
@@ -139,7 +144,17 @@ public final class DecommissionCheck {
     if (leaving.stream().anyMatch(this::mayHaveUnlisted)) {
       only += withFewerCopies(1, handover);
     }
-    return Reliance.newBuilder().setUnread(unread).setShortOfCopies(only).build();
+    List<PeerRecord> present = leaving.stream().filter(members::counts).toList();
+    return unread + only == 0 && !present.isEmpty()
+        ? tags(handover, present, 1)
+        : Reliance.newBuilder().setUnread(unread).setShortOfCopies(only).build();
+  }
+
+  private Reliance tags(Handover handover, List<PeerRecord> leaving, int copies) {
+    if (handover.tags == null) {
+      handover.tags = new TagHandover(table, members, relay, leaving, copies);
+    }
+    return handover.tags.ask();
   }
 
   /** Their disks may be gone, so they are no reason to shut out a copy that can be read. */

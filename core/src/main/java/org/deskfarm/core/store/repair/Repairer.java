@@ -103,6 +103,7 @@ public final class Repairer {
       Placer placer,
       Demands demands,
       LongPredicate awaited,
+      TagRelay tags,
       Function<Member, Reconciler> reconcilers) {
     this.demands = demands;
     this.loop = loop;
@@ -120,10 +121,10 @@ public final class Repairer {
     seals = new SealChecks(catalogue, locator);
     verifier = new ReplicaVerifier(loop, table, members, seals::orderOnceFound);
     audit = new CopyAudit(loop, table, members, verifier);
-    trimmer = new Trimmer(catalogue, verifier, reconcilers);
+    trimmer = new Trimmer(loop, catalogue, tags, verifier, reconcilers);
     var groupChecks = new GroupChecks(table, verifier);
     regrouper = new Regrouper(catalogue, groupChecks);
-    decommissions = new DecommissionCheck(loop, catalogue, members, locator, verifier);
+    decommissions = new DecommissionCheck(loop, catalogue, members, locator, verifier, tags);
     evictor =
         new Evictor(table, members, placer.headroom, underway, trimmer, groupChecks, reconcilers);
     shuffledAt = loop.now();

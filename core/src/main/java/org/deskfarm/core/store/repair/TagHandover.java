@@ -1,98 +1,88 @@
 package org.deskfarm.core.store.repair;
 
-import static org.deskfarm.format.Replication.COPIES;
-
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
-import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
-import org.deskfarm.format.wire.TagPage;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Reliance;
 
-/**
- * Finds whether the copies that stand in for a draining peer's have their tags, which {@code
- * TagSweep} brings only after the copies. An object is taken to need one if any holder has one.
- */
+/** Has other peers take over the tags of some that are to go, before they may. */
 final class TagHandover {
   private final ObjectTable table;
   private final Members members;
-  private final TagReader reader;
-  private final PeerRecord leaving;
+  private final TagRelay relay;
+  private final List<PeerRecord> leaving;
+  private final int copies;
   private final LongSet handedOver = new LongOpenHashSet();
+  private boolean busy;
+  private boolean anyRoundOver;
+  private int lacking;
 
-  /** For each object of this round that has a tag: on how many holders that stay. */
-  private final Long2IntOpenHashMap tagged = new Long2IntOpenHashMap();
-
-  private LongList asked = LongList.of();
-  private int unanswered;
-
-  TagHandover(ObjectTable table, Members members, TagReader reader, PeerRecord leaving) {
-    this.leaving = leaving;
+  TagHandover(
+      ObjectTable table, Members members, TagRelay relay, List<PeerRecord> leaving, int copies) {
     this.table = table;
     this.members = members;
-    this.reader = reader;
+    this.relay = relay;
+    this.leaving = leaving;
+    this.copies = copies;
   }
 
-  /** How many of its objects are not yet known to be handed over. It has their holders asked. */
-  long left() {
-    long[] objects = table.objectsOf(leaving);
-    if (unanswered == 0) {
-      asked
-          .longStream()
-          .filter(id -> tagged.getOrDefault(id, COPIES) >= COPIES)
-          .forEach(handedOver::add);
-      tagged.clear();
-      asked = LongArrayList.toList(Arrays.stream(objects).filter(this::isAwaited));
-      Map<Member, LongList> byHolder = new LinkedHashMap<>();
-      for (long id : asked) {
-        for (Member holder : members.reconciled(table.holders(id))) {
-          if (holder.session.disk().hasTagsDigest()) {
-            byHolder.computeIfAbsent(holder, _ -> new LongArrayList()).add(id);
-          }
-        }
-      }
-      byHolder.forEach(this::ask);
+  /** How many tags were on too few others in the last round, or have yet to be tried. */
+  Reliance ask() {
+    long awaited = leaving.stream().flatMapToLong(this::objectsOf).filter(this::isAwaited).count();
+    if (!busy && (!anyRoundOver || awaited + lacking > 0)) {
+      busy = true;
+      list(
+          new ArrayDeque<>(members.reconciled(leaving)),
+          LongOpenHashSet.toSet(leaving.stream().flatMapToLong(this::objectsOf)));
     }
-    return unanswered == 0 ? 0 : Arrays.stream(objects).filter(this::isAwaited).count();
+    return Reliance.newBuilder()
+        .setShortOfCopies(lacking)
+        .setUnread(busy && lacking == 0 ? Math.max(1, awaited) : 0)
+        .build();
   }
 
-  private boolean isAwaited(long id) {
-    return (table.kind(id) == ObjectPurpose.PUT || table.kind(id) == ObjectPurpose.OUTPUT)
-        && table.holds(id) > 0
-        && !handedOver.contains(id);
-  }
-
-  private void ask(Member holder, LongList objects) {
-    unanswered++;
-    reader.read(
-        holder,
-        objects,
-        page -> heard(holder, objects, page),
-        () -> {
-          // It may have had the only tags, so these are asked about again.
-          objects.forEach(id -> tagged.addTo(id, 0));
-          unanswered--;
+  /** A peer may also have tags of objects that it doesn't hold, and tags that have no object. */
+  private void list(Deque<Member> unlisted, LongSet objects) {
+    Member next = unlisted.poll();
+    if (next != null) {
+      relay.list(
+          next,
+          tagged -> {
+            objects.addAll(tagged);
+            list(unlisted, objects);
+          });
+      return;
+    }
+    var awaited = LongArrayList.toList(objects.longStream().filter(this::isAwaited).sorted());
+    relay.toAnyone(
+        awaited,
+        members.reconciled(leaving),
+        copies,
+        left -> {
+          awaited.removeAll(left);
+          handedOver.addAll(awaited);
+          lacking = left.size();
+          anyRoundOver = true;
+          busy = false;
         });
   }
 
-  private void heard(Member holder, LongList objects, TagPage page) {
-    boolean stays = holder.peer.stays() && !holder.peer.equals(leaving);
-    // A page may have tags of later objects too, which the next one has again.
-    var covered = new LongOpenHashSet(page.getObjectsList());
-    TagReader.tagsIn(page)
-        .filter(tag -> covered.remove(tag.getObject()))
-        .forEach(tag -> tagged.addTo(tag.getObject(), stays ? 1 : 0));
-    if (page.getObjectsCount() < objects.size()) {
-      ask(holder, objects.subList(page.getObjectsCount(), objects.size()));
-    }
-    unanswered--;
+  private LongStream objectsOf(PeerRecord peer) {
+    return Arrays.stream(table.objectsOf(peer));
+  }
+
+  private boolean isAwaited(long id) {
+    boolean ofAFile = table.contains(id) && table.holds(id) > 0 && table.kind(id).isTagged();
+    return (ofAFile || ObjectIds.isObjectless(id)) && !handedOver.contains(id);
   }
 }

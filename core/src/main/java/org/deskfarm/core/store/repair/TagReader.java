@@ -14,6 +14,8 @@ import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.ObjectList;
 import org.deskfarm.format.wire.SealedTag;
 import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.TagBatch;
+import org.deskfarm.format.wire.TagList;
 import org.deskfarm.format.wire.TagOrder;
 import org.deskfarm.format.wire.TagPage;
 
@@ -27,9 +29,12 @@ public final class TagReader {
   private record Question(
       Member holder, LongList objects, long askedAt, Consumer<TagPage> answered, Runnable failed) {}
 
+  private record Listing(Member peer, long askedAt, Consumer<LongList> answered, Runnable failed) {}
+
   private final Catalogue catalogue;
   private final Recorder recorder;
   private final List<Question> questions = new ArrayList<>();
+  private final List<Listing> listings = new ArrayList<>();
 
   public TagReader(Catalogue catalogue, Recorder recorder) {
     this.catalogue = catalogue;
@@ -42,6 +47,12 @@ public final class TagReader {
     questions.add(new Question(holder, asked, recorder.loop().now(), answered, failed));
     var read = ObjectList.newBuilder().addAllObjects(asked);
     holder.order(TagOrder.newBuilder().setRead(read));
+  }
+
+  /** Asks of what objects a peer has tags, whether or not it holds them. */
+  public void list(Member peer, Consumer<LongList> answered, Runnable failed) {
+    listings.add(new Listing(peer, recorder.loop().now(), answered, failed));
+    peer.order(TagOrder.newBuilder().setList(true));
   }
 
   /**
@@ -90,14 +101,36 @@ public final class TagReader {
             });
   }
 
+  public void heard(Member peer, TagList list) {
+    List<Listing> answered = listings.stream().filter(asked -> asked.peer.equals(peer)).toList();
+    listings.removeAll(answered);
+    answered.forEach(asked -> asked.answered.accept(new LongArrayList(list.getObjectsList())));
+  }
+
   public void tick() {
-    while (!questions.isEmpty()
-        && recorder.loop().now() - questions.getFirst().askedAt > STUCK_MILLIS) {
+    while (!listings.isEmpty() && isOverdue(listings.getFirst().askedAt)) {
+      listings.removeFirst().failed.run();
+    }
+    while (!questions.isEmpty() && isOverdue(questions.getFirst().askedAt)) {
       questions.removeFirst().failed.run();
     }
   }
 
-  static Stream<SealedTag> tagsIn(TagPage page) {
+  private boolean isOverdue(long askedAt) {
+    return recorder.loop().now() - askedAt > STUCK_MILLIS;
+  }
+
+  /** Each tag in a batch of its own. */
+  public static Stream<TagBatch> oneByOne(TagPage page) {
+    return page.getBatchesList().stream()
+        .flatMap(
+            batch -> {
+              TagBatch head = batch.toBuilder().clearTags().build();
+              return batch.getTagsList().stream().map(tag -> head.toBuilder().addTags(tag).build());
+            });
+  }
+
+  public static Stream<SealedTag> tagsIn(TagPage page) {
     return page.getBatchesList().stream().flatMap(batch -> batch.getTagsList().stream());
   }
 

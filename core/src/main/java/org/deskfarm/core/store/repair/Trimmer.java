@@ -3,20 +3,35 @@ package org.deskfarm.core.store.repair;
 import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.PeerRecord;
 
-/** Gives up a copy, once other holders have read theirs through and found them sound. */
+/**
+ * Gives up a copy, once other holders have read theirs through and found them sound, and have its
+ * tag.
+ */
 public final class Trimmer {
+  private final Loop loop;
   private final Catalogue catalogue;
+  private final TagRelay relay;
   private final ReplicaVerifier verifier;
   private final Function<Member, Reconciler> reconcilers;
 
-  Trimmer(Catalogue catalogue, ReplicaVerifier verifier, Function<Member, Reconciler> reconcilers) {
+  Trimmer(
+      Loop loop,
+      Catalogue catalogue,
+      TagRelay relay,
+      ReplicaVerifier verifier,
+      Function<Member, Reconciler> reconcilers) {
+    this.loop = loop;
     this.catalogue = catalogue;
+    this.relay = relay;
     this.verifier = verifier;
     this.reconcilers = reconcilers;
   }
@@ -31,14 +46,27 @@ public final class Trimmer {
    * not to be.
    */
   void trim(Member holder, long id, List<PeerRecord> keepers, Runnable done) {
-    verifier.read(
-        id,
-        verifier.among(keepers, COPIES),
-        sound -> {
-          if (sound && holder.reconciled && reconcilers.apply(holder).canTrim()) {
+    List<Member> readers = verifier.among(keepers, COPIES);
+    Consumer<LongSet> relayed =
+        untagged -> {
+          if (!untagged.isEmpty()) {
+            loop.after(TagReader.STUCK_MILLIS, done);
+          } else if (holder.reconciled && reconcilers.apply(holder).canTrim()) {
             reconcilers.apply(holder).trim(id, keepers, done);
           } else {
             done.run();
+          }
+        };
+    verifier.read(
+        id,
+        readers,
+        sound -> {
+          if (!sound) {
+            done.run();
+          } else if (catalogue.objects.contains(id) && catalogue.objects.kind(id).isTagged()) {
+            relay.toHolders(LongList.of(id), List.of(holder), readers.size(), relayed);
+          } else {
+            relayed.accept(LongSet.of());
           }
         });
   }

@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.ClockFact;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Reservation;
@@ -169,12 +170,7 @@ public final class Catalogue implements JobStorage {
     switch (record.getKindCase()) {
       case BEGIN_PUT -> reply.getStoreBuilder().setPutBegun(puts.begin(record.getBeginPut(), user));
       case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
-      case COMMIT_PUT -> {
-        long number = puts.commit(record.getCommitPut(), user);
-        if (number != 0) {
-          reply.getStoreBuilder().setCommitted(number);
-        }
-      }
+      case COMMIT_PUT -> puts.commit(record.getCommitPut(), user, record.getPreparation());
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
       case MOVE -> names.move(record.getMove(), user);
       case REMOVE -> names.remove(record.getRemove(), user);
@@ -187,8 +183,12 @@ public final class Catalogue implements JobStorage {
         trash.release();
       }
       case ERA -> beginEra(record.getEra());
-      case TAGGED -> holdings.untagged.remove(record.getTagged());
-      case LOST_UNTAGGED -> holdings.untagged.lose(record.getLostUntagged());
+      case PREPARE ->
+          reply
+              .getStoreBuilder()
+              .getPreparedBuilder()
+              .setNumber(holdings.eras.count())
+              .setMillis(clock.date);
       case DOUBTED -> {
         record.getDoubted().getObjectsList().forEach(leases::doubt);
         trash.hold();
@@ -349,8 +349,18 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public void publish(String path, String owner, List<NamedFile> files) {
-    outputs.publish(path, owner, files);
+  public void publish(String path, String owner, List<NamedFile> files, Preparation preparation) {
+    outputs.publish(path, owner, files, preparation);
+  }
+
+  @Override
+  public Draft draft(String path, String owner, List<NamedFile> files, Preparation preparation) {
+    return outputs.draft(path, owner, files, preparation);
+  }
+
+  @Override
+  public List<Long> failedAfterCommit() {
+    return holdings.failedAfterCommit;
   }
 
   private void beginEra(long mark) {

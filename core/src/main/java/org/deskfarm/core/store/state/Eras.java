@@ -33,13 +33,15 @@ public final class Eras {
     return !begun.isEmpty();
   }
 
-  /** Numbers a commit of these files, and returns the number: 0 before the first era. */
-  long countCommit(Stream<Inode> files) {
-    if (!begun.isEmpty()) {
-      commits++;
-      files.forEach(file -> file.birth = commits);
-    }
-    return commits;
+  /** Numbers a commit of these files, unless no era has begun. */
+  void countCommit(Stream<Inode> files) {
+    long number = count();
+    files.forEach(file -> file.birth = number);
+  }
+
+  /** A preparation counts too, so that its tags can be told from a lost history's. */
+  long count() {
+    return begun.isEmpty() ? 0 : ++commits;
   }
 
   /**

@@ -44,6 +44,9 @@ public final class Inode {
    */
   public long birth;
 
+  /** Of a file, the number under which it was tagged before its commit; otherwise 0. */
+  public long preparation;
+
   /** How many jobs have pinned this file. */
   int readers;
 
@@ -133,6 +136,15 @@ public final class Inode {
   /** For a node that is in no folder and not in the trash. */
   Inode named(@Nullable Naming naming) {
     this.naming = naming;
+    return this;
+  }
+
+  /** For a node that has no name yet. Its tags will stay those of one commit when it gets one. */
+  Inode preparedAs(long number) {
+    files().forEach(file -> file.preparation = number);
+    if (isFolder() && number != 0) {
+      birth = ObjectIds.hash(ObjectIds.hash(number) + createdMillis);
+    }
     return this;
   }
 
@@ -314,7 +326,8 @@ public final class Inode {
   void saveNameless(String name, Snapshot.Writer out) {
     out.add(
         StoreFact.newBuilder()
-            .setNameless(fact(name, out).clearOwner().clearCreatedMillis().clearBirth()));
+            .setNameless(
+                fact(name, out).clearOwner().clearCreatedMillis().clearBirth().clearPreparation()));
   }
 
   private NodeFact.Builder fact(String name, Snapshot.Writer out) {
@@ -330,7 +343,7 @@ public final class Inode {
     if (origin != null) {
       fact.setJob(origin.job).setAltered(origin.altered);
     }
-    return fact.setBirth(birth).setChildren(children.size());
+    return fact.setBirth(birth).setPreparation(preparation).setChildren(children.size());
   }
 
   static Inode load(Snapshot.Reader in) {
@@ -344,6 +357,7 @@ public final class Inode {
             fact.getCreatedMillis(),
             fact.hasManifest() ? PackedManifest.parse(fact.getManifest(), in.columns(fact)) : null);
     node.countColumns(fact.hasColumns()).birth = fact.getBirth();
+    node.preparation = fact.getPreparation();
     node.naming = fact.hasNaming() ? fact.getNaming() : null;
     node.origin = fact.getJob() == 0 ? null : new Origin(fact.getJob(), fact.getAltered());
     if (fact.hasKeptState()) {

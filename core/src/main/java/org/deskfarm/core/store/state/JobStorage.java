@@ -8,6 +8,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoredObject;
@@ -115,5 +116,13 @@ public interface JobStorage {
    * Turns a reservation into a folder of these files, whose paths are relative to it. What was
    * there goes to the trash. The files take their own holds on their objects. Never refused.
    */
-  void publish(String path, String owner, List<NamedFile> files);
+  void publish(String path, String owner, List<NamedFile> files, Preparation preparation);
+
+  /** For the leader: what {@link #publish} would name. Changes nothing. */
+  Draft draft(String path, String owner, List<NamedFile> files, Preparation preparation);
+
+  /**
+   * The jobs that a snapshot of 0.3.0 has as committed, though clients were told that they failed.
+   */
+  List<Long> failedAfterCommit();
 }

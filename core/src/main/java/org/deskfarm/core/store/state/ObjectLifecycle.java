@@ -3,6 +3,7 @@ package org.deskfarm.core.store.state;
 import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -13,8 +14,10 @@ import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.TrimCopy;
+import org.deskfarm.format.wire.UntaggedCommit;
 import org.jspecify.annotations.Nullable;
 
 /** The lives of objects: how they enter, gain and lose copies, and become garbage. */
@@ -26,6 +29,9 @@ public final class ObjectLifecycle {
 
     /** The object has left the catalogue. */
     void discarded(long object, List<PeerRecord> holders);
+
+    /** A commit that was prepared has been made. */
+    void published(String path);
   }
 
   private final ObjectTable table;
@@ -34,7 +40,10 @@ public final class ObjectLifecycle {
   public final ParityGroups groups;
   public final DeferredWork deferred;
   public final Eras eras = new Eras();
-  public final UntaggedCommits untagged = new UntaggedCommits();
+
+  /** From a snapshot of 0.3.0: jobs that lost a part between their commit and their tags. */
+  final List<Long> failedAfterCommit = new ArrayList<>();
+
   private long repairBytes;
   private @Nullable Watcher watcher;
 
@@ -71,6 +80,14 @@ public final class ObjectLifecycle {
   void protect(LongList chunks, ObjectPurpose kind) {
     chunks.forEach(leases::adopt);
     deferred.protect(chunks, kind);
+  }
+
+  /** Numbers a put or an output that has just been given this name. */
+  void published(String path, Inode node, Preparation preparation) {
+    eras.countCommit(node.files());
+    if (watcher != null && preparation.getNumber() != 0) {
+      watcher.published(path);
+    }
   }
 
   /**
@@ -220,7 +237,6 @@ public final class ObjectLifecycle {
     deferred.save(out);
     out.add(StoreFact.newBuilder().setRepairBytes(repairBytes));
     eras.save(out);
-    untagged.save(out);
   }
 
   void load(Snapshot.Reader in) {
@@ -229,7 +245,13 @@ public final class ObjectLifecycle {
     deferred.load(in);
     repairBytes = in.next().getRepairBytes();
     eras.load(in);
-    untagged.load(in);
+    while (in.at(StoreFact.KindCase.UNTAGGED)) {
+      // Any other simply gets its tags from the next sweep.
+      UntaggedCommit commit = in.next().getUntagged();
+      if (commit.getLost()) {
+        failedAfterCommit.add(commit.getJob());
+      }
+    }
   }
 
   private boolean hasCopy(long id) {

@@ -22,4 +22,9 @@ public enum ObjectPurpose {
   byte code() {
     return (byte) ordinal();
   }
+
+  /** Whether its holders keep tags, unless it is kept state or its file is gone. */
+  public boolean isTagged() {
+    return this == PUT || this == OUTPUT;
+  }
 }

@@ -10,6 +10,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.Reservation;
 import org.jspecify.annotations.Nullable;
 
@@ -57,24 +58,30 @@ final class Outputs {
     names.reservations.add(planned);
   }
 
-  void publish(String path, String submitter, List<NamedFile> files) {
-    Reservation reservation = names.reservations.remove(path);
+  Draft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
+    Reservation reservation = names.reservations.at(path);
     // Release 0.1.0 noted only the path.
     boolean legacy = reservation.getJob() == 0;
     String owner = legacy ? submitter : reservation.getOwner();
-    Inode folder = Inode.folder(owner, clock.date);
-    var chunks = new LongArrayList();
+    long date = clock.dateOf(preparation);
+    Inode folder = Inode.folder(owner, date);
     for (NamedFile file : files) {
-      Inode node = Inode.file(owner, clock.date, file.getManifest());
-      folder.attach(Paths.names(file.getPath()), node, owner, clock.date);
-      node.packed().forEachObject(chunks::add);
+      folder.attach(
+          Paths.names(file.getPath()), Inode.file(owner, date, file.getManifest()), owner, date);
     }
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
+    return new Draft(path, folder.preparedAs(preparation.getNumber()));
+  }
+
+  void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {
+    Inode folder = draft(path, submitter, files, preparation).node();
+    names.reservations.remove(path);
+    var chunks = new LongArrayList();
+    folder.files().forEach(file -> file.packed().forEachObject(chunks::add));
     chunks.forEach(holdings::hold);
     holdings.protect(chunks, ObjectPurpose.OUTPUT);
-    long number = holdings.eras.countCommit(folder.files());
-    holdings.untagged.add(number, reservation.getJob(), path, folder);
-    names.attach(path, folder, legacy ? Inode.SHARED : owner, true);
+    names.attach(path, folder, folder.origin == null ? Inode.SHARED : folder.owner, true);
+    holdings.published(path, folder, preparation);
   }
 
   boolean holds(String path, long job) {

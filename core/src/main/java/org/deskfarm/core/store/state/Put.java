@@ -28,7 +28,7 @@ public final class Put {
   final String owner;
 
   /** With its path tidied. */
-  final BeginPut request;
+  public final BeginPut request;
 
   /** Without their copies, which the object table follows. Each has one hold. */
   public final TreeSet<PutChunk> chunks = new TreeSet<>(BY_POSITION);
@@ -68,6 +68,12 @@ public final class Put {
   /** The earlier parts of a commit, and then itself. Each is parsed only when it is needed. */
   public Stream<CommitPut> partsOf(CommitPut last) {
     return Stream.concat(parts.stream().map(Put::parse), Stream.of(last));
+  }
+
+  CommitPut whole(CommitPut last) {
+    var whole = CommitPut.newBuilder();
+    partsOf(last).forEach(part -> whole.clearReading().mergeFrom(part));
+    return whole.build();
   }
 
   private static CommitPut parse(ByteString part) {
@@ -129,12 +135,9 @@ public final class Put {
     folder.attach(Paths.names(name), node, node.owner, node.createdMillis);
   }
 
-  /** The chunks of unpacked copies that the client gave up. */
-  List<PutChunk> abandoned(CommitPut commit) {
-    return chunks.stream()
-        .filter(
-            chunk -> chunk.getUnpacked() && commit.getFiles(chunk.getFile()).getUnpackedSize() == 0)
-        .toList();
+  /** Whether it is of an unpacked copy that the client gave up. */
+  static boolean isAbandoned(PutChunk chunk, CommitPut commit) {
+    return chunk.getUnpacked() && commit.getFiles(chunk.getFile()).getUnpackedSize() == 0;
   }
 
   private Manifest.Builder manifest(int number, PutFile named, CommitPut commit) {

@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.ListArrived;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFact;
@@ -139,26 +140,25 @@ public final class Puts {
     }
   }
 
-  /** Returns the number of the commit, or 0 if it has none. */
-  long commit(CommitPut request, Identity user) {
+  /** For the leader: what this last part of a commit would name. Changes nothing. */
+  public Draft draft(CommitPut request, Identity user, Preparation preparation) {
+    Put put = awaiting(request, user);
+    return new Draft(put.path(), assemble(put, put.whole(request), user, preparation));
+  }
+
+  private Put awaiting(CommitPut request, Identity user) {
     Put put = live(request.getLease(), user);
     if (request.getEarlierParts() != put.parts.size()) {
       throw new Refused(INVALID, "the names of the put of " + put.path() + " came out of turn");
     }
-    if (request.getPart()) {
-      put.heard = clock.elapsed;
-      put.parts.add(request.toByteString());
-      return 0;
-    }
-    var whole = CommitPut.newBuilder();
-    put.partsOf(request).forEach(part -> whole.clearReading().mergeFrom(part));
-    return commit(put, whole.build(), user);
+    return put;
   }
 
-  private long commit(Put put, CommitPut request, Identity user) {
+  /** Refuses whatever the commit would. */
+  private Inode assemble(Put put, CommitPut whole, Identity user, Preparation preparation) {
     checkVacant(put.request, user);
-    String owner = names.ownerAt(put.path(), put.owner);
-    Inode node = put.assemble(request, owner, clock.date);
+    Inode node =
+        put.assemble(whole, names.ownerAt(put.path(), put.owner), clock.dateOf(preparation));
     Inode old = names.find(put.path());
     if (old != null && old.isFolder() != node.isFolder()) {
       throw new Refused(
@@ -170,9 +170,10 @@ public final class Puts {
     if (put.request.getCode() && node.isFolder()) {
       throw new Refused(INVALID, "job code must be one file");
     }
-    put.abandoned(request).forEach(chunk -> drop(put, chunk));
-    var ids = LongArrayList.toList(put.chunks.stream().mapToLong(Put::id));
-    long lacking = ids.longStream().filter(id -> table.copies(id) < COPIES).count();
+    long lacking =
+        put.chunks.stream()
+            .filter(chunk -> !Put.isAbandoned(chunk, whole) && table.copies(Put.id(chunk)) < COPIES)
+            .count();
     if (lacking > 0) {
       throw new Refused(
           UNAVAILABLE,
@@ -182,16 +183,31 @@ public final class Puts {
               + put.path()
               + " have fewer than three copies; put again with --resume");
     }
+    return node.preparedAs(preparation.getNumber());
+  }
+
+  void commit(CommitPut request, Identity user, Preparation preparation) {
+    Put put = awaiting(request, user);
+    if (request.getPart()) {
+      put.heard = clock.elapsed;
+      put.parts.add(request.toByteString());
+      return;
+    }
+    CommitPut whole = put.whole(request);
+    Inode node = assemble(put, whole, user, preparation);
+    put.chunks.stream()
+        .filter(chunk -> Put.isAbandoned(chunk, whole))
+        .toList()
+        .forEach(chunk -> drop(put, chunk));
     byLease.remove(put.lease);
     leases.close(put.lease);
-    long number = 0;
     if (put.request.getCode()) {
       code.add(put.path(), node.manifest());
     } else {
-      names.attach(put.path(), node, owner, false);
-      holdings.protect(ids, ObjectPurpose.PUT);
-      number = holdings.eras.countCommit(node.files());
-      holdings.untagged.add(number, 0, put.path(), node);
+      names.attach(put.path(), node, node.owner, false);
+      holdings.protect(
+          LongArrayList.toList(put.chunks.stream().mapToLong(Put::id)), ObjectPurpose.PUT);
+      holdings.published(put.path(), node, preparation);
     }
     for (Put rival : byLease.values()) {
       if (rival.path().equals(put.path())) {
@@ -199,7 +215,6 @@ public final class Puts {
         empty(rival);
       }
     }
-    return number;
   }
 
   public @Nullable Put find(int lease) {

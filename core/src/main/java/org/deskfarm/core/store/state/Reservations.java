@@ -24,7 +24,11 @@ final class Reservations {
 
   /** The job that has reserved just this name, or 0. */
   long jobAt(String path) {
-    return byPath.getOrDefault(path, Reservation.getDefaultInstance()).getJob();
+    return at(path).getJob();
+  }
+
+  Reservation at(String path) {
+    return byPath.getOrDefault(path, Reservation.getDefaultInstance());
   }
 
   Stream<Reservation> below(String folder) {

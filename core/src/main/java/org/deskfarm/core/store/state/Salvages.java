@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.HeldObjects;
@@ -64,10 +65,17 @@ public final class Salvages {
       }
       folders.check(found);
     }
-    if (!filesOf(salvage).flatMap(Salvages::objectsOf).allMatch(this::isUnnamed)) {
+    List<Long> objectless =
+        salvage.getFoundList().stream()
+            .flatMap(found -> found.getObjectlessList().stream())
+            .toList();
+    if (!filesOf(salvage).flatMap(Salvages::objectsOf).allMatch(this::isUnnamed)
+        || objectless.stream()
+            .anyMatch(id -> !ObjectIds.isObjectless(id) || catalogue.leases.isSettled(id))) {
       throw new Refused(
           CHANGED, "some files have been brought back or given up meanwhile; run this again");
     }
+    objectless.forEach(catalogue.leases::settle);
     var puts = new LongArrayList();
     var outputs = new LongArrayList();
     filesOf(salvage).forEach(file -> hold(file, file.getOutput() ? outputs : puts));

@@ -1,265 +1,270 @@
 package org.deskfarm.core.store.tags;
 
-import static java.util.Objects.requireNonNull;
+import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Recorder;
-import org.deskfarm.core.store.repair.TagReader;
+import org.deskfarm.core.store.placement.TagHolders;
+import org.deskfarm.core.store.repair.TagCourier;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.Draft;
 import org.deskfarm.core.store.state.Inode;
-import org.deskfarm.core.store.state.UntaggedCommits;
-import org.deskfarm.format.wire.JobReply;
-import org.deskfarm.format.wire.JobState;
-import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.Reply;
-import org.deskfarm.format.wire.ReplyOrBuilder;
-import org.deskfarm.format.wire.Request;
-import org.deskfarm.format.wire.RequestId;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.StoreRecord;
-import org.deskfarm.format.wire.UntaggedCommit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * No client is told that something is stored until three holders of each of its objects have synced
- * a tag. No length of waiting excuses that: a put goes unanswered, and a job shows as running.
+ * Nothing gets a name, and no client is told that something is stored, until three peers have
+ * synced each of its tags. Only a number is logged beforehand. A new leader simply begins again,
+ * since that takes one round trip and no particular peer.
  */
 public final class Confirmations {
-  /** A job's status must be had even while its output gets nowhere for this long. */
-  private static final long STALL_MILLIS = 3_000;
+  private static final int NAMED = 10;
 
-  /** Or a client that waits for a stalled job would ask without a pause. */
-  private static final long LEAST_HOLD_MILLIS = 1_000;
+  /** A large commit's second round of tags holds no answer up for longer. */
+  private static final long LONGEST_HOLD_MILLIS = 500;
 
-  /** A client that still waits repeats its request far more often. */
-  private static final long ABANDONED_MILLIS = 60_000;
+  /**
+   * One wait for tags. Whoever began it closes it, once its commit has been applied or given up.
+   */
+  public final class Wait {
+    private final long since = loop.now();
+    private final Consumer<Wait> then;
+    private Preparation preparation = Preparation.getDefaultInstance();
+    private @Nullable Function<Preparation, Draft> unnumbered;
+    private @Nullable TagDelivery delivery;
+    private @Nullable Refused refused;
+    private boolean over;
 
-  private static final long ENCOURAGE_MILLIS = 2_000;
-
-  /** {@code job} is the status that the answer has, if any. */
-  private record Asker(PendingReply waiter, long since, @Nullable JobStatus job) {}
-
-  /** What is at a path, for a put that found it unchanged. */
-  private record Version(String path, long version) {}
-
-  private static final class Wait {
-    final TagDelivery delivery;
-    final Map<RequestId, Asker> askers = new LinkedHashMap<>();
-    long askedAt;
-    boolean logging;
-
-    Wait(TagDelivery delivery) {
-      this.delivery = delivery;
+    private Wait(Consumer<Wait> then) {
+      this.then = then;
+      waits.add(this);
+      advanceSoon();
     }
 
-    void answer() {
-      askers.values().forEach(asker -> asker.waiter.answer().run());
+    public boolean isOver() {
+      return over;
+    }
+
+    /** For the record that commits, once the wait is over. Throws if the draft was refused. */
+    public Preparation preparation() {
+      if (refused != null) {
+        throw refused;
+      }
+      return preparation;
+    }
+
+    /** For how long it has got nowhere. */
+    public long idleMillis() {
+      return loop.now() - (delivery == null ? since : delivery.progressAt());
+    }
+
+    public void close() {
+      waits.remove(this);
+    }
+
+    private void end() {
+      over = true;
+      then.accept(this);
     }
   }
 
   private final Catalogue catalogue;
-  private final UntaggedCommits untagged;
+  private final Members members;
   private final Recorder recorder;
   private final Loop loop;
+  private final TagHolders holders;
   private final TagCourier courier;
-  private final Shortfalls shortfalls;
-  private final Map<Long, Wait> commits = new LinkedHashMap<>();
-  private final Map<Version, Wait> versions = new LinkedHashMap<>();
-  private long encouragedAt;
+  private final BooleanSupplier eraBegun;
+  private final Set<Wait> waits = new LinkedHashSet<>();
+
+  /** The rounds that follow commits, and what is to run as each ends. */
+  private final Map<Wait, List<Runnable>> announcing = new LinkedHashMap<>();
+
   private boolean advanceDue;
-  private boolean closed;
 
-  Confirmations(Catalogue catalogue, Recorder recorder, TagCourier courier, Shortfalls shortfalls) {
+  /** {@code eraBegun} says whether this leader has appended the record that begins its era. */
+  Confirmations(
+      Catalogue catalogue,
+      Members members,
+      Recorder recorder,
+      TagHolders holders,
+      TagCourier courier,
+      BooleanSupplier eraBegun) {
     this.catalogue = catalogue;
+    this.members = members;
     this.recorder = recorder;
+    this.holders = holders;
     this.courier = courier;
-    this.shortfalls = shortfalls;
-    untagged = catalogue.holdings.untagged;
+    this.eraBegun = eraBegun;
     loop = recorder.loop();
-    encouragedAt = loop.now();
   }
 
-  public void whenTagged(Request request, ReplyOrBuilder reply, PendingReply waiter) {
-    JobStatus job = reply.getJob().hasStatus() ? reply.getJob().getStatus() : null;
-    UntaggedCommit commit =
-        job == null ? untagged.numbered(reply.getStore().getCommitted()) : commitOf(job);
-    Wait wait;
-    if (job != null && commit != null && commit.getLost()) {
-      tellAsReported(waiter, job);
-      return;
-    } else if (commit != null) {
-      wait = waitFor(commit);
-    } else if (request.getStore().getOpen().getForPut()
-        && reply.getStore().hasOpened()
-        && catalogue.holdings.eras.anyBegun()) {
-      wait = waitFor(reply.getStore().getOpened().getBase());
-    } else {
-      waiter.answer().run();
-      return;
-    }
-    wait.askedAt = loop.now();
-    wait.askers.put(request.getId(), new Asker(waiter, loop.now(), job));
-    advanceSoon();
+  /** Tags what a commit would publish. {@code draft} may throw {@link Refused}. */
+  public Wait prepare(Function<Preparation, Draft> draft, Consumer<Wait> then) {
+    var wait = new Wait(then);
+    wait.unnumbered = draft;
+    return wait;
   }
 
-  /** What clients may be told of a job that the log says this of. */
-  public JobStatus asReported(JobStatus job) {
-    UntaggedCommit commit = commitOf(job);
-    if (commit == null) {
-      return job;
-    }
-    JobStatus.Builder reported = job.toBuilder().setState(JobState.RUNNING);
-    Wait wait = commits.get(commit.getNumber());
-    if (commit.getLost()) {
-      reported
-          .setState(JobState.FAILED)
-          .setFailure("every copy of a part of its output was lost as it was being committed")
-          .setNotRetryable(
-              "remove %s, which lacks that part. Any output that it replaced is in the trash"
-                  .formatted(job.getOutput()));
-    } else if (wait != null && isStalled(wait)) {
-      reported.getStallBuilder().setObstacle(shortfalls.explain(wait.delivery.lacking()));
-    }
-    return reported.build();
+  /** For files that a put found unchanged, whose tagged holders may have been replaced. */
+  public Wait confirm(String path, Consumer<Wait> then) {
+    List<Inode> files = catalogue.names.get(path).files().toList();
+    var objects = new LongOpenHashSet();
+    files.forEach(file -> file.packed().forEachObject(objects::add));
+    var wait = new Wait(then);
+    deliver(
+        wait,
+        NamedFiles.committedWith(files, catalogue.names),
+        id -> objects.contains(id) || ObjectIds.isObjectless(id),
+        COPIES);
+    return wait;
+  }
+
+  /** For people: why a wait gets nowhere. */
+  public String obstacle() {
+    List<String> unable =
+        catalogue.peers.all().stream()
+            .filter(
+                peer ->
+                    !peer.lost
+                        && members.reconciled(List.of(peer)).stream()
+                            .noneMatch(courier::isWorthWaitingFor))
+            .map(PeerRecord::name)
+            .limit(NAMED)
+            .toList();
+    return "fewer than three PCs can sync its tags"
+        + (unable.isEmpty()
+            ? ""
+            : ". These are away, or can't write: " + String.join(", ", unable));
+  }
+
+  /** Tells the holders that a prepared commit was made, sooner than a sweep would. */
+  public void published(String path) {
+    var wait =
+        new Wait(
+            over -> {
+              over.close();
+              release(over);
+            });
+    announcing.put(wait, new ArrayList<>());
+    deliver(wait, NamedFiles.at(path, catalogue.names), _ -> true, 1);
+    loop.after(LONGEST_HOLD_MILLIS, () -> release(wait));
+  }
+
+  /** Holds an answer for a moment, so that a recovery can tell its commit from one that failed. */
+  public void whenAnnounced(Runnable answer) {
+    var rounds = new AtomicInteger(announcing.size() + 1);
+    Runnable ended =
+        () -> {
+          if (rounds.decrementAndGet() == 0) {
+            answer.run();
+          }
+        };
+    announcing.values().forEach(held -> held.add(ended));
+    ended.run();
+  }
+
+  private void release(Wait announcement) {
+    Objects.requireNonNullElse(announcing.remove(announcement), List.<Runnable>of())
+        .forEach(Runnable::run);
+  }
+
+  public void close() {
+    waits.clear();
+    announcing.clear();
+  }
+
+  /** Whether a tag that has no object may be about to get a name. */
+  boolean awaitsObjectless(long id) {
+    return waits.stream()
+        .anyMatch(wait -> wait.delivery != null && wait.delivery.hasObjectless(id));
   }
 
   void tick() {
-    untagged.all().stream().filter(commit -> !commit.getLost()).toList().forEach(this::review);
-    long now = loop.now();
-    versions.values().removeIf(wait -> now - wait.askedAt > ABANDONED_MILLIS && giveUp(wait));
-    commits.values().stream().filter(this::isStalled).toList().forEach(this::tellOfStall);
+    waits.stream().map(wait -> wait.delivery).filter(Objects::nonNull).forEach(TagDelivery::tick);
     advanceSoon();
-    encourage();
   }
 
   void advanceSoon() {
-    if (!advanceDue && !(commits.isEmpty() && versions.isEmpty())) {
+    if (!advanceDue && !waits.isEmpty()) {
       advanceDue = true;
       loop.execute(this::advance);
     }
   }
 
-  public void close() {
-    closed = true;
-  }
-
-  private @Nullable UntaggedCommit commitOf(JobStatus job) {
-    return job.getState() == JobState.COMMITTED ? untagged.ofJob(job.getJob()) : null;
-  }
-
-  /** A failure is logged before it is told, or the job would commit once its output was purged. */
-  private void review(UntaggedCommit commit) {
-    Wait wait = waitFor(commit);
-    if (commit.getJob() != 0
-        && !wait.logging
-        && isStalled(wait)
-        && wait.delivery.lacksALostObject()) {
-      wait.logging = true;
-      recorder.append(
-          StoreRecord.newBuilder().setLostUntagged(commit.getNumber()),
-          () -> {
-            commits.remove(commit.getNumber());
-            wait.delivery.giveUp();
-            wait.askers
-                .values()
-                .forEach(asker -> tellAsReported(asker.waiter, requireNonNull(asker.job)));
-          });
+  private void advance() {
+    advanceDue = false;
+    for (Wait wait : List.copyOf(waits)) {
+      if (!wait.over && waits.contains(wait)) {
+        advance(wait);
+      }
     }
   }
 
-  private Wait waitFor(UntaggedCommit commit) {
-    return commits.computeIfAbsent(
-        commit.getNumber(), _ -> begin(() -> NamedFiles.of(commit, catalogue.names), null));
+  private void advance(Wait wait) {
+    if (wait.unnumbered != null && eraBegun.getAsBoolean()) {
+      number(wait, wait.unnumbered);
+    } else if (!eraBegun.getAsBoolean() && !catalogue.holdings.eras.anyBegun()) {
+      // No peer of this office has ever kept tags.
+      wait.end();
+    } else if (wait.delivery != null && wait.delivery.advance()) {
+      advanceSoon();
+    } else if (wait.delivery != null && wait.delivery.done()) {
+      wait.end();
+    }
   }
 
-  /** These files may be from before tags, or their tagged holders may have been replaced. */
-  private Wait waitFor(String path) {
-    return versions.computeIfAbsent(
-        new Version(path, catalogue.version(path)),
-        _ -> {
-          List<Inode> files = catalogue.names.get(path).files().toList();
-          var objects = new LongOpenHashSet();
-          files.forEach(file -> file.packed().forEachObject(objects::add));
-          return begin(() -> NamedFiles.committedWith(files, catalogue.names), objects);
+  private void number(Wait wait, Function<Preparation, Draft> draft) {
+    wait.unnumbered = null;
+    recorder.ask(
+        StoreRecord.newBuilder().setPrepare(true),
+        reply -> {
+          if (!waits.contains(wait)) {
+            return;
+          }
+          wait.preparation = reply.getStore().getPrepared();
+          try {
+            deliver(
+                wait,
+                NamedFiles.of(draft.apply(wait.preparation), catalogue.names),
+                _ -> true,
+                COPIES);
+            advanceSoon();
+          } catch (Refused refused) {
+            wait.refused = refused;
+            wait.end();
+          }
         });
   }
 
-  private Wait begin(Supplier<Deque<NamedFiles.Named>> files, @Nullable LongSet only) {
-    return new Wait(new TagDelivery(catalogue, loop, courier, shortfalls, files, only));
-  }
-
-  private void advance() {
-    advanceDue = false;
-    if (closed) {
-      return;
-    }
-    for (long number : List.copyOf(commits.keySet())) {
-      Wait wait = requireNonNull(commits.get(number));
-      if (!wait.logging && isOver(wait)) {
-        // Logged first, or a later leader could show as running a job that this one reported.
-        wait.logging = true;
-        recorder.append(
-            StoreRecord.newBuilder().setTagged(number),
-            () -> {
-              commits.remove(number);
-              wait.answer();
-            });
-      }
-    }
-    for (Version version : List.copyOf(versions.keySet())) {
-      if (isOver(requireNonNull(versions.get(version)))) {
-        requireNonNull(versions.remove(version)).answer();
-      }
-    }
-  }
-
-  private boolean isOver(Wait wait) {
-    if (wait.delivery.advance()) {
-      advanceSoon();
-    }
-    return wait.delivery.done();
-  }
-
-  private static boolean giveUp(Wait wait) {
-    wait.delivery.giveUp();
-    return true;
-  }
-
-  private boolean isStalled(Wait wait) {
-    return !wait.delivery.done() && loop.now() - wait.delivery.progressAt() >= STALL_MILLIS;
-  }
-
-  private void tellOfStall(Wait wait) {
-    for (var each : List.copyOf(wait.askers.entrySet())) {
-      Asker asker = each.getValue();
-      if (asker.job != null && loop.now() - asker.since >= LEAST_HOLD_MILLIS) {
-        wait.askers.remove(each.getKey());
-        tellAsReported(asker.waiter, asker.job);
-      }
-    }
-  }
-
-  private void tellAsReported(PendingReply waiter, JobStatus job) {
-    var status = JobReply.newBuilder().setStatus(asReported(job));
-    waiter.instead().accept(Reply.newBuilder().setJob(status));
-  }
-
-  /** A large commit may take longer than a client waits for a coordinator that is silent. */
-  private void encourage() {
-    long now = loop.now();
-    if (now - encouragedAt >= ENCOURAGE_MILLIS) {
-      encouragedAt = now;
-      Stream.concat(commits.values().stream(), versions.values().stream())
-          .filter(wait -> now - wait.delivery.progressAt() < TagReader.STUCK_MILLIS)
-          .flatMap(wait -> wait.askers.values().stream())
-          .forEach(asker -> asker.waiter.encourage().run());
-    }
+  private void deliver(Wait wait, Deque<NamedFiles.Named> files, LongPredicate wanted, int copies) {
+    wait.delivery =
+        new TagDelivery(
+            catalogue.holdings.eras,
+            recorder,
+            holders,
+            courier,
+            new TagWalk(catalogue, files),
+            wanted,
+            copies);
   }
 }

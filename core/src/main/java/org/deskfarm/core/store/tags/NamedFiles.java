@@ -5,13 +5,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
+import org.deskfarm.core.store.state.Draft;
 import org.deskfarm.core.store.state.Inode;
 import org.deskfarm.core.store.state.Namespace;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.RecoveredFolders;
 import org.deskfarm.core.store.state.TaggedTree;
 import org.deskfarm.format.wire.TaggedFolder;
-import org.deskfarm.format.wire.UntaggedCommit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +28,8 @@ final class NamedFiles {
     private final String name;
     private long id;
 
-    /** The commit of the first of its own files that has a chunk, or 0. For {@link TagRings}. */
-    long firstCommit;
+    /** It has yet to be made, by the commit that names it or something in it. */
+    private boolean drafted;
 
     private Folder(@Nullable Folder parent, String name, Inode node) {
       this.parent = parent;
@@ -63,6 +63,7 @@ final class NamedFiles {
     /** A put names only its top, and gives all its folders one date, which a move changes. */
     private boolean isInner() {
       return parent != null
+          && !drafted
           && node.naming() == null
           && (parent.node.createdMillis == node.createdMillis || parent.node.birth != 0);
     }
@@ -75,11 +76,31 @@ final class NamedFiles {
     this.wanted = wanted;
   }
 
-  /** What is left of a commit. All names are searched only if some of it has left its place. */
-  static Deque<Named> of(UntaggedCommit commit, Namespace names) {
-    Predicate<Inode> wanted = file -> file.birth == commit.getNumber();
-    Deque<Named> files = at(commit.getPath(), names, wanted);
-    return files.size() == commit.getFiles() ? files : all(names, wanted);
+  /** As they would be named if the commit were made now. */
+  static Deque<Named> of(Draft draft, Namespace names) {
+    Inode node = draft.node();
+    var folder = new Folder(null, "", names.get(Paths.ROOT));
+    for (String name : Paths.names(Paths.parent(draft.path()))) {
+      Inode there = folder.node.children().get(name);
+      folder =
+          new Folder(
+              folder, name, there == null ? Inode.folder(node.owner, node.createdMillis) : there);
+      folder.drafted = there == null;
+    }
+    var found = new NamedFiles(_ -> true);
+    if (node.isFolder()) {
+      var top = new Folder(folder, Paths.name(draft.path()), node);
+      top.drafted = true;
+      found.addChildren(top);
+    } else {
+      found.add(folder, Paths.name(draft.path()), node);
+    }
+    return found.files;
+  }
+
+  /** Those of a commit that has just been made. */
+  static Deque<Named> at(String path, Namespace names) {
+    return of(new Draft(path, names.get(path)), names);
   }
 
   /** What is left of these files' commits. The ring of a part would pass for the whole. */
@@ -95,19 +116,6 @@ final class NamedFiles {
     var trash = new Folder(null, "", Inode.folder(Inode.SHARED, 0));
     trash.id = TaggedTree.TRASH;
     names.trash.items().forEach(item -> found.add(trash, item.path(), item.node()));
-    return found.files;
-  }
-
-  private static Deque<Named> at(String path, Namespace names, Predicate<Inode> wanted) {
-    var found = new NamedFiles(wanted);
-    Inode node = names.find(path);
-    if (node != null) {
-      var folder = new Folder(null, "", names.get(Paths.ROOT));
-      for (String name : Paths.names(Paths.parent(path))) {
-        folder = new Folder(folder, name, folder.node.child(name));
-      }
-      found.add(folder, Paths.name(path), node);
-    }
     return found.files;
   }
 

@@ -2,159 +2,199 @@ package org.deskfarm.core.store.tags;
 
 import static org.deskfarm.format.Replication.COPIES;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Deque;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.LongPredicate;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.placement.Member;
-import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.placement.Recorder;
+import org.deskfarm.core.store.placement.TagHolders;
+import org.deskfarm.core.store.repair.TagCourier;
+import org.deskfarm.core.store.state.Eras;
+import org.deskfarm.format.wire.SealedTag;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets some files' tags onto three holders of each of their objects. The disk of a holder that left
- * before the commit shows nothing of it, so repair must first make up for that holder.
+ * Gets each tag of one walk synced on so many peers. Those are its object's holders, but any other
+ * peer stands in for one that is away, suspected or late. So it needs no particular peer and no
+ * repair, and a peer that has answered counts though it leaves.
  */
 final class TagDelivery {
   private static final int CHUNKS_PER_STEP = 2_000;
 
-  /** Each round begins with a look at all that is lacking, so a longer look is taken less often. */
-  private static final int LOOKS_PER_MILLI_OF_REST = 100;
+  /** Several syncs of a busy hard disk. It doubles each time, in case all disks are slow. */
+  private static final long FIRST_PATIENCE_MILLIS = 250;
 
-  private final Catalogue catalogue;
-  private final Loop loop;
-  private final TagCourier courier;
-  private final Shortfalls shortfalls;
-  private final Supplier<Deque<NamedFiles.Named>> files;
+  private static final class Awaited {
+    final SealedTag tag;
 
-  /** How many holders have synced each tag of this round. */
-  private Long2IntOpenHashMap synced = new Long2IntOpenHashMap();
+    /** All that were sent it, and have not failed. */
+    final List<Member> asked = new ArrayList<>(COPIES);
 
-  /** Null in the first round, which is for all. */
-  private @Nullable LongSet lacking;
+    /** Those of them whose answers are still counted on. */
+    final List<Member> expected = new ArrayList<>(COPIES);
 
-  private TagCourier.@Nullable Round round;
-  private long restUntil = Long.MIN_VALUE;
-  private long progressAt;
+    int synced;
+    int timesLate;
+    long lateAt;
 
-  /**
-   * {@code files} finds them wherever they are now. It is for all their objects, or {@code only}.
-   */
-  TagDelivery(
-      Catalogue catalogue,
-      Loop loop,
-      TagCourier courier,
-      Shortfalls shortfalls,
-      Supplier<Deque<NamedFiles.Named>> files,
-      @Nullable LongSet only) {
-    this.catalogue = catalogue;
-    this.loop = loop;
-    this.courier = courier;
-    this.shortfalls = shortfalls;
-    this.files = files;
-    progressAt = loop.now();
-    if (only == null) {
-      beginRound();
-    } else {
-      lack(only);
+    Awaited(SealedTag tag) {
+      this.tag = tag;
+    }
+
+    int bytes() {
+      return tag.getContent().getCiphertext().size();
     }
   }
 
+  private final Loop loop;
+  private final TagHolders holders;
+  private final TagCourier courier;
+  private final TagParcels parcels;
+  private final TagWalk walk;
+  private final LongPredicate wanted;
+  private final int copies;
+  private final Long2ObjectMap<Awaited> awaited = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** Of one pass. The fewer they are, the less likely one of them is to be late. */
+  private final List<Member> standIns = new ArrayList<>();
+
+  private boolean noStandIn;
+  private boolean reviewDue;
+  private long awaitedBytes;
+  private long progressAt;
+
+  TagDelivery(
+      Eras eras,
+      Recorder recorder,
+      TagHolders holders,
+      TagCourier courier,
+      TagWalk walk,
+      LongPredicate wanted,
+      int copies) {
+    this.holders = holders;
+    this.courier = courier;
+    this.walk = walk;
+    this.wanted = wanted;
+    this.copies = copies;
+    loop = recorder.loop();
+    parcels = new TagParcels(eras, recorder.log(), courier, this::answered);
+    progressAt = loop.now();
+  }
+
   boolean done() {
-    return round == null && lacking().isEmpty();
+    return walk.done() && awaited.isEmpty();
   }
 
   long progressAt() {
     return progressAt;
   }
 
-  /** As of the last round. */
-  LongSet lacking() {
-    return lacking == null ? LongSet.of() : lacking;
+  boolean hasObjectless(long id) {
+    return walk.objectless().contains(id);
   }
 
-  /** What has been purged since the last round is not lost. */
-  boolean lacksALostObject() {
-    return lacking().longStream().filter(this::isHeld).anyMatch(catalogue.holdings::isLost);
-  }
-
-  void giveUp() {
-    lack(LongSet.of());
+  /** Has the next {@link #advance} look for answers that are late. */
+  void tick() {
+    reviewDue = true;
   }
 
   /** Returns whether there is more to do at once. */
   boolean advance() {
-    if (round == null && lacking != null && loop.now() >= restUntil) {
-      look(lacking);
+    standIns.clear();
+    noStandIn = false;
+    if (reviewDue) {
+      reviewDue = false;
+      awaited.values().forEach(this::review);
     }
-    TagCourier.Round current = round;
-    if (current == null) {
-      return false;
-    }
-    if (current.canStep()) {
-      current.step(CHUNKS_PER_STEP, made -> recipients(made.object()));
-      progressAt = lacking == null ? loop.now() : progressAt;
-    }
-    if (current.done()) {
-      endRound();
-    }
-    return current.canStep();
-  }
-
-  private void look(LongSet objects) {
-    restUntil = loop.now() + objects.size() / LOOKS_PER_MILLI_OF_REST;
-    if (!objects.longStream().allMatch(this::isHeld)) {
-      lack(LongOpenHashSet.toSet(objects.longStream().filter(this::isHeld)));
-    }
-    if (!lacking().longStream().allMatch(shortfalls::isShort)) {
-      beginRound();
-    }
-  }
-
-  /** A purged chunk may stay in the table for the sake of its group, but nothing repairs it. */
-  private boolean isHeld(long object) {
-    return catalogue.objects.contains(object) && catalogue.objects.holds(object) > 0;
-  }
-
-  private void beginRound() {
-    round = courier.new Round(new TagWalk(catalogue, files.get()), this::synced);
-  }
-
-  private List<Member> recipients(long object) {
-    if (!catalogue.objects.contains(object) || (lacking != null && !lacking.contains(object))) {
-      return List.of();
-    }
-    synced.put(object, 0);
-    List<Member> holders = shortfalls.holders(object);
-    return lacking == null || holders.size() >= COPIES ? holders : List.of();
-  }
-
-  private void synced(long object) {
-    if (synced.addTo(object, 1) == COPIES - 1) {
+    if (canStep()) {
+      walk.step(CHUNKS_PER_STEP, this::begin);
       progressAt = loop.now();
     }
+    parcels.send();
+    return canStep();
   }
 
-  private void endRound() {
-    var left = new LongOpenHashSet();
-    synced
-        .long2IntEntrySet()
-        .fastForEach(
-            each -> {
-              if (each.getIntValue() < COPIES) {
-                left.add(each.getLongKey());
-              }
-            });
-    lack(left);
-    synced = new Long2IntOpenHashMap();
-    round = null;
-    restUntil = loop.now() + 1 + left.size() / LOOKS_PER_MILLI_OF_REST;
+  private boolean canStep() {
+    return !walk.done() && awaitedBytes * COPIES < TagParcels.WINDOW_BYTES;
   }
 
-  private void lack(LongSet objects) {
-    shortfalls.replace(lacking(), objects);
-    lacking = objects;
+  private void begin(TagWalk.Made made) {
+    if (wanted.test(made.object())) {
+      var tag = new Awaited(parcels.seal(made));
+      awaited.put(made.object(), tag);
+      awaitedBytes += tag.bytes();
+      review(tag);
+    }
+  }
+
+  private void review(Awaited tag) {
+    if (!tag.expected.isEmpty() && loop.now() >= tag.lateAt) {
+      tag.expected.clear();
+      tag.timesLate++;
+    }
+    if (tag.synced + tag.expected.size() >= copies) {
+      return;
+    }
+    tag.lateAt = loop.now() + (long) Math.scalb((double) FIRST_PATIENCE_MILLIS, tag.timesLate);
+    for (Member holder : holders.present(tag.tag.getObject())) {
+      if (courier.serves(holder)
+          && tag.asked.stream().noneMatch(one -> one.peer.equals(holder.peer))) {
+        ask(holder, tag);
+      }
+    }
+    // Where one peer has been late, another may well be.
+    int enough = copies + Math.min(tag.timesLate, 1);
+    while (tag.synced + tag.expected.size() < enough && !noStandIn) {
+      Member standIn = standInFor(tag);
+      if (standIn == null) {
+        noStandIn = tag.synced + tag.expected.size() < copies;
+        return;
+      }
+      ask(standIn, tag);
+    }
+  }
+
+  private @Nullable Member standInFor(Awaited tag) {
+    for (Member known : standIns) {
+      String machine = known.peer.info.getMachine();
+      if (tag.asked.stream().noneMatch(one -> one.peer.info.getMachine().equals(machine))) {
+        return known;
+      }
+    }
+    Member chosen = holders.standIn(tag.asked, courier::isWorthWaitingFor);
+    if (chosen != null && standIns.size() <= COPIES && !standIns.contains(chosen)) {
+      standIns.add(chosen);
+    }
+    return chosen;
+  }
+
+  private void ask(Member peer, Awaited tag) {
+    parcels.add(peer, tag.tag);
+    tag.asked.add(peer);
+    if (courier.isWorthWaitingFor(peer)) {
+      tag.expected.add(peer);
+    }
+  }
+
+  private void answered(Member peer, LongList objects, boolean synced) {
+    reviewDue |= !synced;
+    for (long object : objects) {
+      Awaited tag = awaited.get(object);
+      if (tag == null) {
+        continue;
+      }
+      tag.expected.remove(peer);
+      if (!synced) {
+        tag.asked.remove(peer);
+      } else if (++tag.synced == copies) {
+        awaited.remove(object);
+        awaitedBytes -= tag.bytes();
+        progressAt = loop.now();
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.tags;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
@@ -24,8 +25,11 @@ final class TagRings {
   /** For one tag. An output of the most reducers has no more. */
   static final int MOST_EMPTY_FILES = 10_001;
 
-  /** The files that begin in one object, and then some empty ones. */
-  record Link(long commit, List<Named> files, long next) {}
+  /**
+   * The files that begin in one object, and then some empty ones. The object may be {@linkplain
+   * ObjectIds#objectless none}.
+   */
+  record Link(long object, long commit, List<Named> files, long next) {}
 
   private record Sharers(long commit, List<Named> files) {}
 
@@ -36,6 +40,7 @@ final class TagRings {
   /** By commit. */
   private final Long2LongMap firstObjects = new Long2LongOpenHashMap();
 
+  private final Long2IntOpenHashMap links = new Long2IntOpenHashMap();
   private final Long2LongMap lastTaken = new Long2LongOpenHashMap();
   private final Long2ObjectMap<Deque<Empty>> carried = new Long2ObjectOpenHashMap<>();
   private final Deque<Empty> unplaced = new ArrayDeque<>();
@@ -47,30 +52,23 @@ final class TagRings {
       unplaced.add(new Empty(commit, named));
       return;
     }
-    long object = manifest.object(0);
-    Sharers sharers =
-        byObject.computeIfAbsent(object, _ -> new Sharers(commit, new ArrayList<>(1)));
-    sharers.files.add(named);
-    firstObjects.mergeLong(sharers.commit, object, Math::min);
-    if (named.folder().firstCommit == 0) {
-      named.folder().firstCommit = sharers.commit;
-    }
+    link(manifest.object(0), commit).files.add(named);
   }
 
   /**
-   * Once all are added, finds a tag for one empty file: its commit's or, if that has none and there
-   * is room, a neighbour's. False if none was left.
+   * Once all are added, finds room for one empty file in its commit's tags, or else in a new one
+   * that has no object. False if none was left.
    */
   boolean placeAnEmptyFile() {
     Empty empty = unplaced.poll();
     if (empty == null) {
       return false;
     }
-    long neighbour = empty.named.folder().firstCommit;
-    if (firstObjects.containsKey(empty.commit)) {
+    int tags = links.get(empty.commit);
+    if (carriedBy(empty.commit).size() < (long) tags * MOST_EMPTY_FILES) {
       carriedBy(empty.commit).addFirst(empty);
-    } else if (neighbour != 0) {
-      carriedBy(neighbour).addLast(empty);
+    } else {
+      link(ObjectIds.objectless(empty.commit) + tags, empty.commit).files.add(empty.named);
     }
     return true;
   }
@@ -91,15 +89,23 @@ final class TagRings {
       for (int i = 0; i < MOST_EMPTY_FILES && !empties.isEmpty(); i++) {
         sharers.files.add(empties.remove().named);
       }
-      if (object == first && !empties.isEmpty() && empties.getFirst().commit == commit) {
-        next = 0;
-      }
     }
     if (object != first) {
       lastTaken.put(commit, object);
     }
     // What a recovery has gathered so far must not pass for a whole commit in the next one.
-    return new Link(commit, sharers.files, sharers.files.getFirst().folder().isStaged() ? 0 : next);
+    return new Link(
+        object, commit, sharers.files, sharers.files.getFirst().folder().isStaged() ? 0 : next);
+  }
+
+  private Sharers link(long object, long commit) {
+    return byObject.computeIfAbsent(
+        object,
+        _ -> {
+          links.addTo(commit, 1);
+          firstObjects.mergeLong(commit, object, Math::min);
+          return new Sharers(commit, new ArrayList<>(1));
+        });
   }
 
   private Deque<Empty> carriedBy(long commit) {
@@ -108,7 +114,8 @@ final class TagRings {
 
   /** Commits from before release 0.3.0 have no number, but each has its own key or date. */
   private static long commitOf(Inode file) {
-    long commit = ObjectIds.hash(file.birth) + file.createdMillis;
+    long commit =
+        ObjectIds.hash(file.preparation == 0 ? file.birth : file.preparation) + file.createdMillis;
     for (byte part : file.packed().head().getKey().toByteArray()) {
       commit = ObjectIds.hash(commit) + part;
     }

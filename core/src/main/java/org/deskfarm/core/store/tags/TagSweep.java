@@ -10,13 +10,18 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Recorder;
+import org.deskfarm.core.store.placement.TagHolders;
+import org.deskfarm.core.store.repair.TagCourier;
 import org.deskfarm.core.store.repair.TagReader;
+import org.deskfarm.core.store.repair.TagRelay;
 import org.deskfarm.core.store.state.Catalogue;
-import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ObjectList;
+import org.deskfarm.format.wire.SealedTag;
 import org.deskfarm.format.wire.TagList;
 import org.deskfarm.format.wire.TagOrder;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +46,7 @@ public final class TagSweep {
 
     long counted;
 
-    /** And of those that it has, but that only a lost history could judge. */
+    /** And of those that it has, but that are {@link LooseTags loose} or a lost history's. */
     long foreign;
 
     boolean swept;
@@ -55,13 +60,21 @@ public final class TagSweep {
     LongSet uncommitted = LongSet.of();
   }
 
+  private record Round(TagWalk walk, TagParcels parcels) {}
+
   private final Catalogue catalogue;
   private final Members members;
   private final Recorder recorder;
   private final TagCourier courier;
   private final TagReader reader;
   private final Map<Member, Account> accounts = new LinkedHashMap<>();
-  private TagCourier.@Nullable Round round;
+  private final TagHolders holders;
+  private final LooseTags loose;
+  private final LongPredicate prepared;
+  private @Nullable Round round;
+
+  /** The tags with no object that the last sweep came to. */
+  private LongSet objectless = LongSet.of();
 
   private long copyChanges;
   private long sweptState;
@@ -69,12 +82,27 @@ public final class TagSweep {
   private long restUntil = Long.MIN_VALUE;
   private boolean listsAskedFor;
 
+  /** {@code prepared} knows the tags with no object whose commits are under way. */
   TagSweep(
       Catalogue catalogue,
       Members members,
       Recorder recorder,
       TagCourier courier,
-      TagReader reader) {
+      TagReader reader,
+      TagHolders holders,
+      TagRelay relay,
+      LongPredicate prepared) {
+    this.holders = holders;
+    this.prepared = prepared;
+    loose =
+        new LooseTags(
+            catalogue,
+            holders,
+            courier,
+            relay,
+            this::hasName,
+            this::mayYetBeNamed,
+            this::listAgain);
     this.reader = reader;
     this.catalogue = catalogue;
     this.members = members;
@@ -83,12 +111,12 @@ public final class TagSweep {
   }
 
   public void copiesChanged(long object) {
-    ObjectPurpose kind = catalogue.objects.kind(object);
-    copyChanges += kind == ObjectPurpose.PUT || kind == ObjectPurpose.OUTPUT ? 1 : 0;
+    copyChanges += catalogue.objects.kind(object).isTagged() ? 1 : 0;
   }
 
   void left(Member member) {
     accounts.remove(member);
+    loose.left(member);
   }
 
   void listed(Member member, TagList list) {
@@ -105,18 +133,40 @@ public final class TagSweep {
 
   void tick() {
     long now = recorder.loop().now();
+    loose.tick(now);
     if (round != null) {
-      if (round.canStep()) {
-        round.step(CHUNKS_PER_TICK, this::count);
-      }
-      if (round.done()) {
-        finish();
-      }
+      step(round.walk, round.parcels);
     } else if (!listsAskedFor && now >= restUntil) {
       askForLists(now);
     } else if (listsAskedFor
         && (now >= restUntil || accounts.values().stream().noneMatch(each -> each.asked))) {
       begin();
+    }
+  }
+
+  private void step(TagWalk walk, TagParcels parcels) {
+    if (parcels.awaitedBytes() < TagParcels.WINDOW_BYTES) {
+      walk.step(
+          CHUNKS_PER_TICK,
+          made -> {
+            List<Member> lacking = count(made);
+            if (!lacking.isEmpty()) {
+              SealedTag tag = parcels.seal(made);
+              lacking.forEach(holder -> parcels.add(holder, tag));
+            }
+          });
+      parcels.send();
+    }
+    if (walk.done() && parcels.awaitedBytes() == 0) {
+      objectless = walk.objectless();
+      finish();
+    }
+  }
+
+  private void listAgain(Member member) {
+    Account account = accounts.get(member);
+    if (account != null) {
+      account.foreign = 0;
     }
   }
 
@@ -156,6 +206,7 @@ public final class TagSweep {
   private long state() {
     return catalogue.holdings.eras.edition()
         + copyChanges
+        + ObjectIds.hash(catalogue.peers.members())
         + catalogue.names.trash.changes()
         + recorder.log().position().getChange().getIndex();
   }
@@ -173,25 +224,35 @@ public final class TagSweep {
                     account.listed.keySet().longStream().filter(this::mayYetBeNamed));
           }
         });
-    round = courier.new Round(TagWalk.ofAll(catalogue), _ -> {});
+    round =
+        new Round(
+            TagWalk.ofAll(catalogue),
+            new TagParcels(catalogue.holdings.eras, recorder.log(), courier, (_, _, _) -> {}));
+  }
+
+  private boolean hasName(long object) {
+    return ObjectIds.isObjectless(object)
+        ? objectless.contains(object)
+        : catalogue.holdings.isCommitted(object) && catalogue.objects.holds(object) > 0;
   }
 
   private boolean mayYetBeNamed(long object) {
     return catalogue.leases.isUndecided(object)
+        || (ObjectIds.isObjectless(object) && prepared.test(object))
         || (catalogue.objects.contains(object) && !catalogue.holdings.isCommitted(object));
   }
 
   /** Returns the holders that are known to lack this tag. */
   private List<Member> count(TagWalk.Made made) {
     List<Member> lacking = new ArrayList<>();
-    if (catalogue.objects.contains(made.object())) {
-      for (Member holder : members.reconciled(catalogue.objects.holders(made.object()))) {
-        Account account = accounts.get(holder);
-        if (account != null) {
-          account.counted += made.digest();
-          if (account.listed != null && account.listed.remove(made.object()) != made.digest()) {
-            lacking.add(holder);
-          }
+    for (Member holder : holders.present(made.object())) {
+      Account account = accounts.get(holder);
+      if (account != null) {
+        account.counted += made.digest();
+        if (account.listed != null
+            && account.listed.remove(made.object()) != made.digest()
+            && courier.serves(holder)) {
+          lacking.add(holder);
         }
       }
     }
@@ -212,20 +273,26 @@ public final class TagSweep {
     restUntil = recorder.loop().now() + REST_MILLIS;
   }
 
-  /** Of the tags that no file needs, those that are not dropped count as a lost history's. */
+  /** Of the tags that it is not to hold, those that are not dropped count as foreign. */
   private void dropUnneeded(Member member, Account account, Long2LongMap unneeded) {
     account.foreign = unneeded.values().longStream().sum();
     var objects = unneeded.keySet().longStream().filter(id -> !catalogue.leases.isUndecided(id));
-    LongSet uncommitted = account.uncommitted;
+    LongSet kept = loose.adopt(member, unneeded.keySet());
+    for (long id : account.uncommitted) {
+      if (kept.add(id) && unneeded.containsKey(id) && !catalogue.leases.isUndecided(id)) {
+        // Its fate was decided during the sweep, so the next one is to look at it.
+        account.foreign -= unneeded.get(id);
+      }
+    }
     reader.screen(
         member,
         LongArrayList.toList(objects.sorted()),
         own -> {
           var drop = ObjectList.newBuilder();
-          own.longStream().filter(id -> !uncommitted.contains(id)).forEach(drop::addObjects);
+          own.longStream().filter(id -> !kept.contains(id)).forEach(drop::addObjects);
           account.foreign -= drop.getObjectsList().stream().mapToLong(unneeded::get).sum();
           member.order(TagOrder.newBuilder().setDrop(drop));
         },
-        () -> {});
+        () -> listAgain(member));
   }
 }

@@ -1,6 +1,8 @@
 package org.deskfarm.core.store.tags;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Deque;
@@ -16,7 +18,6 @@ import org.deskfarm.core.store.state.SameReadings;
 import org.deskfarm.core.store.tags.NamedFiles.Folder;
 import org.deskfarm.core.store.tags.NamedFiles.Named;
 import org.deskfarm.format.Digests;
-import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFile;
@@ -27,7 +28,7 @@ final class TagWalk {
   /** So much of a file's reading options is as much work as a chunk. */
   private static final int BYTES_PER_CHUNK = 2_000;
 
-  /** An object's tag, serialised, and the number of its file's commit. */
+  /** An object's tag, serialised, and the number of its file's commit or preparation. */
   record Made(long object, long digest, ByteString tag, long birth) {}
 
   private final ObjectTable table;
@@ -35,6 +36,7 @@ final class TagWalk {
   private final MessageDigest sha256 = Digests.sha256();
   private final Deque<Named> unlinked;
   private final TagRings rings = new TagRings();
+  private final LongSet objectless = new LongOpenHashSet();
   private @Nullable Beginning current;
 
   /** A commit's files must all be there, or none. */
@@ -50,6 +52,11 @@ final class TagWalk {
 
   boolean done() {
     return unlinked.isEmpty() && rings.isEmpty() && current == null;
+  }
+
+  /** The ids of the tags so far that have no object. */
+  LongSet objectless() {
+    return objectless;
   }
 
   /** Goes on by about so many chunks. */
@@ -93,10 +100,14 @@ final class TagWalk {
       own = file.packed();
       text = own.unpacked();
       tag.setCommit(link.commit()).setNext(link.next());
+      if (own.chunkCount() == 0) {
+        tag.setObjectless(link.object());
+        objectless.add(link.object());
+      }
     }
 
     boolean done() {
-      return nextChunk == own.chunkCount() + (text == null ? 0 : text.chunkCount());
+      return nextChunk == Math.max(1, own.chunkCount()) + (text == null ? 0 : text.chunkCount());
     }
 
     int advance(Consumer<Made> made) {
@@ -107,7 +118,7 @@ final class TagWalk {
         } else {
           later.setChunk(own.chunk(nextChunk));
         }
-        made.accept(finish(later.getChunk(), later));
+        made.accept(finish(later.getChunk().getObject().getId(), later));
         return 0;
       }
       Named named = link.files().get(tag.getFilesCount());
@@ -117,19 +128,22 @@ final class TagWalk {
         tag.addFolders(folder.describe());
       }
       if (tag.getFilesCount() == link.files().size()) {
-        made.accept(finish(own.chunk(0), tag));
+        made.accept(finish(link.object(), tag));
       }
       return named.file().packed().headBytes();
     }
 
     /** The digest is in the clear, so the key goes into it, or a holder could test guesses. */
-    private Made finish(Chunk chunk, Tag.Builder finished) {
+    private Made finish(long object, Tag.Builder finished) {
       nextChunk++;
+      if (file.preparation != 0) {
+        finished.setPrepared(file.birth == 0).setCommit(link.commit());
+      }
       ByteString bytes = finished.build().toByteString();
       sha256.update(tag.getFiles(0).getManifest().getKey().asReadOnlyByteBuffer());
       sha256.update(bytes.asReadOnlyByteBuffer());
       long digest = ByteBuffer.wrap(sha256.digest()).getLong() ^ edition;
-      return new Made(chunk.getObject().getId(), digest, bytes, file.birth);
+      return new Made(object, digest, bytes, Math.max(file.birth, file.preparation));
     }
   }
 

@@ -1,12 +1,14 @@
 package org.deskfarm.core.store.tags;
 
-import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.placement.Recorder;
+import org.deskfarm.core.store.placement.TagHolders;
+import org.deskfarm.core.store.repair.TagCourier;
 import org.deskfarm.core.store.repair.TagReader;
+import org.deskfarm.core.store.repair.TagRelay;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TagEvent;
@@ -23,7 +25,7 @@ public final class Tagger {
   public final TagSweep sweep;
   public final TagReader reader;
   public final UnnamedObjects unnamed;
-  public final Shortfalls shortfalls;
+  public final TagRelay relay;
   public final Confirmations confirmations;
   private boolean eraBegun;
 
@@ -32,22 +34,26 @@ public final class Tagger {
       SessionManager sessionManager,
       Members members,
       Recorder recorder,
-      LongConsumer repair) {
+      Placer placer) {
     this.sessionManager = sessionManager;
     this.recorder = recorder;
-    courier = new TagCourier(catalogue, recorder);
+    courier = new TagCourier(recorder.loop());
     reader = new TagReader(catalogue, recorder);
-    sweep = new TagSweep(catalogue, members, recorder, courier, reader);
+    var holders = new TagHolders(catalogue, members, placer);
+    relay = new TagRelay(holders, reader, courier);
     unnamed = new UnnamedObjects(catalogue, sessionManager, members, reader);
-    shortfalls = new Shortfalls(catalogue.objects, members, courier, repair);
-    confirmations = new Confirmations(catalogue, recorder, courier, shortfalls);
-  }
-
-  /** As {@code ObjectLocations.readyToCommit}. */
-  public boolean readyToCommit(long job, LongStream output) {
-    beginEra();
-    shortfalls.await(job, eraBegun ? output : LongStream.empty());
-    return shortfalls.of(job).isEmpty();
+    confirmations =
+        new Confirmations(catalogue, members, recorder, holders, courier, () -> eraBegun);
+    sweep =
+        new TagSweep(
+            catalogue,
+            members,
+            recorder,
+            courier,
+            reader,
+            holders,
+            relay,
+            confirmations::awaitsObjectless);
   }
 
   /** To be called when a peer joins, and before this leader commits anything. */
@@ -65,7 +71,10 @@ public final class Tagger {
         courier.kept(member, event.getKept(), event.getFailed());
         confirmations.advanceSoon();
       }
-      case LIST -> sweep.listed(member, event.getList());
+      case LIST -> {
+        sweep.listed(member, event.getList());
+        reader.heard(member, event.getList());
+      }
       case PAGE -> reader.heard(member, event.getPage());
       case KIND_NOT_SET -> {}
     }

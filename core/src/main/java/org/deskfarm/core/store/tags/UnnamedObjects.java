@@ -5,6 +5,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,7 @@ import org.deskfarm.core.store.repair.TagReader;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ListUnnamed;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreReply;
@@ -88,20 +90,43 @@ public final class UnnamedObjects {
     if (holder == null || !holder.reconciled) {
       throw silent(request.getPeer());
     }
+    Runnable failed =
+        () -> call.answer(Reply.newBuilder().setRefusal(silent(holder.name()).toMessage()));
+    reader.list(
+        holder, tagged -> readPage(holder, tagged, request.getAfter(), call, failed), failed);
+  }
+
+  /** A peer may have the tag of an object that only others hold, or a tag that has no object. */
+  private void readPage(Member holder, LongList tagged, long after, Call call, Runnable failed) {
+    var held = LongOpenHashSet.toSet(heldBy(holder));
     LongList objects =
         LongArrayList.toList(
-            heldBy(holder)
-                .filter(id -> request.getAfter() == 0 || id > request.getAfter())
-                .sorted());
+            LongStream.concat(held.longStream(), tagged.longStream().filter(this::mayBeLost))
+                .filter(id -> after == 0 || id > after)
+                .sorted()
+                .distinct());
     if (objects.isEmpty()) {
       answer(call, TagPage.getDefaultInstance());
-    } else {
-      reader.read(
-          holder,
-          objects,
-          page -> answer(call, page),
-          () -> call.answer(Reply.newBuilder().setRefusal(silent(holder.name()).toMessage())));
+      return;
     }
+    reader.read(
+        holder,
+        objects,
+        page -> {
+          TagReader.tagsIn(page)
+              .filter(tag -> ObjectIds.isObjectless(tag.getObject()))
+              .filter(tag -> catalogue.holdings.eras.isForeign(tag.getEra()))
+              .forEach(tag -> held.add(tag.getObject()));
+          var notHeld = page.getObjectsList().stream().filter(id -> !held.contains((long) id));
+          answer(call, page.toBuilder().addAllNotHeld(notHeld.toList()).build());
+        },
+        failed);
+  }
+
+  private boolean mayBeLost(long id) {
+    return ObjectIds.isObjectless(id)
+        ? !catalogue.leases.isSettled(id)
+        : catalogue.leases.isUndecided(id) && !catalogue.holdings.isCommitted(id);
   }
 
   /**
@@ -129,7 +154,7 @@ public final class UnnamedObjects {
     PeerRecord peer = catalogue.peers.named(name);
     Member member = peer == null ? null : members.reconciled(peer);
     if (member != null) {
-      return heldBy(member).findAny().isPresent();
+      return heldBy(member).findAny().isPresent() || member.session.disk().getTagsDigest() != 0;
     }
     return peer == null
         || sessionManager.session(name) != null

@@ -26,7 +26,6 @@ import org.deskfarm.core.store.repair.TagReader;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.tags.UnnamedSurvey.Found;
 import org.deskfarm.format.wire.Acquire;
-import org.deskfarm.format.wire.SealedTag;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.TagBatch;
 import org.deskfarm.format.wire.TagOrder;
@@ -197,13 +196,10 @@ public final class UnnamedRepairer {
 
   private void heardTags(Unasked question, TagPage page) {
     asking--;
-    for (TagBatch batch : page.getBatchesList()) {
-      TagBatch head = batch.toBuilder().clearTags().build();
-      for (SealedTag tag : batch.getTagsList()) {
-        Found object = question.objects.remove(tag.getObject());
-        if (object != null) {
-          waiting.add(new Rescue(object, question.source, head.toBuilder().addTags(tag).build()));
-        }
+    for (TagBatch tag : TagReader.oneByOne(page).toList()) {
+      Found object = question.objects.remove(tag.getTags(0).getObject());
+      if (object != null) {
+        waiting.add(new Rescue(object, question.source, tag));
       }
     }
     page.getObjectsList().forEach(id -> question.objects.remove((long) id));

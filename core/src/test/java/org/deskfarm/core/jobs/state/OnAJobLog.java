@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Remove;
@@ -120,7 +121,10 @@ public abstract class OnAJobLog {
   }
 
   void orderCommit(long job) {
-    jobs.apply(JobRecord.newBuilder().setJob(job).setCommit(true).build(), ANN, 1);
+    jobs.apply(
+        JobRecord.newBuilder().setJob(job).setCommit(Preparation.getDefaultInstance()).build(),
+        ANN,
+        1);
   }
 
   public Admission admission() {
@@ -139,7 +143,10 @@ public abstract class OnAJobLog {
   }
 
   public long submit(Identity user, SubmitJob.Builder job) {
-    return apply(user, admission().decide(job.build(), user, 4));
+    long id = apply(user, admission().decide(job.build(), user, 4));
+    // One with no task is ready at once.
+    orderCommit(id);
+    return id;
   }
 
   public long apply(Identity user, Submission.Builder submission) {

@@ -42,6 +42,7 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutFile;
@@ -233,7 +234,7 @@ public final class FakeOffice {
     }
     reserve(catalogue, path, ANN, true);
     var part = NamedFile.newBuilder().setPath("part-00000").setManifest(manifest);
-    catalogue.publish(path, ANN.name(), List.of(part.build()));
+    catalogue.publish(path, ANN.name(), List.of(part.build()), Preparation.getDefaultInstance());
     ids.forEach(catalogue::release);
     return ids;
   }

@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.Purpose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -250,7 +251,10 @@ class ParityTest {
       office.catalogue.closeLease(ObjectIds.lease(id));
     }
     office.catalogue.publish(
-        FakeOffice.reserve(office.catalogue, "/out", FakeOffice.ANN, false), "ann", files);
+        FakeOffice.reserve(office.catalogue, "/out", FakeOffice.ANN, false),
+        "ann",
+        files,
+        Preparation.getDefaultInstance());
     ids.forEach(office.catalogue::release);
     office.run(20_000);
     return ids;

@@ -22,6 +22,7 @@ import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Restore;
@@ -121,7 +122,11 @@ class NamespaceTest {
   void replacedOutputsGoToTheTrashWhichKeepsTheLatest() {
     for (int night = 0; night < 5; night++) {
       var file = NamedFile.newBuilder().setPath("night-" + night).build();
-      catalogue.publish(FakeOffice.reserve(catalogue, "/out", ANN, true), "ann", List.of(file));
+      catalogue.publish(
+          FakeOffice.reserve(catalogue, "/out", ANN, true),
+          "ann",
+          List.of(file),
+          Preparation.getDefaultInstance());
     }
     refused("exists already", () -> FakeOffice.reserve(catalogue, "/out", ANN, false));
     assertThat(list("/", true)).hasSize(Trash.REPLACED_VERSIONS);
@@ -136,7 +141,12 @@ class NamespaceTest {
     put(ANN, "/restored", "a");
     remove(ANN, "/restored");
     Runnable night =
-        () -> catalogue.publish(FakeOffice.reserve(catalogue, "/out", ANN, true), "ann", List.of());
+        () ->
+            catalogue.publish(
+                FakeOffice.reserve(catalogue, "/out", ANN, true),
+                "ann",
+                List.of(),
+                Preparation.getDefaultInstance());
     night.run();
     night.run();
     var days =
@@ -175,7 +185,10 @@ class NamespaceTest {
       for (int night = 0; night < 4; night++) {
         var file = NamedFile.newBuilder().setPath("night-" + night).build();
         catalogue.publish(
-            FakeOffice.reserve(catalogue, "/out", user, true), user.name(), List.of(file));
+            FakeOffice.reserve(catalogue, "/out", user, true),
+            user.name(),
+            List.of(file),
+            Preparation.getDefaultInstance());
       }
       move(user, "/out", "/" + user.name());
     }

@@ -125,7 +125,7 @@ class TagsTest {
   }
 
   @Test
-  void aRingStaysOpenIfItsTagsCannotHoldAllItsEmptyFiles() throws Exception {
+  void aRingGainsATagIfItsOthersCannotHoldAllItsEmptyFiles() throws Exception {
     name("/in/full", chunk(OBJECT, 0));
     IntStream.range(0, TagRings.MOST_EMPTY_FILES)
         .forEach(file -> name("/in/" + file, Manifest.newBuilder()));
@@ -133,7 +133,9 @@ class TagsTest {
 
     name("/in/one more", Manifest.newBuilder());
 
-    assertThat(tags().getFirst().getNext()).isZero();
+    List<Tag> ring = tags();
+    assertThat(ring).map(Tag::getNext).containsExactly(ring.getLast().getObjectless(), OBJECT);
+    assertThat(ring).flatMap(Tag::getFilesList).hasSize(TagRings.MOST_EMPTY_FILES + 2);
   }
 
   @Test

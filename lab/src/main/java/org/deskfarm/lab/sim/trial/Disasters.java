@@ -172,13 +172,17 @@ final class Disasters {
   }
 
   private boolean expendable(Pc pc) {
-    return pc.disk.intact().stream()
-        .filter(office.contents::precious)
-        .allMatch(
-            id ->
-                office.contents.holders(id).stream()
-                    .filter(other -> !other.equals(pc) && !office.dropsStreams(other.name()))
-                    .anyMatch(other -> Receipts.tagged(other, id) || !Receipts.tagged(pc, id)));
+    return pc.disk
+            .tags
+            .objects()
+            .allMatch(id -> office.pcs.stream().filter(any -> Receipts.tagged(any, id)).count() > 1)
+        && pc.disk.intact().stream()
+            .filter(office.contents::precious)
+            .allMatch(
+                id ->
+                    office.contents.holders(id).stream()
+                        .filter(other -> !other.equals(pc) && !office.dropsStreams(other.name()))
+                        .anyMatch(other -> Receipts.tagged(other, id) || !Receipts.tagged(pc, id)));
   }
 
   private static StoreReply ask(Rescuer admin, StoreRequest.Builder request) {

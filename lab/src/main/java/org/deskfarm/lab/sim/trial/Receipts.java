@@ -54,15 +54,16 @@ final class Receipts {
         receipt);
   }
 
-  /** What only tags can bring back is lost if faults have taken every holder that has one. */
+  /** What only tags can bring back is lost if faults have taken every copy, or every tag. */
   void excuseUntagged() {
     for (Receipt receipt : all) {
       for (long id : receipt.chunks) {
         if (receipt.promised
-            && office.contents.holders(id).stream().noneMatch(pc -> tagged(pc, id))) {
+            && (office.contents.holders(id).isEmpty()
+                || office.pcs.stream().noneMatch(pc -> tagged(pc, id)))) {
           office.trace.require(
               office.contents.harmed(id),
-              "promise 1: no holder has a tag for",
+              "promise 1: no PC has a tag for",
               TrialLog.object(id),
               "of the acknowledged",
               receipt);

@@ -152,22 +152,11 @@ final class User {
               Optional.of(status.toBuilder().clearRecipe().build())
                   .filter(each -> each.getState() != JobState.RUNNING);
           office.trace.require(
-              status.getJob() == job
-                  && (awaitsTags(status)
-                      || outcomes.subList(before, outcomes.size()).contains(seen)),
+              status.getJob() == job && outcomes.subList(before, outcomes.size()).contains(seen),
               "the log contradicts",
               reply);
           done.accept(status);
         });
-  }
-
-  /** The log has it as committed, and the leader says why it won't tell of that yet. */
-  private boolean awaitsTags(JobStatus status) {
-    JobStatus logged = office.ledger.outcome(status.getJob());
-    return logged != null
-        && logged.getState() == JobState.COMMITTED
-        && (status.getStall().getObstacle().contains("fewer than three working holders")
-            || status.getFailure().contains("lost as it was being committed"));
   }
 
   void change(StoreRequest.Builder request, Consumer<Reply> done) {

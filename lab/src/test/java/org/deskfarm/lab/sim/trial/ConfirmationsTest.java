@@ -3,32 +3,29 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.lab.sim.trial.Salvaging.CALM_MILLIS;
 import static org.deskfarm.lab.sim.trial.Salvaging.PCS;
-import static org.deskfarm.lab.sim.trial.Salvaging.change;
 import static org.deskfarm.lab.sim.trial.Salvaging.chunks;
 import static org.deskfarm.lab.sim.trial.Salvaging.loseCatalogue;
-import static org.deskfarm.lab.sim.trial.Salvaging.move;
 import static org.deskfarm.lab.sim.trial.Salvaging.put;
 import static org.deskfarm.lab.sim.trial.Salvaging.putFolder;
 import static org.deskfarm.lab.sim.trial.Salvaging.recover;
 import static org.deskfarm.lab.sim.trial.Salvaging.wipeSeats;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ListJobs;
 import org.deskfarm.format.wire.OpenFiles;
-import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.lab.pc.ObjectDisk;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
-/** No client is told that something is stored until three holders have each tag. */
+/** Nothing gets its name until three PCs have each of its tags. */
 class ConfirmationsTest {
   @EverySeed
   void aHolderThatLeftBeforeTheCommitIsEnough(long seed) {
@@ -90,14 +87,17 @@ class ConfirmationsTest {
   void anOutputIsReportedOnlyOnceItsHoldersHaveTags() {
     var scene = new Scene(1, PCS);
     Office office = scene.office;
-    long job = commitWithoutTags(scene);
+    long job = finishWithoutTags(scene);
     office.runFor(120_000);
     office.leader().crash();
 
+    assertThat(scene.status(job).getState()).isEqualTo(JobState.RUNNING);
+    office.runFor(CALM_MILLIS);
     JobStatus stalled = scene.status(job);
     assertThat(stalled.getState()).isEqualTo(JobState.RUNNING);
     assertThat(stalled.getStall().getObstacle()).contains("can't write: ");
     assertThat(listed(scene, "committed")).isEmpty();
+    assertThat(scene.read("/output0").hasRefusal()).as("it is hidden").isTrue();
     assertThat(listed(scene, "running")).containsExactly(JobState.RUNNING);
     office.pcs.forEach(pc -> pc.disk.failsTags = false);
     assertThat(scene.awaitEnd(job).getState()).isEqualTo(JobState.COMMITTED);
@@ -107,77 +107,79 @@ class ConfirmationsTest {
   }
 
   @Test
-  void anOutputThatIsMovedWaitsAllTheSame() {
-    var scene = new Scene(1, PCS);
-    long job = commitWithoutTags(scene);
-    scene.office.history.letFork();
-    move(scene.user, "/output0", "/moved");
-
-    assertThat(scene.status(job).getState()).isEqualTo(JobState.RUNNING);
-  }
-
-  @Test
-  void aJobWhosePartIsLostBeforeItHasTagsFailsForGood() {
-    var scene = new Scene(1, PCS);
-    Office office = scene.office;
-    long job = commitWithoutTags(scene);
-    List<Long> parts = office.ledger.names.chunks("/output0");
-    office.history.letFork();
-
-    for (Pc pc : office.pcs) {
-      if (parts.stream().anyMatch(pc.disk::holdsIntact)) {
-        pc.crash();
-        pc.replaceDisk(new ObjectDisk(pc.disk.id + 1));
-      }
-    }
-    office.pcs.forEach(Pc::start);
-
-    JobStatus end = scene.awaitEnd(job);
-    assertThat(end.getFailure()).as("of %s", end).contains("was lost");
-
-    var remove = Remove.newBuilder().setPath("/output0").setRecursive(true).setPurge(true);
-    change(scene.user, StoreRequest.newBuilder().setRemove(remove));
-    office.runFor(CALM_MILLIS);
-    office.leader().crash();
-    assertThat(scene.status(job).getState()).isEqualTo(JobState.FAILED);
-    assertThat(listed(scene, "failed")).containsExactly(JobState.FAILED);
-  }
-
-  @Test
-  @KnownBug(
-      slug = "failed_job_leaves_old_output_in_trash",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "If every copy of a part is lost just as its job commits, the job fails, and the output"
-              + " that it replaced stays in the trash.",
-      failsWith = "the output after a job that failed")
-  void aJobThatFailsForALostPartLeavesTheOutputThatItWouldReplace() {
+  void aJobThatIsCancelledWhileItWaitsLeavesTheOldOutputAndNoTag() {
     var scene = new Scene(1, PCS);
     Office office = scene.office;
     scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 100, 1)));
     List<Long> old = office.ledger.names.chunks("/output0");
-    office.pcs.forEach(pc -> pc.disk.failsTags = true);
-    long job =
-        scene.submit(scene.job(Code.Kind.STEADY, 100, 1).setOutput("/output0").setReplace(true));
-    office.await("it commits", 60_000, () -> office.ledger.outcome(job) != null);
-    List<Long> parts = office.ledger.names.chunks("/output0");
-    office.history.letFork();
+    long job = finishWithoutTags(scene);
+    List<Long> parts = partsOf(scene, job);
+    office.pcs.stream()
+        .filter(pc -> !pc.disk.holdsIntact(parts.getFirst()))
+        .limit(2)
+        .forEach(pc -> pc.disk.failsTags = false);
+    office.await("two have its tag", 60_000, () -> office.contents.tags(parts.getFirst()) == 2);
 
-    for (Pc pc : List.copyOf(office.contents.holders(parts.getFirst()))) {
+    scene.user.<Reply>await("it is cancelled", done -> scene.user.cancel(job, done));
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+    office.runFor(CALM_MILLIS);
+
+    assertThat(scene.status(job).getState()).isEqualTo(JobState.CANCELLED);
+    assertThat(User.chunksIn(scene.read("/output0"))).isEqualTo(old);
+    assertThat(office.pcs).noneMatch(pc -> Receipts.tagged(pc, parts.getFirst()));
+  }
+
+  @Test
+  void aPartThatIsLostBeforeItHasTagsIsMadeAgainAndTheOldOutputStaysUntilThen() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 100, 1)));
+    List<Long> old = office.ledger.names.chunks("/output0");
+    long job = finishWithoutTags(scene);
+    long part = partsOf(scene, job).getFirst();
+
+    for (Pc pc : office.contents.holders(part)) {
       pc.crash();
       pc.replaceDisk(new ObjectDisk(pc.disk.id + 1));
+      pc.disk.failsTags = true;
     }
+    office.pcs.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+    assertThat(chunks(new Rescuer(office), "/output0")).isEqualTo(old);
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+
+    scene.awaitCommit(job);
+    List<Long> named = chunks(new Rescuer(office), "/output0");
+    assertThat(named)
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(old)
+        .noneMatch(id -> office.contents.holders(id).isEmpty());
+    assertThat(chunks(loseCatalogue(office, List.of()), "/recovered/output0")).isEqualTo(named);
+  }
+
+  @Test
+  void anOutputThatWasOnlyPreparedDoesNotDisplaceOneThatWasAcknowledged() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 100, 1)));
+    List<Long> acknowledged = office.ledger.names.chunks("/output0");
+    List<Long> prepared = partsOf(scene, finishWithoutTags(scene));
+    office.pcs.getFirst().disk.failsTags = false;
+    office.await(
+        "one PC has its tags",
+        60_000,
+        () -> prepared.stream().allMatch(id -> office.contents.tags(id) == 1));
+    wipeSeats(office);
     office.pcs.forEach(pc -> pc.disk.failsTags = false);
     office.pcs.forEach(Pc::start);
+    var admin = new Rescuer(office);
+    assertThat(admin.recover()).isPresent();
+    office.runFor(CALM_MILLIS);
 
-    JobState end = scene.awaitEnd(job).getState();
-    List<Long> named = chunks(new Rescuer(office), "/output0");
-    if (end == JobState.FAILED) {
-      assertThat(named).as("the output after a job that failed").isEqualTo(old);
-    } else {
-      assertThat(end).isEqualTo(JobState.COMMITTED);
-      assertThat(named).isNotEmpty().noneMatch(id -> office.contents.holders(id).isEmpty());
-    }
+    assertThat(admin.salvage(false).uncertain()).contains("/output0/part-00000");
+
+    assertThat(chunks(admin, "/recovered/output0")).isEqualTo(acknowledged);
+    assertThat(chunks(admin, "/recovered-2/output0")).isEqualTo(prepared);
   }
 
   @Test
@@ -191,24 +193,66 @@ class ConfirmationsTest {
     assertThat(scene.status(job).getState()).isEqualTo(JobState.COMMITTED);
   }
 
-  /** Until the commit, a part whose last holder goes too can be made again. */
+  /** No disk takes another copy, and at no moment are all the holders there. */
   @EverySeed
-  void aJobCommitsOnlyOnceEachPartHasThreePresentHolders(long seed) {
+  void aJobCommitsThoughHoldersNeverStopLeaving(long seed) {
     var scene = new Scene(seed, PCS);
     Office office = scene.office;
-    long job = scene.submit(scene.generator(2_000, PCS + 1));
-    scene.awaitWinners(job, false, 1);
-    long part = Books.objects(scene.winners(job, false).getFirst()).getFirst();
-    office.contents.holders(part).getFirst().leave();
+    office.pcs.forEach(pc -> pc.disk.failsTags = true);
+    long job = scene.submit(scene.generator(100, 5 * PCS));
+    scene.awaitWinners(job, false, 5 * PCS);
+    office.pcs.forEach(pc -> pc.disk.refusesObjects = true);
+    Deque<Runnable> sleepers = new ArrayDeque<>(List.of(office.pcs.getLast().sleep(false)));
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
 
-    office.await("it commits", 60_000, () -> office.ledger.outcome(job) != null);
+    for (int left = 0; office.ledger.outcome(job) == null; left++) {
+      assertThat(left).as("departures before the commit").isLessThan(PCS);
+      sleepers.add(office.pcs.get(left).sleep(false));
+      office.runFor(2_000);
+      sleepers.remove().run();
+    }
 
     assertThat(office.ledger.names.chunks("/output0"))
-        .allMatch(id -> office.contents.holders(id).stream().filter(Pc::up).count() >= 3);
+        .hasSize(5 * PCS)
+        .allMatch(id -> office.contents.copies(id) == 3 && office.contents.tags(id) >= 3);
   }
 
   @Test
-  void aPutThatIsMovedWhileItWaitsIsNotAnsweredByTheNextLeader() {
+  void aStandInKeepsATagOnlyUntilThreeHoldersHaveIt() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    long job = finishWithoutTags(scene);
+    long part = partsOf(scene, job).getFirst();
+    office.pcs.forEach(pc -> pc.disk.refusesObjects = true);
+    Pc away = office.contents.holders(part).getFirst();
+    away.leave();
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+    scene.awaitCommit(job);
+    office.runFor(CALM_MILLIS);
+    assertThat(office.pcs).filteredOn(pc -> Receipts.tagged(pc, part)).hasSizeGreaterThan(2);
+
+    away.start();
+    office.runFor(CALM_MILLIS);
+
+    assertThat(office.pcs)
+        .filteredOn(pc -> Receipts.tagged(pc, part))
+        .isEqualTo(office.contents.holders(part));
+  }
+
+  @Test
+  void aPutWhoseTagsCannotBeWrittenIsRefusedAndLeavesNoName() {
+    var scene = new Scene(1, PCS);
+    scene.office.pcs.stream().skip(2).forEach(pc -> pc.disk.failsTags = true);
+    scene.user.patienceMillis = 5_000;
+
+    Reply answer = scene.user.await("it is answered", done -> scene.user.put("/put", 1, done));
+
+    assertThat(answer.getRefusal().getMessage()).contains("can't write: ");
+    assertThat(scene.read("/put").hasRefusal()).isTrue();
+  }
+
+  @Test
+  void aPutThatWaitsIsNeitherShownNorAnsweredByTheNextLeader() {
     var scene = new Scene(1, PCS);
     Office office = scene.office;
     office.history.letFork();
@@ -218,10 +262,9 @@ class ConfirmationsTest {
     scene.user.station.loop.execute(
         () -> scene.user.putFolder("/put", List.of("a", "b", "c"), put, answer::add));
     office.runFor(5_000);
-    move(scene.user, "/put/b", "/b");
-    move(scene.user, "/put", "/moved");
     office.leader().crash();
     office.runFor(CALM_MILLIS);
+    assertThat(chunks(new Rescuer(office), "/put")).isEmpty();
     assertThat(answer).isEmpty();
 
     office.pcs.forEach(pc -> pc.disk.failsTags = false);
@@ -252,11 +295,17 @@ class ConfirmationsTest {
     assertThat(chunks(admin, "/recovered/tree")).isEqualTo(put);
   }
 
-  private static long commitWithoutTags(Scene scene) {
+  private static long finishWithoutTags(Scene scene) {
     scene.office.pcs.forEach(pc -> pc.disk.failsTags = true);
-    long job = scene.submit(scene.job(Code.Kind.STEADY, 100, 1));
-    scene.office.await("it commits", 60_000, () -> scene.office.ledger.outcome(job) != null);
+    long job =
+        scene.submit(scene.job(Code.Kind.STEADY, 100, 1).setOutput("/output0").setReplace(true));
+    scene.awaitWinners(job, true, 1);
+    scene.office.runFor(1_000);
     return job;
+  }
+
+  private static List<Long> partsOf(Scene scene, long job) {
+    return scene.winners(job, true).stream().flatMap(part -> Books.objects(part).stream()).toList();
   }
 
   private static List<JobState> listed(Scene scene, String state) {

@@ -19,6 +19,7 @@ import static org.deskfarm.lab.sim.trial.Salvaging.wipeSeats;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Entry;
@@ -28,6 +29,7 @@ import org.deskfarm.format.wire.QuarantinedPeer;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
@@ -242,13 +244,6 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "empty_files_never_come_back",
-      rank = Rank.LOST_DATA,
-      summary =
-          "If every copy of the catalogue is lost, a put of only empty files, or an output with no"
-              + " records, doesn't come back, and nothing says so.",
-      failsWith = "what came back.*could not find.*/recovered/empty.*/recovered/output0")
   void anEmptyPutAndAnOutputWithNoRecordsOutliveTheCatalogue() {
     var scene = new Scene(1, PCS);
     put(scene, "/empty/file", 0);
@@ -258,12 +253,67 @@ class SalvageTest {
 
     Rescuer admin = loseCatalogue(scene.office, List.of());
 
-    var list = StoreRequest.newBuilder().setList(ListFiles.newBuilder().setPath("/recovered"));
-    assertThat(
-            admin.ask(Request.newBuilder().setStore(list)).getStore().getListing().getEntriesList())
+    assertThat(listed(admin, "/recovered"))
         .as("what came back")
-        .extracting(Entry::getPath)
         .contains("/recovered/input", "/recovered/empty", "/recovered/output0");
+  }
+
+  @EverySeed
+  void anEmptyFileOutlivesThePcsThatHadItsTagAndComesBackOnce(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    put(scene, "/purged", 0);
+    remove(scene.user, "/purged", true);
+    put(scene, "/empty", 0);
+    office.runFor(CALM_MILLIS);
+    office.history.letFork();
+    for (Pc pc : office.pcs) {
+      if (pc.disk.tags.objects().anyMatch(ObjectIds::isObjectless)) {
+        pc.crash();
+        pc.replaceDisk(new ObjectDisk(pc.disk.id + 1));
+        pc.start();
+        office.runFor(CALM_MILLIS);
+      }
+    }
+
+    Rescuer admin = loseCatalogue(office, List.of());
+    assertThat(admin.salvage(false).files()).isZero();
+    office.runFor(CALM_MILLIS);
+    assertThat(admin.salvage(false).files()).isZero();
+
+    assertThat(listed(admin, "/recovered")).containsExactly("/recovered/empty", "/recovered/input");
+    assertThat(listed(loseCatalogue(office, List.of()), "/recovered/recovered"))
+        .contains("/recovered/recovered/empty");
+    assertThat(office.history.books().files.get("/recovered")).hasSize(2);
+  }
+
+  @Test
+  void anEmptyFileOutlivesSeatsThatArePutBackToABackup() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    var backups = Salvaging.backUp(office);
+    put(scene, "/empty", 0);
+    Salvaging.putBack(office, backups, List.of());
+    var admin = new Rescuer(office);
+    office.runFor(CALM_MILLIS);
+    var _ = admin.recover();
+    office.runFor(CALM_MILLIS);
+
+    admin.salvage(false);
+
+    assertThat(listed(admin, "/recovered")).containsExactly("/recovered/empty");
+  }
+
+  private static List<String> listed(Rescuer admin, String folder) {
+    var list = StoreRequest.newBuilder().setList(ListFiles.newBuilder().setPath(folder));
+    return admin
+        .ask(Request.newBuilder().setStore(list))
+        .getStore()
+        .getListing()
+        .getEntriesList()
+        .stream()
+        .map(Entry::getPath)
+        .toList();
   }
 
   @Test

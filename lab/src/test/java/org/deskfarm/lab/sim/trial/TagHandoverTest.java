@@ -8,8 +8,6 @@ import static org.deskfarm.lab.sim.trial.Salvaging.put;
 import java.util.List;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Request;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 class TagHandoverTest {
@@ -17,33 +15,35 @@ class TagHandoverTest {
 
   @EverySeed
   void aDrainWaitsUntilThreeOtherHoldersHaveTheTag(long seed) {
+    drainsOnceOneMoreCanWrite(seed, true);
+  }
+
+  @EverySeed
+  void anotherPcStandsInForHoldersThatCannotTakeIt(long seed) {
+    drainsOnceOneMoreCanWrite(seed, false);
+  }
+
+  private static void drainsOnceOneMoreCanWrite(long seed, boolean holder) {
     var scene = new Scene(seed, PCS);
     Office office = scene.office;
     long chunk = put(scene, "/put", 1).getFirst();
     office.runFor(CALM_MILLIS);
-    List<Pc> holders = office.contents.holders(chunk);
-    List<Pc> untagged = holders.subList(3, holders.size());
-    for (Pc pc : untagged) {
-      pc.disk.failsTags = true;
-      pc.disk.tags.remove(chunk);
-    }
+    List<Pc> tagged = leaveTagsOn(office, chunk, 3);
     var admin = new Rescuer(office);
 
-    assertThat(mayGo(office, admin, holders.getFirst())).isFalse();
+    assertThat(mayGo(office, admin, tagged.getFirst())).isFalse();
 
-    untagged.forEach(pc -> pc.disk.failsTags = false);
-    assertThat(mayGo(office, admin, holders.getFirst())).isTrue();
-    assertThat(untagged).anyMatch(pc -> Receipts.tagged(pc, chunk));
+    Pc mended =
+        office.pcs.stream()
+            .filter(pc -> !tagged.contains(pc) && pc.disk.holdsIntact(chunk) == holder)
+            .findFirst()
+            .orElseThrow();
+    mended.disk.failsTags = false;
+    assertThat(mayGo(office, admin, tagged.getFirst())).isTrue();
+    assertThat(Receipts.tagged(mended, chunk)).isTrue();
   }
 
   @Test
-  @KnownBug(
-      slug = "drain_before_tags",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A full disk gives up its copy, and `peer revoke` goes ahead, without waiting until the"
-              + " other holders have the tags by which `admin recover` finds a file.",
-      failsWith = "holders that have the tag.*but was: 2")
   void aTrimWaitsUntilThreeOtherHoldersHaveTheTag() {
     var scene = new Scene(1, PCS);
     Office office = scene.office;
@@ -61,13 +61,6 @@ class TagHandoverTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "drain_before_tags",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A full disk gives up its copy, and `peer revoke` goes ahead, without waiting until the"
-              + " other holders have the tags by which `admin recover` finds a file.",
-      failsWith = "the only holder of the tag may be revoked")
   void aRevocationWaitsUntilAnotherHolderHasTheTag() {
     var scene = new Scene(1, PCS);
     Office office = scene.office;

@@ -13,8 +13,6 @@ import java.util.function.Consumer;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** A file that the catalogue has lost, and that waits a long time to be brought back. */
@@ -53,14 +51,6 @@ class UnnamedRepairTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "unnamed_objects_not_repaired",
-      rank = Rank.LOST_DATA,
-      summary =
-          "If the catalogue goes back to the middle of a put, new copies of its chunks get no tags."
-              + " The file is lost if a chunk's first holders all lose their disks before `admin"
-              + " recover` brings it back.",
-      failsWith = "new holders that have the tag.*not to be empty")
   void newCopiesGetTagsThoughTheCatalogueHasThePutAsUnfinished() {
     var scene = new Scene(1, PCS);
     Office office = scene.office;
