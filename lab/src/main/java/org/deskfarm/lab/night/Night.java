@@ -37,7 +37,7 @@ public final class Night {
   /** The peers have this long to find the leader before the job is submitted. */
   private static final long LEAD_IN_MILLIS = 15_000;
 
-  private static final long WATCH_MILLIS = 1_000;
+  private static final int WATCH_MILLIS = 1_000;
   private static final long PROGRESS_MILLIS = 30_000;
 
   private final Site site;
@@ -115,6 +115,7 @@ public final class Night {
         state == null ? Roofline.of(site, history) : Roofline.ofNextNight(site, state);
     var gauges = new Gauges(site);
     seat.resetMeters();
+    long submittedAt = site.timeline.millis();
     JobStatus job = submit(seat, "/risk", 0);
     if (state != null) {
       site.reuses(job.getJob(), state);
@@ -124,8 +125,10 @@ public final class Night {
     for (long toldAt = 0;
         job.getState() == JobState.RUNNING
             && startMillis + job.getElapsedMillis() < Evening.DEADLINE; ) {
-      site.timeline.runFor(WATCH_MILLIS);
-      job = seat.ask(JobRequest.newBuilder().setWatch(WatchJob.newBuilder().setJob(job.getJob())));
+      var watch = WatchJob.newBuilder().setJob(job.getJob()).setWaitMillis(WATCH_MILLIS);
+      job = seat.ask(JobRequest.newBuilder().setWatch(watch));
+      // The clock is the client's.
+      job = job.toBuilder().setElapsedMillis(site.timeline.millis() - submittedAt).build();
       if (heapBytes == 0 && job.getMappedBytes() > 0.99 * job.getInputBytes()) {
         heapBytes = liveHeapBytes();
       }

@@ -128,14 +128,16 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
 
           @Override
           public void send(Message message) {
-            replies.add(message.getReply());
+            if (!message.getReply().hasWorking()) {
+              replies.add(message.getReply());
+            }
           }
         };
     var id = RequestId.newBuilder().setCaller(1).setSerial(timeline.micros());
     receive(
         client,
         Message.newBuilder().setRequest(Request.newBuilder().setId(id).setJob(request)).build());
-    timeline.runUntil(() -> !replies.isEmpty(), Duration.ofMinutes(1).toMillis());
+    timeline.runUntil(() -> !replies.isEmpty(), Duration.ofHours(1).toMillis());
     return accepted(replies.getFirst()).getJob().getStatus();
   }
 
