@@ -1,5 +1,6 @@
 package org.deskfarm.lab.local;
 
+import org.deskfarm.engine.process.Platform;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.File;
@@ -89,7 +90,7 @@ final class ProcessGroup {
       if (System.nanoTime() - deadline >= 0) {
         throw new IOException("peer " + peer + " (session " + leader + ") won't end");
       }
-      send(Signal.KILL, left);
+      send(Signal.KILL, left);awaitExit(DYING_TIME);
       left = all().filter(each -> sessions.contains(each.session())).toList();
     }
     PieceMemory.freeAbandoned();
@@ -142,22 +143,23 @@ final class ProcessGroup {
     if (leader == 0) {
       return List.of();
     }
-    List<LinuxProcess> all = all().toList();
-    List<LinuxProcess> members = new ArrayList<>(all);
-    members.removeIf(each -> each.session() != leader && each.pid() != leader);
-    for (int next = 0; next < members.size(); next++) {
-      long parent = members.get(next).pid();
-      all.stream()
-          .filter(each -> each.parent() == parent && !members.contains(each))
-          .forEach(members::add);
-    }
+    Stream<LinuxProcess> roots = worksHere(leader) ? LinuxProcess.of(leader).stream() : all().filter(each -> each.session() == leader || each.pid() == leader);
+List<LinuxProcess> members = new ArrayList<>(roots.toList());
+for (int next = 0; next < members.size(); next++) {
+ProcessHandle.of(members.get(next).pid()).stream()
+.flatMap(parent -> Platform.CURRENT.children(parent).stream())
+.flatMap(child -> LinuxProcess.of(child.pid()).stream())
+.filter(each -> !each.ended() && !members.contains(each))
+.forEach(members::add);
+}
     return members.stream().anyMatch(each -> worksHere(each.pid())) ? members : List.of();
   }
 
-  private static Stream<LinuxProcess> all() {
+  /** This reads every process on the machine. Many at once would starve a trace's next events. */
+private static synchronized Stream<LinuxProcess> all() {
     return ProcessHandle.allProcesses()
         .flatMap(process -> LinuxProcess.of(process.pid()).stream())
-        .filter(process -> !process.ended());
+        .filter(process -> !process.ended()).toList().stream();
   }
 
   private static boolean await(BooleanSupplier condition, Duration patience)
