@@ -85,8 +85,13 @@ public final class Session {
   }
 
   /** Whether it has missed two heartbeats. */
-  boolean silent(long now) {
+  public boolean silent(long now) {
     return now - dueAt > sessionManager.leniency * 2 * Timing.BUSY_BEAT_MILLIS;
+  }
+
+  /** How late its next heartbeat is; negative if that isn't due yet. */
+  public long overdueMillis(long now) {
+    return now - dueAt;
   }
 
   public void order(StoreOrder order) {

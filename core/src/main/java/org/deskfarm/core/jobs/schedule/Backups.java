@@ -2,7 +2,11 @@ package org.deskfarm.core.jobs.schedule;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
@@ -29,6 +33,9 @@ final class Backups {
   private final Speculator speculator;
   private final List<Attempt> stragglers = new ArrayList<>();
 
+  /** The tasks whose backups are on suspected peers too, until they have been given another. */
+  private final Set<TaskName> orphans = new HashSet<>();
+
   Backups(
       LoggedJob job,
       SchedulerContext context,
@@ -50,8 +57,10 @@ final class Backups {
       List<TaskName> lost,
       Predicate<Attempt> excused,
       Predicate<TaskName> doubled) {
-    // Reduces that wait for a map use nothing, and must leave the budget to it.
     stragglers.clear();
+    orphans.clear();
+    findOrphans(attempts, doubled);
+    // Reduces that wait for a map use nothing, and must leave the budget to it.
     stragglers.addAll(
         speculator.review(
             attempts,
@@ -65,6 +74,32 @@ final class Backups {
             excused,
             context.eligible.of(job).size(),
             context.now()));
+  }
+
+  private void findOrphans(Collection<Attempt> attempts, Predicate<TaskName> doubled) {
+    long now = context.now();
+    Predicate<Attempt> stopped = each -> !each.reported && each.worker.session.quiet(now);
+    Map<TaskName, Attempt> found = new LinkedHashMap<>();
+    attempts.stream()
+        .filter(stopped)
+        .filter(each -> doubled.test(each.task))
+        .forEach(each -> found.put(each.task, each));
+    if (!found.isEmpty()) {
+      attempts.stream()
+          .filter(stopped.negate())
+          .filter(each -> doubled.test(each.task))
+          .forEach(each -> found.remove(each.task));
+    }
+    orphans.addAll(found.keySet());
+    stragglers.addAll(found.values());
+  }
+
+  boolean orphaned(TaskName task) {
+    return orphans.contains(task);
+  }
+
+  void started(TaskName task) {
+    orphans.remove(task);
   }
 
   int count() {

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
@@ -35,6 +36,9 @@ final class FailureClassifier {
 
   /** Each such failure costs the object a bad copy, and it has no more than these. */
   private static final int EXCUSES_PER_OBJECT = 6;
+
+  /** A job that no PC can host must fail soon, however large the office. */
+  private static final int MOST_HOSTS_TRIED = 100;
 
   private record Damage(int task, long object) {}
 
@@ -73,9 +77,9 @@ final class FailureClassifier {
     if (foundDamage(task, failure, writer)) {
       blocklist.gaveUp(task, peer);
     } else if (failure.getBlame() == Blame.HOST
-        && !blocklist.able(peer)
+        && !blocklist.able(task, peer)
         && !blocklist.failsAnywhere(task)
-        && (contested || othersMayDoBetter(attempt.task))) {
+        && (contested || othersMayDoBetter(attempt.task, peer))) {
       blocklist.bar(task, peer, context.now());
     } else {
       excused = false;
@@ -102,9 +106,20 @@ final class FailureClassifier {
   }
 
   /** A PC that is present settles it by trying. One that is away is hoped for only briefly. */
-  private boolean othersMayDoBetter(TaskName task) {
+  private boolean othersMayDoBetter(TaskName task, String failed) {
     return context.now() < (task.hasRange() ? reducerAwaitedUntil : mapperAwaitedUntil)
-        || context.eligible.of(job).stream().anyMatch(worker -> blocklist.able(worker.name()));
+        || context.eligible.of(job).stream()
+            .anyMatch(worker -> !worker.name().equals(failed) && mayHost(worker, task));
+  }
+
+  private boolean mayHost(WorkerState worker, TaskName task) {
+    int key = Tasks.key(task);
+    return blocklist.able(key, worker.name())
+        || (!blocklist.unable(key, worker.name())
+            && (blocklist.unableCount() < MOST_HOSTS_TRIED
+                || worker.attempts.stream()
+                    .anyMatch(
+                        each -> each.job == job.id() && each.task.hasRange() == task.hasRange())));
   }
 
   /** Runs that this job sealed wrongly count, since it might do so for ever. */

@@ -31,7 +31,6 @@ import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
-import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses which of one job's tasks a peer should run next. */
@@ -109,8 +108,7 @@ final class Planner {
     job.winners
         .all()
         .filter(winner -> winner.getKeptFrom() == 0)
-        .map(Winner::getPeer)
-        .forEach(blocklist::succeeded);
+        .forEach(winner -> blocklist.succeeded(Tasks.key(winner.getTask()), winner.getPeer()));
     speculator = new Speculator(sizer, this::bytes);
     reduces = new ReducePlanner(homes, sizes, costs, speculator, crossings);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
@@ -288,6 +286,7 @@ final class Planner {
       return;
     }
     claim(task);
+    backups.started(task);
     if (task.hasRange()) {
       reduces.started(attempt);
       return;
@@ -367,7 +366,7 @@ final class Planner {
         crossings.finished(attempt, done.getTimes());
       }
     }
-    blocklist.succeeded(attempt.worker.name());
+    blocklist.succeeded(Tasks.key(attempt.task), attempt.worker.name());
     sizer.finishedOn(attempt.worker.session);
     costs.finished(attempt.worker, attempt.task);
     speculator.finished(attempt, done.getTimes());
@@ -440,7 +439,9 @@ final class Planner {
       attempts.forEach(attempt -> reruns.remove(attempt.task));
     }
     backups.review(attempts, lost, excused, this::doubled);
-    costs.offer(Stream.concat(reruns.stream(), backups.wanted()).toList());
+    costs.offer(
+        Stream.concat(reruns.stream(), backups.wanted()).toList(),
+        Stream.concat(reruns.stream(), retries.stream()).toList());
   }
 
   /** The splits that the job needs and can't read. */
@@ -511,7 +512,8 @@ final class Planner {
         worker,
         late ->
             wanted.test(late.task)
-                && (late.replaces == 0 ? needsAttempt(late.task) : !contested(late.task))
+                && (late.replaces != 0 || job.winners.open(late.task))
+                && (!contested(late.task) || backups.orphaned(late.task))
                 && runnable(late.task));
   }
 }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.shuffle.MapSizer;
 import org.deskfarm.format.wire.Stage;
@@ -31,6 +32,9 @@ final class Speculator {
   private static final int PEERS_PER_LAST_ATTEMPT = 8;
 
   private static final long SLOW_TRANSFER_MILLIS = 2_000;
+
+  /** Long before a peer is suspected, but a backup then costs only a slot that is idle anyway. */
+  private static final long MISSED_BEATS_MILLIS = 2 * Timing.BUSY_BEAT_MILLIS;
 
   private record Late(Attempt attempt, double gainMillis) {}
 
@@ -112,7 +116,9 @@ final class Speculator {
       }
       double gain = excused.test(attempt) ? 0 : gainMillis(attempt, all.size(), alone, now);
       // A whole band waits for a rerun, so the loss of that attempt would cost the job its age.
-      if (attempt.replaces != 0 || (churning && ending && inTransfer(attempt, now))) {
+      if (attempt.replaces != 0
+          || (churning && ending && inTransfer(attempt, now))
+          || (ending && attempt.worker.session.overdueMillis(now) > MISSED_BEATS_MILLIS)) {
         gain = Math.max(gain, (double) (1 + now - attempt.startedAt));
       }
       if (gain > 0) {

@@ -17,11 +17,15 @@ import org.deskfarm.format.wire.TaskName;
 /**
  * What a given task, such as a retry or a backup, costs on a given peer. In falling order: the
  * peer's failures, input from another floor, output to another floor, and a cold worker. A task
- * waits for the cheapest peer, but for a warm worker only briefly (delay scheduling).
+ * waits for the cheapest peer, but for a warm worker, or one that another job occupies, only
+ * briefly (delay scheduling).
  */
 final class TaskCosts {
   private static final long WARM_WAIT_MILLIS = 400;
   private static final long UNTRIED_WAIT_MILLIS = 2_000;
+
+  /** Each failure brings the job's end nearer, so it makes a better peer worth a longer wait. */
+  private static final int WAIT_GROWTH_PER_FAILURE = 3;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -33,6 +37,7 @@ final class TaskCosts {
   private final Set<String> mappers = new HashSet<>();
   private final Set<String> reducers = new HashSet<>();
   private final Map<TaskName, Long> offeredAt = new HashMap<>();
+  private final Map<TaskName, Long> urgentSince = new HashMap<>();
   private boolean mapperIdle;
   private boolean reducerIdle;
 
@@ -64,22 +69,45 @@ final class TaskCosts {
     reducers.remove(worker.name());
   }
 
-  /** Names the tasks that may wait for a warm worker from now on. */
-  void offer(Collection<TaskName> tasks) {
-    long now = context.now();
-    offeredAt.keySet().retainAll(Set.copyOf(tasks));
-    tasks.forEach(task -> offeredAt.putIfAbsent(task, now));
+  /**
+   * Names the tasks that may wait for a warm worker from now on, and those that want the cheapest.
+   */
+  void offer(Collection<TaskName> tasks, Collection<TaskName> urgent) {
+    date(tasks, offeredAt);
+    date(urgent, urgentSince);
     mapperIdle = anyIdle(mappers);
     reducerIdle = anyIdle(reducers);
   }
 
-  /** Whether no present peer is cheaper. */
+  private void date(Collection<TaskName> tasks, Map<TaskName, Long> since) {
+    since.keySet().retainAll(Set.copyOf(tasks));
+    tasks.forEach(task -> since.putIfAbsent(task, context.now()));
+  }
+
+  /** Whether no peer that is worth waiting for is cheaper. */
   boolean cheapest(WorkerState worker, TaskName task) {
     if (waitsForWarmer(worker, task)) {
       return false;
     }
     int cost = cost(worker, task);
-    return cost == 0 || context.eligible.of(job).stream().allMatch(any -> cost(any, task) >= cost);
+    if (cost == 0) {
+      return true;
+    }
+    long now = context.now();
+    boolean patient =
+        blocklist.banned(worker.name(), now)
+            || now - urgentSince.getOrDefault(task, now)
+                < WARM_WAIT_MILLIS
+                    * StrictMath.pow(WAIT_GROWTH_PER_FAILURE, blocklist.failures(Tasks.key(task)));
+    return context.eligible.of(job).stream()
+        .allMatch(any -> cost(any, task) >= cost || (!patient && occupied(any, now)));
+  }
+
+  /** The slots of this job's own attempts go to its urgent tasks next, and others' need not. */
+  private boolean occupied(WorkerState worker, long now) {
+    return worker.session.quiet(now)
+        || (!worker.hasRoom(job.taskMemory(), now)
+            && worker.attempts.stream().noneMatch(each -> each.job == job.id()));
   }
 
   boolean waitsForWarmer(WorkerState worker, TaskName task) {

@@ -17,16 +17,26 @@ public final class PeerBlocklist {
   private final Map<String, Long> bannedUntil = new HashMap<>();
   private final Map<Integer, Map<String, Integer>> failedAt = new HashMap<>();
 
-  /** Those that have run a task of the job, whether or not they are still present. */
-  private final Set<String> able = new HashSet<>();
+  /** A peer as the host of maps, or of reduces, which may need other programs. */
+  private record Host(String peer, boolean ofReduces) {
+    static Host of(int task, String peer) {
+      return new Host(peer, task < 0);
+    }
+  }
+
+  /** Those that have run such a task, whether or not they are still present. */
+  private final Set<Host> able = new HashSet<>();
+
+  /** Those that have at some time been unable to. */
+  private final Set<Host> unable = new HashSet<>();
 
   private final Map<Integer, Integer> failuresOfAble = new HashMap<>();
 
   /** Those whose last failure was excused. Trying them again at once could go on for ever. */
   private final Set<String> unsuited = new HashSet<>();
 
-  public void succeeded(String peer) {
-    able.add(peer);
+  public void succeeded(int task, String peer) {
+    able.add(Host.of(task, peer));
     unsuited.remove(peer);
     failuresInARow.remove(peer);
   }
@@ -38,17 +48,35 @@ public final class PeerBlocklist {
   public void failed(int task, String peer, Blame blame, long now) {
     gaveUp(task, peer);
     unsuited.remove(peer);
-    if (able.contains(peer) && failuresOfAble.merge(task, 1, Integer::sum) >= FAILURES_IN_A_ROW) {
+    if (able(task, peer)
+        ? failuresOfAble.merge(task, 1, Integer::sum) >= FAILURES_IN_A_ROW
+        : blame == Blame.HOST) {
       // The fault seems to be the task's, which takes a second opinion.
       unsuited.clear();
+    }
+    if (blame == Blame.HOST) {
+      unable.add(Host.of(task, peer));
     }
     if (failuresInARow.merge(peer, 1, Integer::sum) >= FAILURES_IN_A_ROW || blame == Blame.HOST) {
       ban(peer, now + BAN_MILLIS);
     }
   }
 
-  public boolean able(String peer) {
-    return able.contains(peer);
+  /** Whether it has run a task of this one's kind. */
+  public boolean able(int task, String peer) {
+    return able.contains(Host.of(task, peer));
+  }
+
+  public boolean unable(int task, String peer) {
+    return unable.contains(Host.of(task, peer));
+  }
+
+  public int unableCount() {
+    return unable.size();
+  }
+
+  public int failures(int task) {
+    return failedAt.getOrDefault(task, Map.of()).values().stream().mapToInt(each -> each).sum();
   }
 
   /** Whether the task has failed so often on able peers that no peer's own lack explains it. */
@@ -60,6 +88,7 @@ public final class PeerBlocklist {
     gaveUp(task, peer);
     ban(peer, now + BAN_MILLIS);
     unsuited.add(peer);
+    unable.add(Host.of(task, peer));
   }
 
   /** Whether it gets no task of the job, not even one that no other peer can have. */

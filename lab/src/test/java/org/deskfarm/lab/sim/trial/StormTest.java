@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Winner;
 import org.deskfarm.lab.pc.ModelFetch;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,23 @@ class StormTest {
     assertThat(maps(before))
         .hasSize(2)
         .allMatch(attempt -> attempt.name.equals(lost.getTask()) && mappers.contains(attempt.pc));
+  }
+
+  @Test
+  void aTaskWhoseBackupFallsAsleepTooGetsAnotherBeforeEitherIsGivenUp() {
+    scene.office.runFor(30_000);
+    long job = scene.submit(scene.generator(20_000, 1));
+    scene.awaitAttempt(attempt -> attempt.stage == Stage.COMPUTING);
+    long from = scene.office.now();
+    List<Pc> sleepers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      Pc host = scene.awaitAttempt(attempt -> !sleepers.contains(attempt.pc)).pc;
+      host.sleep(false);
+      sleepers.add(host);
+    }
+
+    assertThat(scene.office.now() - from).isLessThan(4_500);
+    scene.awaitCommit(job);
   }
 
   /** The chunks that one try doesn't get, where {@link Scene#read} would wait for them. */
