@@ -82,6 +82,16 @@ public final class JobRun {
     return this;
   }
 
+  public JobRun holderWait(Duration time) {
+    options.setHolderWaitMillis(time.toMillis());
+    return this;
+  }
+
+  public JobRun liveCopies(int count) {
+    options.setLiveCopies(count);
+    return this;
+  }
+
   /** May be repeated. */
   public JobRun after(long job) {
     options.addAfter(job);

@@ -113,6 +113,21 @@ abstract class SubmitCommand extends Subcommand {
   private Deadlines.Deadline deadline = Deadlines.Deadline.NONE;
 
   @Option(
+      names = "--holder-wait",
+      paramLabel = "TIME",
+      description =
+          "For costly maps: wait this long for sleeping PCs that have the only copies of a map's"
+              + " output. Default: as long as the map took.")
+  private Duration holderWait = Duration.ZERO;
+
+  @Option(
+      names = "--live-copies",
+      paramLabel = "N",
+      description =
+          "Keep this many copies of finished tasks' output on PCs that answer: 2 to 4. Default: 3.")
+  private @Nullable Integer liveCopies;
+
+  @Option(
       names = "--after",
       paramLabel = "JOB",
       description =
@@ -171,6 +186,10 @@ abstract class SubmitCommand extends Subcommand {
     job.setPriority(priority).setToken(token);
     job.setDeadlineMillis(deadline.left().toMillis()).setDeadlineAtMillis(deadline.atMillis());
     job.addAllAfter(after).setCurrentInput(currentInput);
+    job.setHolderWaitMillis(holderWait.toMillis());
+    if (liveCopies != null) {
+      job.setLiveCopies(liveCopies);
+    }
     if (name != null) {
       job.setName(name);
     }

@@ -1,6 +1,5 @@
 package org.deskfarm.lab.local;
 
-import org.deskfarm.engine.process.Platform;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.File;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.deskfarm.engine.process.LinuxProcess;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.PrivateFiles;
 import org.deskfarm.peer.tasks.PieceMemory;
 
@@ -90,7 +90,8 @@ final class ProcessGroup {
       if (System.nanoTime() - deadline >= 0) {
         throw new IOException("peer " + peer + " (session " + leader + ") won't end");
       }
-      send(Signal.KILL, left);awaitExit(DYING_TIME);
+      send(Signal.KILL, left);
+      awaitExit(DYING_TIME);
       left = all().filter(each -> sessions.contains(each.session())).toList();
     }
     PieceMemory.freeAbandoned();
@@ -143,23 +144,28 @@ final class ProcessGroup {
     if (leader == 0) {
       return List.of();
     }
-    Stream<LinuxProcess> roots = worksHere(leader) ? LinuxProcess.of(leader).stream() : all().filter(each -> each.session() == leader || each.pid() == leader);
-List<LinuxProcess> members = new ArrayList<>(roots.toList());
-for (int next = 0; next < members.size(); next++) {
-ProcessHandle.of(members.get(next).pid()).stream()
-.flatMap(parent -> Platform.CURRENT.children(parent).stream())
-.flatMap(child -> LinuxProcess.of(child.pid()).stream())
-.filter(each -> !each.ended() && !members.contains(each))
-.forEach(members::add);
-}
+    Stream<LinuxProcess> roots =
+        worksHere(leader)
+            ? LinuxProcess.of(leader).stream()
+            : all().filter(each -> each.session() == leader || each.pid() == leader);
+    List<LinuxProcess> members = new ArrayList<>(roots.toList());
+    for (int next = 0; next < members.size(); next++) {
+      ProcessHandle.of(members.get(next).pid()).stream()
+          .flatMap(parent -> Platform.CURRENT.children(parent).stream())
+          .flatMap(child -> LinuxProcess.of(child.pid()).stream())
+          .filter(each -> !each.ended() && !members.contains(each))
+          .forEach(members::add);
+    }
     return members.stream().anyMatch(each -> worksHere(each.pid())) ? members : List.of();
   }
 
   /** This reads every process on the machine. Many at once would starve a trace's next events. */
-private static synchronized Stream<LinuxProcess> all() {
+  private static synchronized Stream<LinuxProcess> all() {
     return ProcessHandle.allProcesses()
         .flatMap(process -> LinuxProcess.of(process.pid()).stream())
-        .filter(process -> !process.ended()).toList().stream();
+        .filter(process -> !process.ended())
+        .toList()
+        .stream();
   }
 
   private static boolean await(BooleanSupplier condition, Duration patience)

@@ -25,6 +25,7 @@ import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Selection;
+import org.deskfarm.format.Replication;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.ChosenFiles;
@@ -45,6 +46,7 @@ public final class Admission {
   private static final int MAX_REDUCERS = 10_000;
   private static final int MAX_MAPS = 1_000_000;
   private static final Duration LONGEST_DEADLINE = Duration.ofDays(366);
+  private static final Duration LONGEST_HOLDER_WAIT = Duration.ofDays(1);
 
   /** The seats keep a submit, and each task's order repeats most of it. */
   private static final int MAX_BYTES = 1_000_000;
@@ -319,6 +321,13 @@ public final class Admission {
     if (job.getDeadlineMillis() < -LONGEST_WAIT.toMillis()
         || job.getDeadlineMillis() > LONGEST_DEADLINE.toMillis()) {
       throw new Refused(Reason.INVALID, "a deadline must lie within a year from now");
+    }
+    if (job.hasLiveCopies()) {
+      within("live copies", job.getLiveCopies(), Replication.COPIES - 1, Replication.COPIES + 1);
+    }
+    if (job.getHolderWaitMillis() < 0
+        || job.getHolderWaitMillis() > LONGEST_HOLDER_WAIT.toMillis()) {
+      throw new Refused(Reason.INVALID, "a job can wait for holders for a day at most");
     }
     if (!job.getPartSuffix().matches("[\\w.-]{0,20}")) {
       throw new Refused(Reason.INVALID, "a part file's name can't end in " + job.getPartSuffix());

@@ -39,6 +39,8 @@ final class SubmitTokens {
             .clearPriority()
             .clearReplace()
             .clearDeadlineMillis()
+            .clearHolderWaitMillis()
+            .clearLiveCopies()
             .clearCurrentInput();
     essence.getProgramBuilder().clearMemoryBytes().clearTimeoutMillis();
     essence.getShippedBuilderList().forEach(ShippedFile.Builder::clearManifest);

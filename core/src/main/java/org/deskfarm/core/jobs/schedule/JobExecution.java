@@ -17,6 +17,7 @@ import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.BaseReach;
+import org.deskfarm.core.jobs.shuffle.LiveCopies;
 import org.deskfarm.core.jobs.shuffle.LostOutputs;
 import org.deskfarm.core.jobs.shuffle.MapDisagreements;
 import org.deskfarm.core.jobs.shuffle.MapOutputFeed;
@@ -66,6 +67,7 @@ public final class JobExecution implements Winners.Listener {
   private final Runnable changed;
   private final Runnable roomMade;
   private final MapDisagreements disputes;
+  private final LiveCopies liveCopies;
   private final BaseReach base;
   private final AttemptLease lease;
 
@@ -107,7 +109,8 @@ public final class JobExecution implements Winners.Listener {
     this.changed = changed;
     planner = new Planner(job, context);
     losses = new LostOutputs(job, context.store);
-    stalledFetches = new StalledFetchDetector(job, context, losses);
+    liveCopies = new LiveCopies(job, context.store);
+    stalledFetches = new StalledFetchDetector(job, context, this::doWithout);
     stallDetector = new JobStallDetector(context.now());
     disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
     base = new BaseReach(job, context);
@@ -126,12 +129,14 @@ public final class JobExecution implements Winners.Listener {
   public void entered(Winner winner) {
     planner.changed(winner.getTask());
     feeds.forEach(feed -> feed.entered(winner));
+    liveCopies.entered(winner);
   }
 
   @Override
   public void ousted(Winner winner) {
     planner.changed(winner.getTask());
     feeds.forEach(feed -> feed.ousted(winner));
+    liveCopies.ousted(winner);
     lease.voidWork.arose();
   }
 
@@ -313,6 +318,7 @@ public final class JobExecution implements Winners.Listener {
       losses.restart(now);
     }
     losses.review(now);
+    discardAll(each -> each.replaces != 0 && losses.recovered(each.replaces));
     Set<TaskName> overlong = planner.sizer.overlong(attempts.values());
     if (!overlong.isEmpty()) {
       discardAll(each -> overlong.contains(each.task));
@@ -385,6 +391,7 @@ public final class JobExecution implements Winners.Listener {
   void close() {
     job.winners.watch(null);
     commit.close();
+    liveCopies.close();
     List.copyOf(attempts.values()).forEach(this::remove);
     context
         .everyWorker()
@@ -459,7 +466,7 @@ public final class JobExecution implements Winners.Listener {
     attempt.worker.attempts.remove(attempt);
     planner.succeeded(attempt, done);
     losses.stored(done.getStoredList());
-    leaveFailingFloors(attempt);
+    doWithout(stalledFetches.failingFloors(attempt, attempts.values()));
     // Nearly every rival is a backup, and those are far quicker to find.
     discardRivals(attempt, TaskName::equals);
     discardRivals(attempt, Tasks::overlap);
@@ -509,8 +516,8 @@ public final class JobExecution implements Winners.Listener {
     discardAll(each -> peers.contains(each.worker.name()));
   }
 
-  private void leaveFailingFloors(Attempt success) {
-    List<Session> failing = stalledFetches.failingFloors(success, attempts.values());
+  /** These PCs answer, but pass no data. */
+  private void doWithout(List<Session> failing) {
     if (!failing.isEmpty()) {
       losses.doubt(failing, context.now());
       distrust(

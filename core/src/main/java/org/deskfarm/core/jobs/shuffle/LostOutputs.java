@@ -26,7 +26,7 @@ import org.deskfarm.format.wire.Winner;
 /**
  * Decides when a finished task runs again: only if its output is needed, and no copy has been in
  * reach for a grace period. Waiting as long as doing its work again would take costs at most twice
- * the best choice.
+ * the best choice. If a holder answers before the new attempt ends, its copy is used after all.
  */
 public final class LostOutputs {
   static final long LEAST_GRACE_MILLIS = 1_000;
@@ -34,11 +34,15 @@ public final class LostOutputs {
   /** A peer that still needs an output says so about once a second. */
   private static final long NEED_LASTS_MILLIS = 3_000;
 
-  private static final int MAPS_PER_REVIEW = 3_000;
+  private static final int WINNERS_PER_REVIEW = 3_000;
 
   private static final class Loss {
     final Winner winner;
     long since;
+
+    /** How long its holders had been silent by then. */
+    final long silentMillis;
+
     final Int2LongMap neededUntil = needs();
 
     /** A kept map's runs are being rebuilt from parity. */
@@ -47,7 +51,8 @@ public final class LostOutputs {
     /** Those of its objects that were needed, and out of reach, at the last review. */
     List<Long> missed = List.of();
 
-    Loss(Winner winner, long since) {
+    Loss(Winner winner, long since, long silentMillis) {
+      this.silentMillis = silentMillis;
       this.winner = winner;
       this.since = since;
     }
@@ -66,6 +71,9 @@ public final class LostOutputs {
 
   /** Present holders that serve no reader, and until when their copies don't count. */
   private final Map<Session, Long> doubted = new HashMap<>();
+
+  /** By winning attempt, until when a reader counts as lacking its output. */
+  private final Map<Long, Long> wantedUntil = new HashMap<>();
 
   private final Int2LongMap bandNeededUntil = needs();
   private boolean surveyDue = true;
@@ -127,6 +135,7 @@ public final class LostOutputs {
    * says nothing about holders that are present.
    */
   public void wanted(Winner map, int band, boolean trusted, long now) {
+    wantedUntil.put(map.getAttempt(), now + NEED_LASTS_MILLIS);
     if (trusted || Tasks.objects(map.getOutput()).stream().anyMatch(id -> absent(map, id))) {
       needed(map, band, now);
     }
@@ -134,14 +143,14 @@ public final class LostOutputs {
 
   /** Returns whether the output is in reach. */
   private boolean needed(Winner winner, int band, long now) {
-    boolean readable = readable(winner);
+    boolean readable = readable(winner, now);
     if (!readable) {
       lose(winner, now).neededUntil.put(band, now + NEED_LASTS_MILLIS);
     }
     return readable;
   }
 
-  /** The commit needs every part. A part counts as of band 0. */
+  /** The commit needs every part. */
   public boolean partsInReach(long now) {
     boolean all = true;
     for (Winner part : job.winners.parts()) {
@@ -152,6 +161,11 @@ public final class LostOutputs {
 
   public boolean any() {
     return !losses.isEmpty();
+  }
+
+  /** Whether this attempt's output was in reach at the last review, and no reader lacks it. */
+  public boolean recovered(long winner) {
+    return !losses.containsKey(winner) && !wantedUntil.containsKey(winner);
   }
 
   /** The absent holders of the outputs that the job is waiting for. */
@@ -169,23 +183,24 @@ public final class LostOutputs {
 
   public void review(long now) {
     doubted.values().removeIf(until -> now >= until);
+    wantedUntil.values().removeIf(until -> now >= until);
     if (surveyDue && unsurveyed.isEmpty()) {
       surveyDue = false;
-      unsurveyed.addAll(job.winners.maps());
+      job.winners.all().forEach(unsurveyed::add);
     }
-    for (int i = 0; i < MAPS_PER_REVIEW && !unsurveyed.isEmpty(); i++) {
-      Winner map = unsurveyed.remove();
-      if (map.getOutput().getRunsCount() > 0 && !readable(map)) {
-        lose(map, now);
+    for (int i = 0; i < WINNERS_PER_REVIEW && !unsurveyed.isEmpty(); i++) {
+      Winner winner = unsurveyed.remove();
+      if (!readable(winner, now)) {
+        lose(winner, now);
       }
     }
-    losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner));
+    losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner, now));
     for (Loss loss : losses.values()) {
       loss.missed = missed(loss, now);
       loss.restoring =
           loss.winner.getKeptFrom() != 0
               && now - loss.since < Timing.NAP_MILLIS
-              && unreadable(loss.winner).allMatch(store::restore);
+              && unreadable(loss.winner, now).allMatch(store::restore);
     }
   }
 
@@ -197,25 +212,36 @@ public final class LostOutputs {
   public List<TaskName> due(long asOf, long slackMillis) {
     return losses.values().stream()
         .filter(loss -> !loss.restoring && !loss.missed.isEmpty())
-        .filter(loss -> asOf - loss.since >= grace(loss.winner, loss.missed, slackMillis))
+        .filter(loss -> asOf - loss.since >= grace(loss, slackMillis))
         .map(loss -> loss.winner.getTask())
         .toList();
   }
 
   /**
-   * A map of this job is not run again over a nap: only once each holder of a run has left, or been
-   * silent for long. While a holder may be back, waiting is also free until the other maps end.
+   * While a holder may be back, waiting is free until the other maps end, since no reduce starts
+   * before that. A job with costly maps may also ask to wait for holders that may be asleep. That
+   * is off by default, as one such run idles the whole office (journal/lost-runs.md).
    */
-  private long grace(Winner winner, List<Long> missed, long slackMillis) {
-    long grace = Math.max(LEAST_GRACE_MILLIS, winner.getMillis());
-    if (winner.getTask().hasRange()
-        || missed.stream().anyMatch(id -> store.awayHolders(id).isEmpty())) {
+  private long grace(Loss loss, long slackMillis) {
+    Winner winner = loss.winner;
+    List<Long> missed = loss.missed;
+    long again = Math.max(LEAST_GRACE_MILLIS, winner.getMillis());
+    long grace = Math.max(0, again - loss.silentMillis);
+    if (winner.getTask().hasRange() || !missed.stream().allMatch(this::mayReturn)) {
       return grace;
     }
-    boolean napping =
-        winner.getKeptFrom() == 0
-            && missed.stream().allMatch(id -> !gone.containsAll(store.awayHolders(id)));
-    return napping || slackMillis > 2 * grace ? Math.max(grace, Timing.NAP_MILLIS) : grace;
+    long free = slackMillis > 2 * again ? Timing.NAP_MILLIS : 0;
+    boolean napping = winner.getKeptFrom() == 0 && missed.stream().allMatch(this::mayBeAsleep);
+    return Math.max(Math.max(grace, free), napping ? job.spec.getHolderWaitMillis() : 0);
+  }
+
+  private boolean mayReturn(long object) {
+    return mayBeAsleep(object) || !store.awayHolders(object).isEmpty();
+  }
+
+  private boolean mayBeAsleep(long object) {
+    return !doubted.keySet().containsAll(store.presentHolders(object))
+        || !gone.containsAll(store.awayHolders(object));
   }
 
   private Stream<String> awayHolders(List<Long> objects) {
@@ -225,7 +251,7 @@ public final class LostOutputs {
   private List<Long> missed(Loss loss, long now) {
     TaskOutput output = loss.winner.getOutput();
     if (output.getRunsCount() == 0) {
-      return now < loss.neededUntil.get(0) ? unreadable(loss.winner).toList() : List.of();
+      return unreadable(loss.winner, now).toList();
     }
     return output.getRunsList().stream()
         .filter(run -> missed(loss, run, now))
@@ -237,30 +263,42 @@ public final class LostOutputs {
   private boolean missed(Loss loss, MapOutput run, long now) {
     long object = run.getObject().getId();
     return now < loss.neededUntil.get(run.getBand())
-        ? outOfReach(loss.winner, object)
+        ? outOfReach(loss.winner, object, now)
         : now < bandNeededUntil.get(run.getBand()) && absent(loss.winner, object);
   }
 
   private Loss lose(Winner winner, long now) {
-    return losses.computeIfAbsent(winner.getAttempt(), _ -> new Loss(winner, now));
+    return losses.computeIfAbsent(
+        winner.getAttempt(), _ -> new Loss(winner, now, silence(winner, now)));
+  }
+
+  private long silence(Winner winner, long now) {
+    return unreadable(winner, now)
+        .flatMap(id -> store.presentHolders(id).stream())
+        .filter(holder -> !doubted.containsKey(holder))
+        .mapToLong(holder -> holder.overdueMillis(now))
+        .min()
+        .orElse(0);
   }
 
   private boolean replaced(Winner winner) {
     return !winner.equals(job.winners.of(winner.getTask()));
   }
 
-  private boolean readable(Winner winner) {
-    return unreadable(winner).findAny().isEmpty();
+  private boolean readable(Winner winner, long now) {
+    return unreadable(winner, now).findAny().isEmpty();
   }
 
-  private Stream<Long> unreadable(Winner winner) {
-    return Tasks.objects(winner.getOutput()).stream().filter(id -> outOfReach(winner, id));
+  private Stream<Long> unreadable(Winner winner, long now) {
+    return Tasks.objects(winner.getOutput()).stream().filter(id -> outOfReach(winner, id, now));
   }
 
-  private boolean outOfReach(Winner winner, long object) {
-    return doubted.isEmpty()
+  /** A sleeper counts as present for some seconds after it has missed its heartbeats. */
+  private boolean outOfReach(Winner winner, long object, long now) {
+    List<Session> holders = store.presentHolders(object);
+    return holders.isEmpty()
         ? absent(winner, object)
-        : store.presentHolders(object).stream().allMatch(doubted::containsKey);
+        : holders.stream().allMatch(holder -> doubted.containsKey(holder) || holder.silent(now));
   }
 
   /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */

@@ -6,9 +6,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.Stage;
@@ -25,8 +28,8 @@ import org.deskfarm.format.wire.TaskName;
 /**
  * Finds a way round PCs that answer the leader but pass no data, once a task's backup stands as
  * still as its first attempt. The older one makes way for a backup on another floor. If that stands
- * still too, the fault is with the holders of the runs that neither could fetch. If it succeeds
- * while nothing moves on the first floor, the fault is that floor's.
+ * still too, the fault is with the holders of the runs that neither could fetch, unless another PC
+ * can copy those. If it succeeds while nothing moves on the first floor, the fault is that floor's.
  */
 public final class StalledFetchDetector {
   /** How long the job does without such PCs before it tries them again. */
@@ -45,7 +48,7 @@ public final class StalledFetchDetector {
 
   private final LoggedJob job;
   private final SchedulerContext context;
-  private final LostOutputs losses;
+  private final Consumer<List<Session>> doubt;
   private final Map<Reader, Wants> wants = new HashMap<>();
 
   /** By floor, the PCs on which an attempt has been stuck since one last succeeded there. */
@@ -54,18 +57,27 @@ public final class StalledFetchDetector {
   /** By reduce, when two attempts at it first stood still. */
   private final Map<TaskName, Long> stillSince = new HashMap<>();
 
+  /** The runs that readers have missed, while other PCs try to copy them. */
+  private final Set<Long> disputed = new LinkedHashSet<>();
+
   /** The floor of the last attempt that succeeded. */
   private String lastSuccessOn = "";
 
-  public StalledFetchDetector(LoggedJob job, SchedulerContext context, LostOutputs losses) {
+  /** {@code doubt} is told of PCs that have been found to pass no data. */
+  public StalledFetchDetector(
+      LoggedJob job, SchedulerContext context, Consumer<List<Session>> doubt) {
     this.job = job;
     this.context = context;
-    this.losses = losses;
+    this.doubt = doubt;
   }
 
   public static boolean stuck(Attempt attempt, long now) {
     return (attempt.stage == Stage.FETCHING || attempt.stage == Stage.STORING)
-        && now - Math.max(attempt.advancedAt, attempt.excusedAt) > PATIENCE_MILLIS;
+        && stillMillis(attempt, now) > PATIENCE_MILLIS;
+  }
+
+  private static long stillMillis(Attempt attempt, long now) {
+    return now - Math.max(attempt.advancedAt, attempt.excusedAt);
   }
 
   public void wanted(String peer, int band, List<Long> objects) {
@@ -84,6 +96,7 @@ public final class StalledFetchDetector {
    */
   public List<Attempt> review(Collection<Attempt> attempts, Predicate<Attempt> excused) {
     long now = context.now();
+    disputed.removeIf(this::judgeHolders);
     boolean nowhereToStore =
         context.store.outOfRoom() || context.sessionManager.present().size() < Replication.COPIES;
     Map<TaskName, List<Attempt>> byTask = new LinkedHashMap<>();
@@ -97,6 +110,11 @@ public final class StalledFetchDetector {
         stuckOn
             .computeIfAbsent(attempt.worker.session.floor(), _ -> new HashSet<>())
             .add(attempt.worker.name());
+      } else if (attempt.task.hasRange() && stillMillis(attempt, now) > PATIENCE_MILLIS / 2) {
+        // So that the finding is in by the time that it is needed.
+        wantsOf(attempt).objects.stream()
+            .filter(run -> !context.store.presentHolders(run).isEmpty())
+            .forEach(context.store::tryCopy);
       }
     }
     List<Attempt> makingWay = new ArrayList<>();
@@ -106,6 +124,7 @@ public final class StalledFetchDetector {
         doubtHolders(rivals, now);
       }
     }
+
     return makingWay;
   }
 
@@ -138,7 +157,16 @@ public final class StalledFetchDetector {
     }
     boolean overdue = now - stillSince.computeIfAbsent(task, _ -> now) >= DOUBT_MILLIS;
     Stream.concat(missedByAll(rivals), overdue ? missedByOne(rivals) : Stream.empty())
-        .forEach(object -> losses.doubt(context.store.presentHolders(object), now));
+        .forEach(disputed::add);
+  }
+
+  /** Returns whether the matter is settled. */
+  private boolean judgeHolders(long run) {
+    TrialCopies.Finding finding = context.store.tryCopy(run);
+    if (finding == TrialCopies.Finding.NOT_COPIED) {
+      doubt.accept(context.store.presentHolders(run));
+    }
+    return finding != TrialCopies.Finding.PENDING;
   }
 
   /** Nothing, unless they tried from two floors, or seem sound in an office of one. */

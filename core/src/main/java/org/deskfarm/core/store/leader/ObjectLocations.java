@@ -3,6 +3,7 @@ package org.deskfarm.core.store.leader;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.wire.Locations;
 
@@ -37,6 +38,17 @@ public interface ObjectLocations {
    * wait. Returns whether that is under way. It may be asked again and again.
    */
   boolean restore(long object);
+
+  /**
+   * Has repair keep so many copies of a finished task's object on peers that answer. 0 ends that.
+   */
+  void keepLive(long object, int copies);
+
+  /**
+   * Has other peers try to copy a run that its readers can't fetch. It may be asked again and
+   * again.
+   */
+  TrialCopies.Finding tryCopy(long run);
 
   /** Has its holders try their copies with the key of its file or job, unless that is empty. */
   void doubt(long object, ByteString key);

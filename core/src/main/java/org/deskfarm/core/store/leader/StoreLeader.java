@@ -27,6 +27,7 @@ import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.placement.Recorder;
 import org.deskfarm.core.store.repair.DecommissionCheck;
+import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
@@ -182,7 +183,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     }
     if (!everSettled) {
       everSettled = true;
-      absent(catalogue.peers.all().stream()).forEach(replicaReports.repairer.monitor::suspect);
+      absent(catalogue.peers.all().stream()).forEach(replicaReports.repairer::foundAbsent);
     }
     placer.balance.tick(now);
     // It goes first, or a long queue of extra copies would leave it no share of the links.
@@ -324,6 +325,17 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   @Override
   public boolean restore(long object) {
     return replicaReports.repairer.restore(object);
+  }
+
+  @Override
+  public void keepLive(long object, int copies) {
+    demands.keepLive(object, copies);
+    replicaReports.repairer.monitor.suspect(object);
+  }
+
+  @Override
+  public TrialCopies.Finding tryCopy(long run) {
+    return replicaReports.repairer.tryCopy(run);
   }
 
   @Override

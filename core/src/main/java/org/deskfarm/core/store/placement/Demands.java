@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.placement;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -34,6 +36,7 @@ public final class Demands {
   private final ObjectTable table;
   private final TrashedData trashed;
   private final LongSet read = new LongOpenHashSet();
+  private final Long2IntMap liveCopies = new Long2IntOpenHashMap();
   private final LongSet unloggedReads = new LongLinkedOpenHashSet();
 
   private long outputsFrom;
@@ -49,7 +52,9 @@ public final class Demands {
 
   public Demand of(long id) {
     ObjectPurpose kind = table.kind(id);
-    return kind == ObjectPurpose.MAP_OUTPUT || (table.pinned(id) && kind != ObjectPurpose.CODE)
+    return kind == ObjectPurpose.MAP_OUTPUT
+            || liveCopies.containsKey(id)
+            || (table.pinned(id) && kind != ObjectPurpose.CODE)
         ? Demand.RUNNING_JOB
         : apartFromJobs(id);
   }
@@ -145,5 +150,18 @@ public final class Demands {
         read.add(unit);
       }
     }
+  }
+
+  /** A running job wants so many copies of an object that it wrote on peers that answer, or 0. */
+  public void keepLive(long id, int copies) {
+    if (copies == 0) {
+      liveCopies.remove(id);
+    } else {
+      liveCopies.put(id, copies);
+    }
+  }
+
+  public int liveCopies(long id) {
+    return liveCopies.get(id);
   }
 }

@@ -37,6 +37,7 @@ public final class Members {
 
   private final BitSet here = new BitSet();
   private final BitSet counting = new BitSet();
+  private final BitSet quiet = new BitSet();
   private final LongArrayList graceUntil = new LongArrayList();
 
   private int reconciledCount;
@@ -81,6 +82,24 @@ public final class Members {
 
   public boolean here(PeerRecord peer) {
     return here.get(peer.number);
+  }
+
+  /** Whether the peer is here, and was not suspected at the last {@link #reviewSuspects}. */
+  public boolean answers(PeerRecord peer) {
+    return here(peer) && !quiet.get(peer.number);
+  }
+
+  /** Returns the peers that have come under suspicion since the last review, or out of it. */
+  public List<Member> reviewSuspects() {
+    long now = loop.now();
+    List<Member> changed = new ArrayList<>();
+    for (Member member : byNumber) {
+      if (member != null && member.session.quiet(now) != quiet.get(member.peer.number)) {
+        quiet.flip(member.peer.number);
+        changed.add(member);
+      }
+    }
+    return changed;
   }
 
   /** Whether the peer is here, or left only a moment ago. */
@@ -163,6 +182,7 @@ public final class Members {
     byNumber.set(member.peer.number, null);
     here.clear(member.peer.number);
     counting.clear(member.peer.number);
+    quiet.clear(member.peer.number);
     graceUntil.set(member.peer.number, loop.now() + GRACE_MILLIS);
     if (member.reconciled) {
       requireNonNull(reconciledByFloor.get(member.floor())).remove(member);

@@ -12,6 +12,8 @@ public enum Need {
   AWAITED_COPY,
   /** Fewer than three copies, counting those that are away unless a drain or a purge waits. */
   LOST_COPY,
+  /** A running job wrote it, and fewer holders answer than the job wants. */
+  RENEWAL,
   /** One copy is present, and a job that is due would have to rebuild it if that one went. */
   COVERED_LAST_COPY,
   /** Fewer copies than its layout has, or too few of them on a floor. */
@@ -37,7 +39,7 @@ public enum Need {
 
   /** Whether it adds bytes that the promises can do without. */
   public boolean optional() {
-    return !repair() || this == COVERED_LAST_COPY || this == THIN_COVER;
+    return !repair() || this == COVERED_LAST_COPY || this == THIN_COVER || this == RENEWAL;
   }
 
   public boolean protection() {

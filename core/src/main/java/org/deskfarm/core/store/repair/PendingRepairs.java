@@ -106,6 +106,7 @@ public final class PendingRepairs {
       return;
     }
     member.acquired();
+    monitor.trials.end(id, TrialCopies.Finding.COPIED, loop.now());
     forgetFailures(id);
     monitor.inspect(id);
     for (Transfer delivery : deliveriesOf(transfer)) {
@@ -122,8 +123,9 @@ public final class PendingRepairs {
       end(delivery.target, delivery.id);
       loop.after(RETRY_MILLIS, rest(delivery.id));
     }
+    passOver(member, id);
+    monitor.trials.failed(id);
     if (table.contains(id)) {
-      failures.computeIfAbsent(id, _ -> new HashSet<>()).add(member.peer);
       loop.after(RETRY_MILLIS, rest(id));
       if (transfer.repairTask.sourcesStayed()) {
         member.failedToAcquire(loop.now());
@@ -148,13 +150,26 @@ public final class PendingRepairs {
     };
   }
 
-  /** Fails the transfers that are overdue, or whose target has left. */
+  /**
+   * Ends the transfers that are overdue, or whose peers have failed. A repair starts again at once.
+   */
   void giveUpOnHopeless() {
     long now = loop.now();
-    transfers.values().stream()
-        .filter(transfer -> transfer.deadline < now || !transfer.target.reconciled)
-        .toList()
-        .forEach(this::giveUp);
+    for (Transfer transfer : List.copyOf(transfers.values())) {
+      if (transfer.repair && transfer.repairTask.heldUp(now)) {
+        end(transfer.target, transfer.id);
+        passOver(transfer.target, transfer.id);
+        monitor.inspect(transfer.id);
+      } else if (transfer.deadline < now || !transfer.target.reconciled) {
+        giveUp(transfer);
+      }
+    }
+  }
+
+  private void passOver(Member member, long id) {
+    if (table.contains(id)) {
+      failures.computeIfAbsent(id, _ -> new HashSet<>()).add(member.peer);
+    }
   }
 
   private void giveUp(Transfer transfer) {

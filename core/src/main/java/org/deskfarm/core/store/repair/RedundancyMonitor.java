@@ -13,6 +13,7 @@ import org.deskfarm.core.store.placement.Demand;
 import org.deskfarm.core.store.placement.Demands;
 import org.deskfarm.core.store.placement.Health;
 import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Need;
 import org.deskfarm.core.store.state.AvailabilityHistory;
@@ -51,6 +52,8 @@ public final class RedundancyMonitor {
 
   private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
   private final LinkedHashSet<PeerRecord> suspectPeers = new LinkedHashSet<>();
+  final TrialCopies trials = new TrialCopies();
+  private final ChurnGauge churn = new ChurnGauge();
   private final LinkedHashSet<PeerRecord> justLeft = new LinkedHashSet<>();
   private final LinkedHashSet<ParityGroup> weakened = new LinkedHashSet<>();
   private int hour = -1;
@@ -91,14 +94,30 @@ public final class RedundancyMonitor {
     justLeft.add(peer);
   }
 
+  void stoppedAnswering(PeerRecord peer, long now) {
+    churn.stoppedAnswering(peer, now);
+    suspectWork(peer);
+  }
+
   /** These go ahead of all other suspects, of which an exodus brings millions. */
-  void suspectRuns(PeerRecord peer) {
-    table.objectsOf(peer, ObjectPurpose.MAP_OUTPUT).sorted().forEach(suspects::addAndMoveToFirst);
+  private void suspectWork(PeerRecord peer) {
+    for (ObjectPurpose kind : List.of(ObjectPurpose.UNCOMMITTED, ObjectPurpose.MAP_OUTPUT)) {
+      table.objectsOf(peer, kind).sorted().forEach(suspects::addAndMoveToFirst);
+    }
   }
 
   void tick(long now, long date, boolean shuffling) {
     int slowdown = shuffling ? SHUFFLING_SLOWDOWN : 1;
     jobsDue = jobsDue(date);
+    trials.tick(now);
+    for (Member member : members.reviewSuspects()) {
+      if (members.answers(member.peer)) {
+        suspectWork(member.peer);
+      } else {
+        stoppedAnswering(member.peer, now);
+      }
+    }
+    churn.review(members.reconciledCount(), now).forEach(this::suspectWork);
     looks = 0;
     inspectWhatIsReadByDay(LOOKS_PER_TICK / slowdown / 2);
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
@@ -182,13 +201,13 @@ public final class RedundancyMonitor {
   private @Nullable Need need(long id, Demand demand) {
     List<PeerRecord> holders = table.holders(id);
     ObjectPurpose kind = table.kind(id);
+    int live = demands.liveCopies(id);
+    // In an exodus, the last holder of a task's output may go within the grace of the one before.
+    Predicate<PeerRecord> counts =
+        kind == ObjectPurpose.MAP_OUTPUT || live > 0 ? members::answers : members::around;
     int present = 0;
     for (PeerRecord holder : holders) {
-      // In an exodus, a map output's last holder may go within the grace of the one before.
-      present +=
-          (kind == ObjectPurpose.MAP_OUTPUT ? members.here(holder) : members.around(holder))
-              ? 1
-              : 0;
+      present += counts.test(holder) ? 1 : 0;
     }
     if (kind == ObjectPurpose.PARITY) {
       if (holders.isEmpty()) {
@@ -202,8 +221,7 @@ public final class RedundancyMonitor {
     if (!holders.stream().allMatch(PeerRecord::stays)) {
       // A draining peer's copy is a source, and otherwise as good as gone.
       holders = holders.stream().filter(PeerRecord::stays).toList();
-      present =
-          Math.max(Math.min(present, 1), (int) holders.stream().filter(members::around).count());
+      present = Math.max(Math.min(present, 1), counted(holders, counts));
     }
     boolean committed = kind == ObjectPurpose.PUT || kind == ObjectPurpose.OUTPUT;
     int wanted = catalogue.holdings.wantedCopies(id);
@@ -230,8 +248,14 @@ public final class RedundancyMonitor {
     if (need != Need.LAST_COPY && awaited.test(id) && (present > 0 || locator.rebuildable(id))) {
       return Need.AWAITED_COPY;
     }
+    if (need == null && present > 0 && trials.pending(id)) {
+      return Need.LAST_MAP_OUTPUT;
+    }
     if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
       return Need.LOST_COPY;
+    }
+    if (need == null && present > 0 && present < live && (live > COPIES || churn.fast())) {
+      return Need.RENEWAL;
     }
     if (committed && (need == null || need == Need.EXTRA_COPY) && overdrawn(id, present)) {
       // Chunks that had each borrowed room, and waited for more, would wait for ever.

@@ -48,6 +48,16 @@ final class RepairTask {
         && terms.stream().allMatch(term -> term.holders().getFirst().reconciled);
   }
 
+  /** Whether it waits on a peer that has gone or is suspected, where another order would not. */
+  boolean heldUp(long now) {
+    return !target.reconciled
+        || target.session.quiet(now)
+        || (!holders.isEmpty()
+            && holders.getFirst().reconciled
+            && holders.getFirst().session.quiet(now)
+            && locator.present(id).stream().anyMatch(other -> !other.session.quiet(now)));
+  }
+
   /** Empty if the object can't be had now. */
   List<Budget.Flow> flows() {
     var flows = new ArrayList<Budget.Flow>();

@@ -148,11 +148,17 @@ public final class Repairer {
   }
 
   public void left(PeerRecord peer) {
-    if (shuffling) {
-      monitor.suspectRuns(peer);
-    }
+    monitor.stoppedAnswering(peer, loop.now());
     monitor.left(peer);
     loop.after(Members.GRACE_MILLIS, () -> monitor.suspect(peer));
+  }
+
+  /** It left before this leader came. If the log has yet to say so, that was only just before. */
+  public void foundAbsent(PeerRecord peer) {
+    if (!peer.away) {
+      monitor.stoppedAnswering(peer, loop.now());
+    }
+    monitor.suspect(peer);
   }
 
   public int backlog() {
@@ -167,6 +173,7 @@ public final class Repairer {
     if (!mostlyAway()) {
       rescuedWhileMostlyAway = 0;
     }
+
     underway.giveUpOnHopeless();
     verifier.giveUpOnHopeless();
     evictor.tick(now);
@@ -235,6 +242,11 @@ public final class Repairer {
     return target != null;
   }
 
+  public TrialCopies.Finding tryCopy(long id) {
+    monitor.suspect(id);
+    return monitor.trials.ask(id, loop.now());
+  }
+
   /** Whether more of what is not in demand may be rescued now. */
   public boolean mayRescueUnwanted() {
     return !mostlyAway()
@@ -270,6 +282,7 @@ public final class Repairer {
     // The trash needs no second floor, and its third copies would take the trunk from what does.
     Member target = target(id, need, rescue || demand == Demand.TRASH);
     if (target == null) {
+      monitor.trials.end(id, TrialCopies.Finding.NOT_COPIED, loop.now());
       underway.forgetFailures(id);
       return Outcome.NOT_POSSIBLE;
     }
@@ -344,7 +357,8 @@ public final class Repairer {
 
   /** Only repair is worth trying on a peer that keeps failing, and then as the last choice. */
   private boolean mayTake(Member member, long id, Need need) {
-    return (need.repair() || !member.doubtful(loop.now()))
+    return members.answers(member.peer)
+        && (need.repair() || !member.doubtful(loop.now()))
         && (!need.optional() || placer.headroom.hasSpare(member, table.size(id)))
         && !underway.failedAt(id, member)
         && reconcilers.apply(member).canAcquire(id);
@@ -469,7 +483,8 @@ public final class Repairer {
   private boolean yields(RepairQueue.Line line) {
     long sinceLull = loop.now() - lullAt;
     return switch (line.need) {
-      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, AWAITED_COPY, LOST_COPY, SURPLUS -> false;
+      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, AWAITED_COPY, LOST_COPY, RENEWAL, SURPLUS ->
+          false;
       case COVERED_LAST_COPY -> shuffling;
       case EXTRA_COPY, PARITY ->
           line.demand != Demand.RESULT

@@ -86,7 +86,7 @@ public final class FakeOffice {
   public List<String> floors = List.of("low", "high");
 
   /** From 100 on, the office is a crowd. */
-  int publishedSize;
+  public int publishedSize;
 
   /** Applies the same records, and is now and then replaced by a snapshot of itself. */
   public Catalogue follower = new Catalogue();

@@ -50,7 +50,7 @@ public final class FakePeer {
   public long diskBytes;
 
   public boolean up;
-  boolean asleep;
+  public boolean asleep;
   public boolean failsAcquires;
   public long computingMillis;
 

@@ -3,8 +3,6 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Predicate;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -80,13 +78,6 @@ class CutOffFloorTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "ill_readers_rerun_finished_maps",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "If a reduce is tried on two floors in turn, each time on a PC that passes no data,"
-              + " finished maps run again although their holders are sound.",
-      failsWith = "runs again, though its output is in reach")
   void norDoTheyIfEachFloorHasOne() {
     for (long seed = 1; seed <= 5; seed++) {
       // The scene judges each rerun. One is right if the three happen to hold a run's copies.

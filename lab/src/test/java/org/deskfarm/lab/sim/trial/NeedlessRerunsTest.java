@@ -15,7 +15,7 @@ class NeedlessRerunsTest {
     var scene = new Scene(1, 20);
     Office office = scene.office;
     office.runFor(60_000);
-    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 200));
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 200).setHolderWaitMillis(120_000));
     scene.awaitAttempt(attempt -> attempt.task.hasReduce());
     List<Pc> holders =
         scene.winners(job, false).stream()
@@ -37,7 +37,7 @@ class NeedlessRerunsTest {
   void holdersThatSleepOnAreAwaitedForTwoMinutesAndNoLonger(long seed) {
     var scene = new Scene(seed, 20);
     scene.office.runFor(60_000);
-    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 6));
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 6).setHolderWaitMillis(120_000));
     scene.awaitWinners(job, false, 1);
     long sleptAt = scene.office.now();
 

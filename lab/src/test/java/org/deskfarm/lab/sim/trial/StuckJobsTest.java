@@ -102,33 +102,33 @@ class StuckJobsTest {
   }
 
   @EverySeed
-void theOnePcThatCanHostItsReducesRunsThemThoughAllCanMap(long seed) {
-var scene = new Scene(seed, new Office.Plan(24, 1, 1, 0), 48);
-long job = scene.submit(scene.job(Code.Kind.STEADY, 2_000, 2).setMaps(48));
-scene.awaitAttempt(attempt -> attempt.task.hasReduce());
-Pc able = scene.office.pcs.get(7);
-scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.LACKS_INTERPRETER);
-able.defect = Pc.Defect.NONE;
-able.slowness = 30;
+  void theOnePcThatCanHostItsReducesRunsThemThoughAllCanMap(long seed) {
+    var scene = new Scene(seed, new Office.Plan(24, 1, 1, 0), 48);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 2_000, 2).setMaps(48));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+    Pc able = scene.office.pcs.get(7);
+    scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.LACKS_INTERPRETER);
+    able.defect = Pc.Defect.NONE;
+    able.slowness = 30;
 
-scene.awaitCommit(job);
-}
+    scene.awaitCommit(job);
+  }
 
-@EverySeed
-void aRetryDoesNotWaitLongForAPcThatAnotherJobOccupies(long seed) {
-var scene = new Scene(seed, 3);
-scene.submit(scene.generator(200_000, 1));
-Pc busy = scene.awaitAttempt(attempt -> attempt.stage == Stage.COMPUTING).pc;
-scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.CRASHES_TASKS);
-busy.defect = Pc.Defect.NONE;
-long job = scene.submit(scene.generator(2_000, 1));
-scene.office.await("it is tried a third time", 15_000, () -> scene.office.attempts.size() == 4);
-scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.NONE);
+  @EverySeed
+  void aRetryDoesNotWaitLongForAPcThatAnotherJobOccupies(long seed) {
+    var scene = new Scene(seed, 3);
+    scene.submit(scene.generator(200_000, 1));
+    Pc busy = scene.awaitAttempt(attempt -> attempt.stage == Stage.COMPUTING).pc;
+    scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.CRASHES_TASKS);
+    busy.defect = Pc.Defect.NONE;
+    long job = scene.submit(scene.generator(2_000, 1));
+    scene.office.await("it is tried a third time", 15_000, () -> scene.office.attempts.size() == 4);
+    scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.NONE);
 
-assertThat(scene.awaitCommit(job).getFailedAttempts()).isEqualTo(2);
-}
+    assertThat(scene.awaitCommit(job).getFailedAttempts()).isEqualTo(2);
+  }
 
-@EverySeed
+  @EverySeed
   void aJobFailsSoonIfItsReducesFitNoHost(long seed) {
     var scene = new Scene(seed, 20);
     long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 1).setMaps(2));

@@ -1,0 +1,39 @@
+package org.deskfarm.core.store.repair;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.deskfarm.core.store.state.PeerRecord;
+
+/**
+ * Whether peers are going so fast that a last copy would often go before it could be rescued. Only
+ * then are copies renewed while two remain, since that costs the disks far more than the few reruns
+ * of a slower exodus do (journal/renewal.md).
+ */
+final class ChurnGauge {
+  /** Ample to notice that a holder has gone, and to copy what it had the last but one of. */
+  private static final long WINDOW_MILLIS = 10_000;
+
+  private static final int FAST_AT_ONE_IN = 50;
+
+  /** When each stopped answering, the earliest first. */
+  private final SequencedMap<PeerRecord, Long> recent = new LinkedHashMap<>();
+
+  private boolean fast;
+
+  void stoppedAnswering(PeerRecord peer, long now) {
+    recent.putIfAbsent(peer, now);
+  }
+
+  /** If churn has just become fast, returns the peers that made it so. */
+  List<PeerRecord> review(int present, long now) {
+    recent.values().removeIf(at -> now - at > WINDOW_MILLIS);
+    boolean was = fast;
+    fast = recent.size() * FAST_AT_ONE_IN > present;
+    return fast && !was ? List.copyOf(recent.keySet()) : List.of();
+  }
+
+  boolean fast() {
+    return fast;
+  }
+}

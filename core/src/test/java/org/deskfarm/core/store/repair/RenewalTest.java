@@ -1,0 +1,120 @@
+package org.deskfarm.core.store.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.deskfarm.core.store.leader.FakeOffice;
+import org.deskfarm.core.store.leader.FakePeer;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Purpose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The output of a running job's tasks, whose holders stop answering. */
+class RenewalTest {
+  private final FakeOffice office = new FakeOffice(24, 1);
+  private final List<FakePeer> holders = List.copyOf(office.peers.subList(0, 3));
+
+  @ParameterizedTest
+  @EnumSource(
+      value = Purpose.class,
+      names = {"MAP_OUTPUT", "FILE"})
+  void aHolderThatLeavesIsReplacedOnceAndOnItsFloor(Purpose purpose) {
+    long id = written(purpose, 3);
+    holders.getFirst().leave();
+    office.run(20_000);
+
+    assertThat(office.holders(id)).hasSize(4).allMatch(peer -> peer.floor().equals("low"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "2, 0", "3, 1", "4, 2"})
+  void theJobSaysHowManyMustAnswer(int wanted, int copied) {
+    written(Purpose.MAP_OUTPUT, wanted);
+    holders.getFirst().leave();
+    office.run(20_000);
+
+    assertThat(office.acquires()).hasSize(copied);
+  }
+
+  @Test
+  void aSleeperIsNoHolderSourceOrTargetThoughItIsStillPresent() {
+    office.publishedSize = 100;
+    long id = written(Purpose.MAP_OUTPUT, 3);
+    List<FakePeer> sleepers = office.peers.subList(2, 11);
+    sleepers.forEach(peer -> peer.asleep = true);
+    office.run(4_500);
+
+    assertThat(office.term.sessionManager.present()).hasSize(24);
+    assertThat(office.acquires())
+        .singleElement()
+        .satisfies(
+            given -> {
+              assertThat(given.to()).isEqualTo(office.peer("11"));
+              assertThat(given.order().getAcquire().getSourcesList())
+                  .extracting(Contact::getName)
+                  .containsOnly("0", "1");
+            });
+    assertThat(office.holders(id)).contains(office.peer("11"));
+  }
+
+  @Test
+  void aCopyWhoseTargetFallsAsleepIsOrderedAgainBeforeThatIsGivenUp() {
+    office.publishedSize = 100;
+    written(Purpose.MAP_OUTPUT, 3);
+    holders.getFirst().leave();
+    office.run(200);
+    office.acquires().getFirst().to().asleep = true;
+    office.run(4_500);
+
+    assertThat(office.term.sessionManager.present()).hasSize(23);
+    assertThat(office.acquires())
+        .extracting(FakeOffice.Given::to)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLastCopyGoesAheadOfManyRenewals() {
+    office.leader().shuffling(true);
+    for (int i = 0; i < 200; i++) {
+      written(Purpose.MAP_OUTPUT, 3);
+    }
+    long last = office.store(Purpose.MAP_OUTPUT, office.peers.subList(2, 5));
+    office.leader().keepLive(last, 3);
+
+    office.peers.subList(2, 4).forEach(FakePeer::leave);
+    office.run(2_000);
+
+    assertThat(office.acquires())
+        .filteredOn(given -> given.at() == office.acquires().getFirst().at())
+        .anyMatch(given -> given.order().getAcquire().getObject().getId() == last);
+    // Two sources send a fifth of 1 Gb/s each, and may be booked one second and one copy ahead.
+    long allowed = 2 * (3 * 25_000_000 / FakeOffice.CHUNK_BYTES + 1);
+    assertThat(office.acquires())
+        .filteredOn(given -> given.order().getAcquire().getObject().getId() != last)
+        .hasSizeBetween(10, (int) allowed);
+  }
+
+  @Test
+  void oneDepartureFromACrowdRenewsNothingUntilOthersFollow() {
+    office.add(96);
+    office.run(4_000);
+    written(Purpose.MAP_OUTPUT, 3);
+    holders.getFirst().leave();
+    office.run(5_000);
+    assertThat(office.acquires()).isEmpty();
+
+    office.peers.subList(100, 102).forEach(FakePeer::leave);
+    office.run(500);
+    assertThat(office.acquires()).hasSize(1);
+  }
+
+  private long written(Purpose purpose, int liveCopies) {
+    long id = office.store(purpose, holders);
+    office.leader().keepLive(id, liveCopies);
+    return id;
+  }
+}
