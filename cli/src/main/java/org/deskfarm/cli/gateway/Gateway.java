@@ -31,8 +31,8 @@ final class Gateway implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
   private static final int BACKLOG = 256;
 
-  /** About 70 MB. */
-  private static final int PATHS_REMEMBERED = 500_000;
+  /** Three times what one put may hold. About 70 MB. */
+  static final int PATHS_REMEMBERED = 3_000_000;
 
   /** Any other parameter asks for something else, such as an object's tags or an old version. */
   private static final Pattern UNDERSTOOD =
@@ -157,9 +157,12 @@ final class Gateway implements AutoCloseable {
   /** s3fs's glob and walk take a folder for empty if its listing gets any status of error. */
   private static boolean wouldBePassedOver(HttpExchange exchange, S3Exception refusal) {
     String agent = String.valueOf(exchange.getRequestHeaders().getFirst("User-Agent"));
-    // Its version 0.4, which conda picks beside a recent boto3, uses botocore itself.
-    return (agent.contains("aiobotocore") || agent.startsWith("Botocore/"))
-        && String.valueOf(exchange.getRequestURI().getRawQuery()).contains("list-type=")
+    String query = String.valueOf(exchange.getRequestURI().getRawQuery());
+    // Its version 0.4, which conda picks beside a recent boto3, lists by folder with botocore
+    // itself.
+    boolean old = agent.startsWith("Botocore/") && query.contains("delimiter=%2F");
+    return (old || agent.contains("aiobotocore"))
+        && query.contains("list-type=")
         && (refusal.status == HTTP_PRECON_FAILED || refusal.status == HTTP_UNAVAILABLE);
   }
 }

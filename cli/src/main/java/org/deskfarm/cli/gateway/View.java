@@ -3,9 +3,7 @@ package org.deskfarm.cli.gateway;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Naming;
@@ -17,22 +15,8 @@ import org.jspecify.annotations.Nullable;
  * journal/gateway.md has the alternatives.
  */
 final class View {
-  /** In place of the version of a file that has been shown in two. */
-  private static final long SEVERAL = Long.MIN_VALUE;
-
   private final Files files;
-
-  /**
-   * What tells a folder from any other that has had its path, given that its parent is the same.
-   */
-  private record Folder(Naming naming, long createdMillis) {
-    Folder(Entry folder) {
-      this(folder.getNaming(), folder.getCreatedMillis());
-    }
-  }
-
-  private final Map<String, Folder> folders = new ConcurrentHashMap<>();
-  private final Map<String, Long> versions = new ConcurrentHashMap<>();
+  private final Shown shown = new Shown();
 
   View(Files files) {
     this.files = files;
@@ -57,7 +41,7 @@ final class View {
       boolean known = pinFolders(path);
       Entry file = files.find(path);
       // Bytes that were shown before are of the pinned folders, wherever they are now.
-      if (file == null || file.getFolder() || file.getSize() == 0 || !isOnlyVersion(file)) {
+      if (file == null || file.getFolder() || file.getSize() == 0 || !shown.hasOnly(file)) {
         checkFolders(path);
       }
       if (file == null || file.getFolder()) {
@@ -81,28 +65,20 @@ final class View {
   }
 
   void show(Entry entry) {
-    if (entry.getFolder()) {
-      folders.putIfAbsent(entry.getPath(), new Folder(entry));
-    } else {
-      versions.merge(entry.getPath(), versionOf(entry), (a, b) -> a.equals(b) ? a : SEVERAL);
-    }
+    shown.add(entry);
   }
 
   /**
    * A file that was replaced by itself may be read again whole, but not in ranges of any version.
    */
   void requireOnlyVersion(Entry file) {
-    if (!isOnlyVersion(file)) {
+    if (!shown.hasOnly(file)) {
       throw replaced(file.getPath());
     }
   }
 
   int size() {
-    return folders.size() + versions.size();
-  }
-
-  private boolean isOnlyVersion(Entry file) {
-    return versions.getOrDefault(file.getPath(), SEVERAL) == versionOf(file);
+    return shown.size();
   }
 
   /**
@@ -110,13 +86,14 @@ final class View {
    * if one doesn't exist.
    */
   private boolean pinFolders(String path) throws IOException, InterruptedException {
-    return foldersOf(path).stream().allMatch(folders::containsKey) || checkFolders(path);
+    return foldersOf(path).stream().allMatch(folder -> shown.namingOf(folder) != null)
+        || checkFolders(path);
   }
 
   /** Refuses if a folder on the way to this path has been replaced. True if they all exist. */
   private boolean checkFolders(String path) throws IOException, InterruptedException {
     for (String each : foldersOf(path)) {
-      boolean known = folders.containsKey(each);
+      boolean known = shown.namingOf(each) != null;
       Entry folder = files.find(each);
       if (folder == null || !folder.getFolder()) {
         if (known) {
@@ -125,7 +102,7 @@ final class View {
         return false;
       }
       show(folder);
-      if (!new Folder(folder).equals(folders.get(each))) {
+      if (!shown.hasOnly(folder)) {
         throw replaced(each);
       }
     }
@@ -134,9 +111,8 @@ final class View {
 
   private Naming latestNaming(String path) {
     return foldersOf(path).stream()
-        .map(folders::get)
+        .map(shown::namingOf)
         .filter(Objects::nonNull)
-        .map(Folder::naming)
         .max(Comparator.comparingLong(Naming::getSerial))
         .orElse(Naming.getDefaultInstance());
   }
@@ -153,10 +129,6 @@ final class View {
         .filter(at -> path.charAt(at) == '/')
         .mapToObj(at -> path.substring(0, at))
         .toList();
-  }
-
-  private static long versionOf(Entry file) {
-    return 31 * file.getStart() + file.getSize();
   }
 
   private static S3Exception replaced(String path) {

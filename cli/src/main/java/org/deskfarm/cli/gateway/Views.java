@@ -27,8 +27,8 @@ final class Views {
       throw new S3Exception(404, "NoSuchBucket", "The bucket is called " + BUCKET + ".");
     } else if (closed.contains(bucket)) {
       throw S3Exception.changed(
-          "The gateway no longer knows what this bucket showed. Use a new name, %s-WORD."
-              .formatted(BUCKET));
+          "The gateway remembers %,d paths, and no longer knows what this bucket showed. Use a new name, %s-WORD, and list a larger tree in parts."
+              .formatted(mostPaths, BUCKET));
     }
     View view = open.computeIfAbsent(bucket, _ -> new View(files));
     int paths = open.values().stream().mapToInt(View::size).sum();

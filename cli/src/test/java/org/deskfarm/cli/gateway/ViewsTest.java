@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.Entry;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,17 @@ class ViewsTest {
     Entry again = requireNonNull(view.find("/a/out/0"));
     assertThat(again.getStart()).isEqualTo(2);
     assertRefused(() -> view.requireOnlyVersion(again));
+  }
+
+  @Test
+  void aBucketRemembersAllOfTheLargestPut() {
+    var roomy = new Views(files, Gateway.PATHS_REMEMBERED);
+    View all = roomy.named("deskfarm");
+    for (int file = 0; file < Paths.FILES_PER_PUT; file++) {
+      all.show(Entry.newBuilder().setPath("/" + file).setFolder(true).build());
+      all.show(Entry.newBuilder().setPath("/" + file + "/note").build());
+    }
+    assertThat(roomy.named("deskfarm").size()).isEqualTo(2 * Paths.FILES_PER_PUT);
   }
 
   @Test
