@@ -6,8 +6,8 @@
 
 **Cause.** The gateway knew s3fs by aiobotocore, which that version does not use.
 
-**Fix.** It answers bare botocore in the same way.
+**Fix.** It answers bare botocore's listings by folder in the same way.
 
 **Test.** `GatewayReadersIT.aWildcardOverFoldersIsWholeOrRefusedAfterOneIsReplaced`
 
-**Cost.** Other users of bare botocore get a `ValueError` with the message, not a 412.
+**Cost.** Other programs that list so get a `ValueError` with the message, not a 412.

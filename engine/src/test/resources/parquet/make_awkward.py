@@ -68,3 +68,8 @@ framed.write_bytes(framed.read_bytes().replace(b"\x16\x0e", b"\x16\x0a"))
 assert pq.read_table(framed)["digit"].to_pylist() == [7, 7, 8, 9, 5]
 
 write("wide", {name: [0.5] * 200_000 for name in ["paid.total", "paid", *map(str, range(30))]}, compression="zstd")
+
+# Row r of column c has r // 1000 + c, as text in odd columns; null if that is a multiple of 7.
+steps = [[n if n % 7 else None for n in range(column, column + 20) for _ in range(1000)] for column in range(400)]
+write("scenarios", {f"p{n}": pa.array(step).cast("string" if n % 2 else "int64") for n, step in enumerate(steps)},
+      write_statistics=False, store_schema=False)

@@ -63,6 +63,23 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
+  void aWideParquetFileIsReadWithinTheTasksMemory() throws Exception {
+    farm.ok(
+        "put",
+        Deskfarm.LAUNCHER.resolveSibling("engine/src/test/resources/parquet/scenarios.parquet"),
+        "/wide");
+    farm.ok(
+        "stream",
+        "--input=/wide",
+        "--csv",
+        "--mapper=wc -l",
+        "--reducers=0",
+        "--memory=48MB",
+        "--output=/wide.out");
+    assertThat(farm.lines("/wide.out")).containsExactly("20000\t");
+  }
+
+  @Test
   void anOutputsQuotesCanBeReadAsText() throws Exception {
     commit("quoted", "word,count", "\"fire\"\t1\nfire\t2\n");
 

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.zip.ZipEntry;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.client.Crew;
 import org.deskfarm.engine.input.Unpacker;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.FileKind;
@@ -53,7 +54,7 @@ final class UnpackedCopy {
   }
 
   private static boolean unpack(FileKind kind, Tee packed, ChunkCutter text) throws IOException {
-    try (InputStream plain = Unpacker.open(kind, packed)) {
+    try (InputStream plain = Unpacker.open(kind, packed, Crew.transferBudget())) {
       byte[] block = new byte[READ_BYTES];
       int count = plain == null ? 0 : plain.readNBytes(block, 0, block.length);
       if (plain == null || count == 0 || FileKind.of(block, count) != FileKind.TEXT) {

@@ -37,7 +37,8 @@ record Content(
   /** An archive can be made to hold itself. */
   private static final int MOST_LAYERS = 4;
 
-  static Content of(InputStream stored, Source.Span span, TextOptions options) throws IOException {
+  static Content of(InputStream stored, Source.Span span, TextOptions options, long memoryBytes)
+      throws IOException {
     Charset named = TextOptionsCheck.charset(options);
     byte[] storedHead = span.head();
     Charset charset = storedHead != null && markLength(storedHead) > 0 ? UTF_8 : named;
@@ -58,7 +59,7 @@ record Content(
           charset,
           () -> verbatim);
     }
-    InputStream text = decode(stored, span.wholeFile(), options, MOST_LAYERS);
+    InputStream text = decode(stored, span.wholeFile(), options, memoryBytes, MOST_LAYERS);
     byte[] start = text.readNBytes(Head.LOOKAHEAD);
     int mark = droppedMark(start, options);
     var readAhead = new ByteArrayInputStream(start, mark, start.length);
@@ -76,7 +77,8 @@ record Content(
 
   /** Reads from a file's start, whose first bytes say what it is. */
   private static InputStream decode(
-      InputStream stored, boolean wholeFile, TextOptions options, int layers) throws IOException {
+      InputStream stored, boolean wholeFile, TextOptions options, long memoryBytes, int layers)
+      throws IOException {
     byte[] start = stored.readNBytes(FileKind.LOOKAHEAD);
     FileKind kind = FileKind.of(start, start.length);
     InputStream bytes = new SequenceInputStream(new ByteArrayInputStream(start), stored);
@@ -99,9 +101,9 @@ record Content(
       // A job wrote it, or an older release stored it: a put now marks it as indivisible.
       throw new BadRecordException(problem + ", but was stored as text; get it and put it again");
     }
-    InputStream unpacked = layers == 0 ? null : Unpacker.open(kind, bytes);
+    InputStream unpacked = layers == 0 ? null : Unpacker.open(kind, bytes, memoryBytes);
     if (unpacked != null) {
-      return decode(unpacked, true, options, layers - 1);
+      return decode(unpacked, true, options, memoryBytes, layers - 1);
     }
     return switch (kind) {
       case UTF_16 -> toUtf8(bytes, UTF_16, true);

@@ -3,8 +3,6 @@ package org.deskfarm.engine.input;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.Validity;
 import dev.hardwood.schema.ColumnSchema;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -22,7 +20,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +44,10 @@ final class ParquetColumn implements ParquetValues {
   private final ParquetFile file;
   private final ColumnSchema schema;
   private final List<RowGroup> groups;
-  private final ColumnReader reader;
+  private final ParquetBudget budget;
+  private final int batchRows;
+  private final ParquetDecoder decoder;
+  private final ParquetBatch batch;
   private final PhysicalType type;
   private final Runnable accented;
   private final boolean isString;
@@ -57,23 +57,20 @@ final class ParquetColumn implements ParquetValues {
   private final @Nullable IntFunction<String> spelling;
 
   private final Text text = new Text();
-  private Validity validity = Validity.NO_NULLS;
-  private int[] ints = {};
-  private long[] longs = {};
-  private double[] doubles = {};
-  private byte[] bytes = {};
-  private int[] offsets = {};
 
   /** The batch at hand has the split's rows from here up to {@link #end}. */
   private long start;
 
   private long end;
 
-  /** Of the batches that have been passed, each taken after its last use. */
-  private final BatchDigest used = new BatchDigest();
-
   /** {@code accented} is run for each batch of strings that aren't all ASCII. */
-  ParquetColumn(ParquetFile file, ColumnSchema schema, List<RowGroup> groups, Runnable accented) {
+  ParquetColumn(
+      ParquetFile file,
+      ColumnSchema schema,
+      List<RowGroup> groups,
+      ParquetBudget budget,
+      Runnable accented) {
+    this.budget = budget;
     this.accented = accented;
     this.file = file;
     this.schema = schema;
@@ -91,20 +88,23 @@ final class ParquetColumn implements ParquetValues {
                 || logical instanceof LogicalType.IntType
                 || logical instanceof LogicalType.DecimalType);
     spelling = spellingOf(schema);
-    reader = file.open(schema, groups);
+    batchRows =
+        (int) Math.min(budget.batchRows(), groups.stream().mapToLong(RowGroup::numRows).sum());
+    batch = new ParquetBatch(type, batchRows);
+    decoder = new ParquetDecoder(file, schema, groups, budget);
   }
 
   @Override
   public int seek(long row) {
     while (row >= end) {
-      if (end > 0) {
-        used.add(reader, type);
-      }
-      if (!file.call(this::nextBatch)) {
+      batch.pass();
+      decoder.fill(batch);
+      start = end;
+      end += batch.size();
+      if (batch.size() == 0) {
         throw file.refusal("the Parquet file is damaged: a column has too few values");
       }
-      if (isString
-          && IntStream.range(0, offsets[(int) (end - start)]).anyMatch(at -> bytes[at] < 0)) {
+      if (isString && !batch.isAllAscii()) {
         accented.run();
       }
     }
@@ -120,15 +120,15 @@ final class ParquetColumn implements ParquetValues {
     if (end == 0) {
       return true;
     }
-    used.add(reader, type);
-    file.release(reader);
-    ColumnReader again = file.open(schema, groups);
-    var fresh = new BatchDigest();
-    for (long rows = 0; rows < end && file.call(again::nextBatch); rows += again.getRecordCount()) {
-      fresh.add(again, type);
+    decoder.release();
+    var again = new ParquetDecoder(file, schema, groups, budget);
+    var fresh = new ParquetBatch(type, batchRows);
+    for (long rows = 0; rows < end; rows += batchRows) {
+      fresh.pass();
+      again.fill(fresh);
     }
-    file.release(again);
-    return fresh.value() == used.value();
+    again.release();
+    return fresh.pass() == batch.pass();
   }
 
   @Override
@@ -149,7 +149,7 @@ final class ParquetColumn implements ParquetValues {
   /** Where a column may have no nulls, fastparquet writes a missing time as the least number. */
   @Override
   public boolean isNull(int at) {
-    return validity.isNull(at)
+    return batch.isNull(at)
         || (isTimestamp && number(at) == Long.MIN_VALUE)
         || (type == PhysicalType.INT96
             && dayOfInt96(at) == LEAST_DAY
@@ -158,46 +158,30 @@ final class ParquetColumn implements ParquetValues {
 
   @Override
   public long number(int at) {
-    return type == PhysicalType.INT64 ? longs[at] : unsigned ? ints[at] & 0xffffffffL : ints[at];
+    return unsigned && type == PhysicalType.INT32
+        ? batch.number(at) & 0xffffffffL
+        : batch.number(at);
   }
 
   @Override
   public double real(int at) {
-    return type == PhysicalType.DOUBLE && !isNull(at) ? doubles[at] : Double.NaN;
+    return type == PhysicalType.DOUBLE && !isNull(at)
+        ? Double.longBitsToDouble(batch.number(at))
+        : Double.NaN;
   }
 
   @Override
   public Text text(int at) {
     if (isNull(at)) {
-      return text.wrap(bytes, 0, 0);
+      return text.wrap(text.bytes(), 0, 0);
     } else if (spelling == null) {
-      return text.wrap(bytes, offsets[at], offsets[at + 1] - offsets[at]);
+      return text.wrap(batch.bytes(at), 0, batch.bytes(at).length);
     }
     try {
       return Text.of(spelling.apply(at));
     } catch (DateTimeException | NumberFormatException e) {
       throw new BadRecordException("a value is impossible for its type: " + e.getMessage());
     }
-  }
-
-  private boolean nextBatch() {
-    if (!reader.nextBatch()) {
-      return false;
-    }
-    start = end;
-    end += reader.getRecordCount();
-    validity = reader.getLeafValidity();
-    switch (type) {
-      case INT32 -> ints = reader.getInts();
-      case INT64 -> longs = reader.getLongs();
-      case DOUBLE -> doubles = reader.getDoubles();
-      case FLOAT, BOOLEAN -> {}
-      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 -> {
-        bytes = reader.getBinaryValues();
-        offsets = reader.getBinaryOffsets();
-      }
-    }
-    return true;
   }
 
   private @Nullable IntFunction<String> spellingOf(ColumnSchema schema) {
@@ -210,10 +194,7 @@ final class ParquetColumn implements ParquetValues {
       case LogicalType.DecimalType _ when whole ->
           at -> BigDecimal.valueOf(number(at), scale).toPlainString();
       case LogicalType.DecimalType _ ->
-          at -> {
-            var digits = new BigInteger(bytes, offsets[at], offsets[at + 1] - offsets[at]);
-            return new BigDecimal(digits, scale).toPlainString();
-          };
+          at -> new BigDecimal(new BigInteger(batch.bytes(at)), scale).toPlainString();
       case LogicalType.DateType _ ->
           orInfinity(Integer.MAX_VALUE, at -> LocalDate.ofEpochDay(number(at)).toString());
       case LogicalType.TimeType time -> at -> timeOfDay(number(at) * nanosIn(time.unit()));
@@ -226,7 +207,7 @@ final class ParquetColumn implements ParquetValues {
             : orInfinity(Long.MAX_VALUE, finite);
       }
       case LogicalType.UuidType _ ->
-          at -> new UUID(binary(at).getLong(), binary(at).getLong(offsets[at] + 8)).toString();
+          at -> new UUID(binary(at).getLong(), binary(at).getLong(Long.BYTES)).toString();
       case LogicalType.Float16Type _ ->
           at -> plain(Float.float16ToFloat(littleEndian(at).getShort()));
       case null -> spellingOfBareType();
@@ -239,10 +220,10 @@ final class ParquetColumn implements ParquetValues {
 
   private @Nullable IntFunction<String> spellingOfBareType() {
     return switch (type) {
-      case BOOLEAN -> at -> Boolean.toString(reader.getBooleans()[at]);
+      case BOOLEAN -> at -> Boolean.toString(batch.number(at) != 0);
       case INT32, INT64 -> at -> Long.toString(number(at));
-      case FLOAT -> at -> plain(reader.getFloats()[at]);
-      case DOUBLE -> at -> plain(doubles[at], Double.toString(doubles[at]));
+      case FLOAT -> at -> plain(Float.intBitsToFloat((int) batch.number(at)));
+      case DOUBLE -> at -> plain(real(at), Double.toString(real(at)));
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> null;
       case INT96 -> {
         ZoneId zone = file.hasZone(schema) ? file.zone(schema) : null;
@@ -253,7 +234,7 @@ final class ParquetColumn implements ParquetValues {
 
   /** Spark's timestamps have the nanoseconds of the day, and then the Julian day. */
   private long dayOfInt96(int at) {
-    return (long) littleEndian(at).getInt(offsets[at] + Long.BYTES) - JULIAN_DAY_OF_1970;
+    return (long) littleEndian(at).getInt(Long.BYTES) - JULIAN_DAY_OF_1970;
   }
 
   /** DuckDB writes its infinite dates and timestamps as the largest number, and its negative. */
@@ -265,7 +246,7 @@ final class ParquetColumn implements ParquetValues {
   }
 
   private ByteBuffer binary(int at) {
-    return ByteBuffer.wrap(bytes, offsets[at], offsets[at + 1] - offsets[at]);
+    return ByteBuffer.wrap(batch.bytes(at));
   }
 
   private ByteBuffer littleEndian(int at) {

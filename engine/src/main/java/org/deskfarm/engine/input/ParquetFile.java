@@ -5,12 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
-import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.SchemaElement;
-import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
@@ -19,42 +17,61 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.ZoneId;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.jspecify.annotations.Nullable;
 
-/** An open Parquet file: its footer, and the library's readers of its columns. */
+/** An open Parquet file: its footer, and the pages of its columns. */
 final class ParquetFile implements Closeable {
-  static final int BATCH_ROWS = 4096;
 
   private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
   private static final String JOINT = "PAR1PAR1";
   private static final int SEARCH_BYTES = 1 << 20;
 
+  /**
+   * It would tell users which instructions it uses. Held, since an unused logger forgets its level.
+   */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.WARNING);
+  }
+
   private final String path;
   private final FileBytes bytes;
   private final HardwoodContext context = HardwoodContext.create(1);
-  private final ParquetCodecs codecs = ParquetCodecs.installIn(context);
+
   private final ParquetFileReader reader;
   private final FrameTypes frameTypes;
-  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final List<SchemaElement> leaves;
+  private final List<RowGroup> groups;
 
-  /** Not the file's fault. The library wraps what its threads meet. */
-  private volatile @Nullable TaskException readFailure;
+  /** Of each of the groups. A sum over its columns, and a file may have very many. */
+  private final IdentityHashMap<RowGroup, Long> lengths = new IdentityHashMap<>();
+
+  /** Not the file's fault. The library wraps what it meets. */
+  private @Nullable TaskException readFailure;
 
   /** The file must start as Parquet does. */
   ParquetFile(String path, FileBytes bytes) {
     this.path = path;
     this.bytes = bytes;
+    ParquetCodecs.installIn(context);
     try {
       reader = call(this::readFooter);
-      opened.push(reader);
+      leaves =
+          reader.getFileMetaData().schema().stream().filter(SchemaElement::isPrimitive).toList();
+      groups =
+          reader.getFileMetaData().rowGroups().stream()
+              .filter(group -> group.numRows() > 0)
+              .toList();
       frameTypes = call(() -> new FrameTypes(reader.getFileMetaData().keyValueMetadata()));
       if (call(this::holdsAnotherFile)) {
         throw refusal(
@@ -82,8 +99,13 @@ final class ParquetFile implements Closeable {
     return group.columns().getFirst().chunkStartOffset();
   }
 
-  static long length(RowGroup group) {
-    return group.columns().stream().mapToLong(each -> each.metaData().totalCompressedSize()).sum();
+  long length(RowGroup group) {
+    return lengths.computeIfAbsent(
+        group,
+        _ ->
+            group.columns().stream()
+                .mapToLong(each -> each.metaData().totalCompressedSize())
+                .sum());
   }
 
   /** The column at a place among the {@link #names}. Refuses one that has no plain values. */
@@ -97,7 +119,7 @@ final class ParquetFile implements Closeable {
               + name
               + " is nested (a list, map or struct); flatten it, or name only the other columns");
     }
-    for (RowGroup group : rowGroups(0, Long.MAX_VALUE)) {
+    for (RowGroup group : groups) {
       CompressionCodec codec = group.columns().get(leaf.columnIndex()).metaData().codec();
       if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
         throw refusal(
@@ -117,12 +139,7 @@ final class ParquetFile implements Closeable {
               + foreign
               + ", which jobs don't read; save it as text or as plain numbers");
     }
-    if (reader.getFileMetaData().schema().stream()
-            .filter(SchemaElement::isPrimitive)
-            .toList()
-            .get(leaf.columnIndex())
-            .repetitionType()
-        == null) {
+    if (leaves.get(leaf.columnIndex()).repetitionType() == null) {
       throw refusal(
           column,
           "doesn't say whether it may have nulls; with fastparquet, save it with has_nulls=True");
@@ -132,10 +149,7 @@ final class ParquetFile implements Closeable {
 
   /** The row groups that have rows, and whose middles lie in a range. */
   List<RowGroup> rowGroups(long from, long to) {
-    return reader.getFileMetaData().rowGroups().stream()
-        .filter(group -> group.numRows() > 0)
-        .filter(group -> middle(group) >= from && middle(group) < to)
-        .toList();
+    return groups.stream().filter(group -> middle(group) >= from && middle(group) < to).toList();
   }
 
   boolean hasZone(ColumnSchema column) {
@@ -154,37 +168,13 @@ final class ParquetFile implements Closeable {
     }
   }
 
-  ColumnReader open(ColumnSchema column, List<RowGroup> groups) {
-    for (RowGroup group : groups) {
-      ColumnChunk chunk = group.columns().get(column.columnIndex());
-      String obstacle =
-          call(
-              new ParquetPages(new Input(), codecs, chunk, column.maxDefinitionLevel() > 0)
-                  ::obstacle);
-      if (obstacle != null) {
-        throw refusal(column, obstacle + "; save the file again with pyarrow or DuckDB");
-      }
-    }
-    return call(
-        () -> {
-          var alone =
-              ParquetFileReader.open(new Input(ParquetColumnFooter.of(column, groups)), context);
-          opened.push(alone);
-          ColumnReader values = alone.buildColumnReader(0).batchSize(BATCH_ROWS).build();
-          opened.push(values);
-          return values;
-        });
+  ParquetPages pages(ColumnSchema column, RowGroup group, ParquetBudget budget) throws IOException {
+    return new ParquetPages(new Input(), context, column, group, budget.readAhead(length(group)));
   }
 
   /** Has the columns that are opened from now on read the file's bytes afresh. */
   void forget() {
     bytes.forget();
-  }
-
-  /** Closes a reader before the file, to free its pages. */
-  void release(ColumnReader values) {
-    opened.remove(values);
-    shut(values);
   }
 
   /** Calls the library, whose failures mean that the file is malformed, unless a read failed. */
@@ -208,20 +198,10 @@ final class ParquetFile implements Closeable {
 
   @Override
   public void close() {
-    try (context) {
-      opened.forEach(this::shut);
-    }
+    context.close();
   }
 
-  private void shut(AutoCloseable part) {
-    call(
-        () -> {
-          part.close();
-          return part;
-        });
-  }
-
-  private TaskException refusal(ColumnSchema column, String problem) {
+  TaskException refusal(ColumnSchema column, String problem) {
     return refusal("the column " + BadRecordException.quote(column.name()) + " " + problem);
   }
 
@@ -230,7 +210,8 @@ final class ParquetFile implements Closeable {
       return ParquetFileReader.open(new Input(), context);
     } catch (OutOfMemoryError | StackOverflowError e) {
       // The library believes whatever length or depth the footer states.
-      throw new IOException("its footer states an impossible size", e);
+      throw new IOException(
+          "its footer states a size that is impossible, or else needs more --memory", e);
     }
   }
 
@@ -254,7 +235,7 @@ final class ParquetFile implements Closeable {
     return false;
   }
 
-  private static long middle(RowGroup group) {
+  private long middle(RowGroup group) {
     return start(group) + length(group) / 2;
   }
 
@@ -262,21 +243,13 @@ final class ParquetFile implements Closeable {
     return reader.getFileSchema().getRootNode().children();
   }
 
-  /** The file, and perhaps another footer after it. */
   private final class Input implements InputFile {
-    private final byte[] footer;
-
-    Input(byte... footer) {
-      this.footer = footer;
-    }
-
     @Override
     public ByteBuffer readRange(long offset, int length) throws IOException {
       if (offset == 0 && length == MAGIC.length) {
         // Only the first split has these.
         return ByteBuffer.wrap(MAGIC.clone());
-      } else if (offset >= bytes.size()) {
-        return ByteBuffer.wrap(footer, (int) (offset - bytes.size()), length).slice();
+
       } else if (offset < 0 || length < 0 || offset + length > bytes.size()) {
         throw new IOException("it points past its end");
       }
@@ -293,7 +266,7 @@ final class ParquetFile implements Closeable {
 
     @Override
     public long length() {
-      return bytes.size() + footer.length;
+      return bytes.size();
     }
 
     @Override

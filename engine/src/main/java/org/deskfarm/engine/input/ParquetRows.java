@@ -29,6 +29,7 @@ final class ParquetRows implements RowInput {
   private final String path;
   private final ParquetFile file;
   private final List<RowGroup> groups;
+  private final ParquetBudget budget;
   private final Runnable accented;
   private final List<String> names;
   private final int storedColumns;
@@ -65,7 +66,8 @@ final class ParquetRows implements RowInput {
     groups = file.rowGroups(part.from(), part.to());
     rowsBefore = file.rowGroups(0, part.from()).stream().mapToLong(RowGroup::numRows).sum();
     rows = groups.stream().mapToLong(RowGroup::numRows).sum();
-    storedBytes = groups.stream().mapToLong(ParquetFile::length).sum();
+    storedBytes = groups.stream().mapToLong(file::length).sum();
+    budget = new ParquetBudget(readers.memoryBytes(), groups, file::length);
     try {
       if (!skipPrefixes.isEmpty() && storedColumns > 0) {
         refuseRowsThatStartWith(skipPrefixes);
@@ -210,9 +212,9 @@ final class ParquetRows implements RowInput {
     }
   }
 
-  /** A batch is the library's, whole, so no row can be left out of it. */
+  /** A batch is a run of the file's rows, so no row can be left out of it. */
   private void refuseRowsThatStartWith(List<String> prefixes) {
-    ParquetColumn first = new ParquetColumn(file, file.column(0), groups, () -> {});
+    ParquetColumn first = new ParquetColumn(file, file.column(0), groups, budget, () -> {});
     for (long each = 0; each < rows; each++) {
       String value = first.text(first.seek(each)).toString();
       if (prefixes.stream().anyMatch(value::startsWith)) {
@@ -243,14 +245,14 @@ final class ParquetRows implements RowInput {
     if (values == null) {
       values =
           place < storedColumns
-              ? new ParquetColumn(file, file.column(place), groups, accented)
+              ? new ParquetColumn(file, file.column(place), groups, budget, accented)
               : indexes.get(place - storedColumns).after(rowsBefore);
       columns[place] = values;
     }
     return values;
   }
 
-  /** Each is one of the library's, so a job may go back and forth in it. */
+  /** Each is one {@link ParquetBatch} of every column, so a job may go back and forth in it. */
   private final class Batches extends RowBatch {
     private long first;
     private int size;
@@ -258,7 +260,7 @@ final class ParquetRows implements RowInput {
     @Override
     public boolean next(SampleShare share) {
       first += size;
-      size = (int) Math.min(ParquetFile.BATCH_ROWS, rows - first);
+      size = (int) Math.min(budget.batchRows(), rows - first);
       row = first + size - 1;
       for (int each = 0; each < size; each++) {
         share.addRecord(ParquetRows.this);

@@ -13,6 +13,7 @@ import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.GuessedDelimiter;
 import org.deskfarm.format.wire.InputTraits;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
@@ -20,6 +21,7 @@ import org.deskfarm.format.wire.TextOptions;
 /** Opens one task's sources, each with its own options, and sees that they fit together. */
 public final class Readers {
   private final TextOptions jobOptions;
+  private final long memoryBytes;
   private final InputAgreement agreement;
 
   /** Only these can be judged here. Other maps may read the rest of a file that was cut. */
@@ -27,7 +29,17 @@ public final class Readers {
 
   private final Map<TextOptions, Dates> dates = new HashMap<>();
 
+  /** For reading outside a task. */
   public Readers(RecordKind records, TextOptions jobOptions) {
+    this(records, jobOptions, 0);
+  }
+
+  public Readers(Program program) {
+    this(program.getRecords(), program.getText(), program.getMemoryBytes());
+  }
+
+  private Readers(RecordKind records, TextOptions jobOptions, long memoryBytes) {
+    this.memoryBytes = memoryBytes > 0 ? memoryBytes : Runtime.getRuntime().maxMemory();
     this.jobOptions = jobOptions;
     agreement = new InputAgreement(records);
   }
@@ -87,6 +99,11 @@ public final class Readers {
   /** What the job's other maps must agree with. */
   public InputTraits traits() {
     return agreement.traits();
+  }
+
+  /** The cap within which a file must be decoded. */
+  long memoryBytes() {
+    return memoryBytes;
   }
 
   TextOptions optionsOf(Source source) {

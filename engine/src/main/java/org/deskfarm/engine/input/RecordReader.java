@@ -43,7 +43,7 @@ public abstract sealed class RecordReader implements RecordInput permits LineRea
       Source.Span span = source.open(kind);
       var counted = new CountingStream(span.bytes());
       try {
-        Content content = Content.of(counted, span, options);
+        Content content = Content.of(counted, span, options, readers.memoryBytes());
         return new Opened(source, readers, options, span, counted, content);
       } catch (BadRecordException e) {
         span.bytes().close();

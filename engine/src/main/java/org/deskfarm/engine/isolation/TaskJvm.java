@@ -47,8 +47,6 @@ public final class TaskJvm {
             "-Djava.io.tmpdir=" + working,
             "-DZstdTempFolder=" + folder,
             "-Dorg.xerial.snappy.tempdir=" + folder,
-            // Decoded pages of each Parquet column that wait in the task's memory.
-            "-Dhardwood.internal.maxOutstanding=2",
             "-Dorg.conscrypt.native.workdir=" + folder));
     command.addAll(Platform.CURRENT.jvmFlags());
     String cache = System.getProperty(AOT_CACHE_PROPERTY);

@@ -54,7 +54,7 @@ final class MapRun {
     this.workload = workload;
     this.context = context;
     Program program = workload.getTask().getProgram();
-    readers = new Readers(program.getRecords(), program.getText());
+    readers = new Readers(program);
     columns = NamedColumns.of(loaded.job);
     threads = PartOutput.mayHaveThreads(workload);
     keptRows = KeptRecords.mayKeepRows(loaded.job) ? new KeptRecords() : null;

@@ -68,7 +68,7 @@ public final class StreamingTasks {
       throw new TaskException(Blame.INPUT, String.valueOf(e.getMessage()), e);
     }
     this.shipped = shipped;
-    readers = new Readers(task.getProgram().getRecords(), task.getProgram().getText());
+    readers = new Readers(task.getProgram());
     shuffled = new ShuffledLines(settings);
     scripts = new Scripts(workload, settings, shipped, context, log);
   }

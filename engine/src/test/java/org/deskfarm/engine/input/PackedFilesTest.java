@@ -97,7 +97,8 @@ class PackedFilesTest {
     List<Integer> passed = new ArrayList<>();
     for (int length = 1; length < packed.length; length++) {
       try (InputStream plain =
-          requireNonNull(Unpacker.open(kind, new ByteArrayInputStream(packed, 0, length)))) {
+          requireNonNull(
+              Unpacker.open(kind, new ByteArrayInputStream(packed, 0, length), 1 << 30))) {
         plain.transferTo(OutputStream.nullOutputStream());
         passed.add(length);
       } catch (BadRecordException refused) {
@@ -245,6 +246,29 @@ class PackedFilesTest {
       byte[] bytes = text.toString().getBytes(Charset.forName(charset));
       assertThat(FileKind.of(bytes, bytes.length)).as("%s", text).isNotEqualTo(FileKind.BINARY);
     }
+  }
+
+  @Test
+  void aLongWindowIsReadIfItFitsAndIsOtherwiseNamed() throws IOException {
+    var packed = new ByteArrayOutputStream();
+    packed.write(HexFormat.of().parseHex("5e2a4d180100000007")); // A skippable frame.
+    try (var out = new com.github.luben.zstd.ZstdOutputStream(packed)) {
+      out.write(TEXT.getBytes(UTF_8));
+    }
+    byte[] file = packed.toByteArray();
+    // The window descriptor, as from --long=28.
+    file[14] = (byte) ((28 - 10) << 3);
+    assertThat(read(file)).hasSize(500);
+    var again = new ByteArrayInputStream(file);
+    assertThatThrownBy(
+            () -> requireNonNull(Unpacker.open(FileKind.ZSTANDARD, again, 200_000_000)).read())
+        .hasMessageContainingAll("window", "--memory");
+    assertThatThrownBy(
+            () ->
+                requireNonNull(
+                        Unpacker.open(FileKind.XZ, new ByteArrayInputStream(pack("xz")), 1_000_000))
+                    .read())
+        .hasMessageContainingAll("window", "--memory");
   }
 
   private static byte[] bareBlock(String form, byte[] plain) throws IOException {

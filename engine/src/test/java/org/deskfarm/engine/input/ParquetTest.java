@@ -18,6 +18,7 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.MapTask;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
@@ -162,5 +163,35 @@ class ParquetTest {
     try (InputStream in = ParquetTest.class.getResourceAsStream("/parquet/" + name + ".parquet")) {
       return requireNonNull(in).readAllBytes();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {16_000_000, 1_000_000_000})
+  void aWideFileGivesTheSameValuesInAnyMemory(long memoryBytes) throws IOException {
+    int row = 0;
+    try (RowInput rows = scenarios(memoryBytes)) {
+      for (; rows.next(); row++) {
+        for (int column = row % 97; column < rows.fieldCount(); column += 97) {
+          int value = row / 1000 + column;
+          assertThat(rows.plainField(column)).hasToString(value % 7 == 0 ? "" : "" + value);
+        }
+      }
+    }
+    assertThat(row).isEqualTo(20_000);
+  }
+
+  @Test
+  void aPageThatCannotFitIsRefusedForThat() throws IOException {
+    try (RowInput rows = scenarios(100_000)) {
+      assertThat(rows.next()).isTrue();
+      assertThatThrownBy(() -> rows.plainField(0))
+          .hasMessageContainingAll("\"p0\" has a page of 20,000 values", "--memory");
+    }
+  }
+
+  private static RowInput scenarios(long memoryBytes) throws IOException {
+    var program = Program.newBuilder().setRecords(RecordKind.CSV_ROWS).setMemoryBytes(memoryBytes);
+    return new Readers(program.build())
+        .rows(Source.ofBytes("in.parquet", file("scenarios")), List.of());
   }
 }

@@ -1,0 +1,118 @@
+package org.deskfarm.engine.input;
+
+import dev.hardwood.internal.reader.Page;
+import dev.hardwood.metadata.PhysicalType;
+import java.util.function.IntToLongFunction;
+import java.util.zip.CRC32C;
+
+/** Some consecutive values of one column, which may come from several pages. */
+final class ParquetBatch {
+  private static final long ODD = 0x9e3779b97f4a7c15L;
+
+  private final boolean binary;
+  private final boolean[] nulls;
+
+  /** Whole numbers, 0 and 1 for booleans, and the bits of floats and doubles. */
+  private final long[] numbers;
+
+  private final byte[][] strings;
+  private int size;
+
+  /** Of the batches that have been passed, each taken after its last use. */
+  private final CRC32C passedStrings = new CRC32C();
+
+  private long passedNumbers;
+
+  ParquetBatch(PhysicalType type, int capacity) {
+    binary = isBinary(type);
+    nulls = new boolean[capacity];
+    numbers = new long[binary ? 0 : capacity];
+    strings = new byte[binary ? capacity : 0][];
+  }
+
+  static boolean isBinary(PhysicalType type) {
+    return type == PhysicalType.BYTE_ARRAY
+        || type == PhysicalType.FIXED_LEN_BYTE_ARRAY
+        || type == PhysicalType.INT96;
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean isFull() {
+    return size == nulls.length;
+  }
+
+  boolean isNull(int at) {
+    return nulls[at];
+  }
+
+  long number(int at) {
+    return numbers[at];
+  }
+
+  byte[] bytes(int at) {
+    return strings[at];
+  }
+
+  boolean isAllAscii() {
+    for (int at = 0; at < size; at++) {
+      for (int each = 0; !nulls[at] && each < strings[at].length; each++) {
+        if (strings[at][each] < 0) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Takes as many of a page's values as fit, from a place on, and returns how many. */
+  int add(Page page, int from) {
+    int count = Math.min(nulls.length - size, page.size() - from);
+    if (page instanceof Page.ByteArrayPage arrays) {
+      System.arraycopy(arrays.values(), from, strings, size, count);
+    } else {
+      IntToLongFunction values = numbersOf(page);
+      for (int each = 0; each < count; each++) {
+        numbers[size + each] = values.applyAsLong(from + each);
+      }
+    }
+    int[] levels = page.definitionLevels();
+    for (int each = 0; each < count; each++) {
+      nulls[size + each] = levels != null && levels[from + each] == 0;
+    }
+    size += count;
+    return count;
+  }
+
+  /**
+   * Empties it, and returns a digest of all that it has held. What lies in a null's place is left
+   * out.
+   */
+  long pass() {
+    for (int at = 0; at < size; at++) {
+      if (nulls[at]) {
+        passedNumbers++;
+        continue;
+      } else if (binary) {
+        passedStrings.update(strings[at]);
+      }
+      passedNumbers =
+          Long.rotateLeft((passedNumbers ^ (binary ? strings[at].length : numbers[at])) * ODD, 29);
+    }
+    size = 0;
+    return passedNumbers ^ passedStrings.getValue();
+  }
+
+  private static IntToLongFunction numbersOf(Page page) {
+    return switch (page) {
+      case Page.BooleanPage booleans -> at -> booleans.get(at) ? 1 : 0;
+      case Page.IntPage ints -> ints::get;
+      case Page.LongPage longs -> longs::get;
+      case Page.FloatPage floats -> at -> Float.floatToRawIntBits(floats.get(at));
+      case Page.DoublePage doubles -> at -> Double.doubleToRawLongBits(doubles.get(at));
+      case Page.ByteArrayPage _ -> throw new IllegalArgumentException("a page of strings");
+    };
+  }
+}
