@@ -26,8 +26,6 @@ To outlast images on *k* PCs, a start must hear *k* seats more than a majority, 
 | Ask the keepers, the peers and the client | Done: any one of them that is on and saw the put stops the answer. The open case has them all off |
 | Something that rises outside the disk: a TPM's counter, an EFI variable, the disk's hours | Each needs rights that the peer's account doesn't have, and a virtual machine's snapshot takes them along |
 
-The same goes for a backup that leaves no trace in its file and is ahead of the bookmark: [one that was made under 0.2.0](stale_bookmark_vouches_for_backup.md).
-
 **Checked a third time,** by a model that had not written the argument. It rests on two things: that the running processes have the same inputs in both offices, and that the first office must answer. It tried to break each.
 
 | Idea | Why the two offices still look alike |
@@ -38,7 +36,16 @@ The same goes for a backup that leaves no trace in its file and is ahead of the 
 | Doubt only after a long dark spell | The put can follow the images by a second |
 | Answer, but mark the answer as doubtful | Every answer on a morning with one seat off would have the mark |
 
-So no fix is possible while a majority is enough.
+**A fourth try** asked whether a start could wait for fewer than all, by choosing better whom to wait for.
+
+| Idea | Why it fails |
+|---|---|
+| Wait only for the seats that the log's end shows as running, as in the search for the last process to fail | The image may be from a night on which the third seat was off. It came on later, took the put, and is off again. And after any power cut, one broken PC would stop the office |
+| Acknowledge a put only when every seat has it, so that any one sound seat is a witness | The sound seat is off. It helps only if one is on, and then the bookmark or the keepers nearly always do already |
+| Let a lease run out, so that a log which has been idle past it needs a witness | That is the long dark spell again: a weekend outlasts any lease that would catch last night's image |
+| Make the client's profile a required witness | It is one already if it saw the put. Another analyst's profile did not, and can't know that |
+
+So no fix is possible while a majority is enough. [The manual](../../docs/coordinator.md#restarts-and-doubtful-disks) states the limit, and says to wipe such a PC.
 
 The put isn't lost: the PCs that have it keep it, the restored seats give way to them, and `admin recover` takes it.
 

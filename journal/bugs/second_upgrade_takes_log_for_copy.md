@@ -8,7 +8,7 @@
 
 **Fix.** The bookmark also has the highest epoch, term and index that this PC has logged, and a log with no generation is compared by those. A backup from before the upgrade is still behind.
 
-**Test.** `BookmarkTest.aLogThatTheLastReleaseWroteAnewMustBeFurtherOn`.
+**Since 0.4.0** such a log [is a copy on purpose](stale_bookmark_vouches_for_backup.md), and the comparison only decides whether `peer moved` is believed: `BookmarkTest.aPersonsWordForALogWithNoGenerationCountsOnlyIfItIsFurtherOn`.
 
 **Cost.** A backup that is made and restored during the way back passes, as one does before a first upgrade.
 

@@ -1,4 +1,4 @@
-# A bookmark that was left behind vouched for a backup (open only for a backup made under 0.2.0)
+# A bookmark that was left behind vouched for a backup
 
 **Found by** a model, as tester of [the bookmark](../bookmark.md), which caused it.
 
@@ -27,13 +27,21 @@ A backup that was made during the other run, and written over the log with a fre
 
 **On the way.** `cluster init` runs outside the service, so every new office would have begun with a copy, and waited 35 s. It now keeps no bookmark. Nor is one named that can't be written, as under 0.2.0's service file.
 
-## Still open: no fix without stopping upgrades
+## A backup that was made under 0.2.0
 
-Release 0.2.0 keeps no bookmark. A backup that is made under it and written over the log has the bytes, the inode and plausible dates of a log that 0.2.0 stopped writing at that moment. Release 0.2.0 itself votes from it.
-The same holds if the bookmark is deleted along with the restore, which is [an image of the disk](seats_from_disk_images_answer_without_put.md) in all but name.
-`BookmarkTest.soIsOneThatWasMadeUnderTheLastReleaseAndPutBackInPlace` is expected to fail.
+Release 0.2.0 keeps no bookmark. A backup that is made under it and written over the log has the bytes, the inode and plausible dates of a log that 0.2.0 stopped writing at that moment.
+This stayed open while offices were upgraded one PC at a time.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| Take every log that 0.2.0 wrote last for a copy | An office with one seat off could not upgrade. It was built for second upgrades, and [stopped them](second_upgrade_takes_log_for_copy.md) |
 | Compare the file's date with its last record's | 0.2.0 writes votes with no date, and rewrites the header at each start. A seat that ran with no leader would pass for a backup |
+| **Take every log that something without a bookmark wrote last for a copy** | Under rolling upgrades it [stopped offices](second_upgrade_takes_log_for_copy.md) with nobody watching. An upgrade is now one full stop that a person makes, so it is chosen |
+| The same for every log of 0.3.0 | Every upgrade would need every seat, to guard against nothing that the bookmark misses |
+
+**Fix.** A log is a copy if it has no generation, or if it has changed in any way since an exact bookmark.
+
+**Cost.** An office that comes straight from 0.1.0 or 0.2.0 needs all its seats on at the first start, or `peer moved` on those that are. `status` says so.
+
+**What is left** is [an image of the disk](seats_from_disk_images_answer_without_put.md) in all but name: a restore in place whose bookmark is deleted too, or is behind because of a power cut.
+
+**Tests.** `BookmarkTest.soIsOneThatWasMadeUnderTheLastReleaseAndPutBackInPlace` and `aLogThatNoBookmarkHasEverFollowedIsACopy`.

@@ -114,14 +114,16 @@ public final class Bookmark {
 
   /**
    * Whether the log has left this PC, is followed by another bookmark, which may know of a later
-   * one, or has been written to and is no further for it.
+   * one, or has been written by something that moved no bookmark. That may have been a release that
+   * kept none, but a restore leaves the same traces.
    */
   boolean doubts(LogFile.Found log, long changedNanos) {
     // It isn't synced with the log, so a power cut may have taken its last changes.
     boolean exact = !found.getWriting() && (found.getResting() || isOfThisBoot());
     return writtenOnAnotherPc()
         || !(log.bookmark().isEmpty() || log.bookmark().equals(name))
-        || (exact && compare(log) == 0 && changedNanos > found.getChangedNanos());
+        || log.generation() == 0
+        || (exact && (compare(log) > 0 || changedNanos > found.getChangedNanos()));
   }
 
   /** Only by what an image of a disk doesn't carry. */

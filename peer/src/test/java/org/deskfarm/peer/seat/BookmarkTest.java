@@ -17,8 +17,6 @@ import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.core.quorum.log.SeatDisk.Condition;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.format.wire.SeatVote;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -169,20 +167,16 @@ class BookmarkTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "stale_bookmark_vouches_for_backup",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A seat's backup that was made while it ran 0.2.0, and is written back into the same file"
-              + " before the upgrade, passes for the original, as it does under 0.2.0.",
-      failsWith = "but was: ORIGINAL")
   void soIsOneThatWasMadeUnderTheLastReleaseAndPutBackInPlace() throws Exception {
     restoreABackupAfter(this::appendWithNoBookmark, true, true);
   }
 
   @Test
-  void aLogThatWentOnInItsOwnFileUnderTheLastReleaseIsNoCopy() throws Exception {
+  void aLogThatWentOnInItsOwnFileWithNoBookmarkTakesAPersonsWord() throws Exception {
     appendWithNoBookmark(3);
+    assertThat(load()).isEqualTo(Condition.COPIED);
+
+    SeatFiles.declareMoved(folder);
 
     assertThat(load()).isEqualTo(Condition.ORIGINAL);
   }
@@ -226,10 +220,9 @@ class BookmarkTest {
 
   @Test
   @Timeout(120)
-  void aLogThatTheLastReleaseBeganComesToNameItsBookmark() throws Exception {
+  void aLogThatWasBegunWithNoBookmarkComesToNameOne() throws Exception {
     Files.delete(bookmark());
-    try (LogFile earlier = LogFile.draft(folder, List.of())) {
-      earlier.append(records(0, 3));
+    try (LogFile earlier = LogFile.draft(folder, records(0, 3), 1, "")) {
       earlier.install(log());
     }
 
@@ -238,7 +231,7 @@ class BookmarkTest {
       disk.append(record(3));
       do {
         sync(disk);
-      } while (LogFile.read(log()).generation() == 0);
+      } while (LogFile.read(log()).generation() == 1);
       sync(disk);
     }
 
@@ -249,9 +242,19 @@ class BookmarkTest {
     }
   }
 
+  @Test
+  void aLogThatNoBookmarkHasEverFollowedIsACopy() throws Exception {
+    Files.delete(bookmark());
+    try (LogFile earlier = LogFile.draft(folder, records(0, 3))) {
+      earlier.install(log());
+    }
+
+    assertThat(List.of(load(), load())).containsOnly(Condition.COPIED);
+  }
+
   @ParameterizedTest
   @CsvSource({"6, COPIED", "7, COPIED", "8, ORIGINAL"})
-  void aLogThatTheLastReleaseWroteAnewMustBeFurtherOn(int term, Condition expected)
+  void aPersonsWordForALogWithNoGenerationCountsOnlyIfItIsFurtherOn(int term, Condition expected)
       throws Exception {
     write(disk -> disk.append(vote(7)));
     write(disk -> disk.replace(List.of()));
@@ -260,7 +263,9 @@ class BookmarkTest {
       earlier.install(log());
     }
 
-    assertThat(List.of(load(), load())).containsOnly(expected);
+    assertThat(List.of(load(), load())).containsOnly(Condition.COPIED);
+    SeatFiles.declareMoved(folder);
+    assertThat(load()).isEqualTo(expected);
   }
 
   @Test
