@@ -62,6 +62,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   private final AtomicLong reads = new AtomicLong();
   private final Runnable flush = this::flush;
   private volatile boolean doubted;
+  private volatile boolean onProbation;
 
   // Guarded by this.
   private final Map<Integer, BulkStream> streams = new HashMap<>();
@@ -205,6 +206,30 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   synchronized void close(BulkStream stream) {
     if (streams.remove(stream.id(), stream)) {
       signal(CLOSE, stream.id(), 0);
+    }
+  }
+
+  /**
+   * Ends all the streams. A peer that seems asleep is often only slow, and every handshake would
+   * make it slower, so the connection is kept unless it stays silent.
+   */
+  synchronized void callOff() {
+    List.copyOf(streams.values()).forEach(stream -> stream.abandon("transfers were called off"));
+    if (channel != null && !onProbation) {
+      onProbation = true;
+      long readsBefore = reads();
+      signal(PING, 0, clock());
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(() -> endProbation(readsBefore), patience.usual().toMillis(), MILLISECONDS);
+    }
+  }
+
+  private void endProbation(long readsBefore) {
+    onProbation = false;
+    if (reads() == readsBefore) {
+      fail("it is silent");
     }
   }
 

@@ -100,7 +100,7 @@ public final class Streams {
     var identity = new Identity(Identity.Role.PEER, peer);
     for (BulkConnection connection : all) {
       if (connection.remote().equals(identity)) {
-        connection.fail("transfers were called off");
+        connection.callOff();
       }
     }
   }

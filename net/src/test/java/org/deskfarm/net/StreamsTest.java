@@ -255,6 +255,40 @@ class StreamsTest {
   }
 
   @Test
+  void callingOffTransfersWithAPeerThatWasOnlySlowCostsNoHandshake() throws Exception {
+    assertThat(echo(HELLO)).isEqualTo(HELLO);
+    cable.silent = true;
+    ann.transport.streams().bePatient(10);
+    for (int warning = 0; warning < 5; warning++) {
+      try (BulkStream stream = open()) {
+        ann.transport.streams().abort("bob");
+        assertThatThrownBy(stream::receiveMessage).hasMessageContaining("called off");
+      }
+    }
+    cable.silent = false;
+
+    assertThat(echo(HELLO)).isEqualTo(HELLO);
+    assertThat(cable.connections).hasValue(1);
+  }
+
+  @Test
+  void theConnectionEndsIfThePeerStaysSilent() throws Exception {
+    assertThat(echo(HELLO)).isEqualTo(HELLO);
+    cable.silent = true;
+    ann.transport.streams().bePatient(0.05);
+
+    while (ann.transport.streams().connectedTo(cable.contact)) {
+      ann.transport.streams().abort("bob");
+      Thread.sleep(50);
+    }
+
+    cable.silent = false;
+    ann.transport.streams().bePatient(1);
+    assertThat(echo(HELLO)).isEqualTo(HELLO);
+    assertThat(cable.connections).hasValue(2);
+  }
+
+  @Test
   void anOversizedMessageIsRefusedUnread() throws Exception {
     serve(stream -> stream.send(ByteBuffer.allocate(4).putInt(0, Integer.MAX_VALUE)));
     try (BulkStream stream = open()) {
