@@ -31,6 +31,7 @@ public final class EventLoop implements Loop, AutoCloseable {
   private final Consumer<Throwable> onCrash;
   private final Queue<Appointment> appointments =
       new PriorityQueue<>(Comparator.comparingLong(Appointment::at));
+  private final StallMonitor stalls = new StallMonitor();
   private long actionStartedAt;
   private volatile @Nullable Thread runner;
 
@@ -71,6 +72,12 @@ public final class EventLoop implements Loop, AutoCloseable {
   @Override
   public long wallClock() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public int starvedPercent() {
+    stalls.keepWatching();
+    return stalls.starvedPercent();
   }
 
   @Override

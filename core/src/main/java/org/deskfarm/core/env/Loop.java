@@ -24,5 +24,13 @@ public interface Loop extends Executor {
     after(millis, action);
   }
 
+  /**
+   * For how much of the last few seconds the PC has kept this whole process from running. Work of
+   * its own doesn't count, however far behind it is.
+   */
+  default int starvedPercent() {
+    return 0;
+  }
+
   RandomGenerator random();
 }

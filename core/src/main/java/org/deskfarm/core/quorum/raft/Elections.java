@@ -29,6 +29,9 @@ public final class Elections {
   /** Voters stand one after another, this far apart, so that the vote is seldom split. */
   private static final long TURN_MILLIS = 30;
 
+  /** A voter whose PC is starved lets the others go first. */
+  private static final long MILLIS_PER_STARVED_PERCENT = 5;
+
   private static final long TRIAL_MILLIS = 150;
 
   /** A real vote waits for two disks in turn, so it gets longer, and longer each time it fails. */
@@ -96,6 +99,7 @@ public final class Elections {
     rivals.remove(leader);
     // Even the first waits a little, for the others to notice the loss too.
     long delay = TURN_MILLIS / 3 + TURN_MILLIS * Math.max(0, rivals.indexOf(self));
+    delay += MILLIS_PER_STARVED_PERCENT * loop.starvedPercent();
     standAt = loop.now() + delay;
     loop.after(delay, this::standIfDue);
   }

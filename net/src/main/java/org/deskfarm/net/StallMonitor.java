@@ -1,0 +1,71 @@
+package org.deskfarm.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Measures how much of the time this whole process is kept from running, by how late a thread wakes
+ * that does nothing else. The thread runs only while somebody keeps asking, so a peer with no seat
+ * pays nothing.
+ */
+final class StallMonitor {
+  /** Each nap is up to this long, at random, so that none keeps step with regular stalls. */
+  private static final long LONGEST_NAP_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long WINDOW_NANOS = SECONDS.toNanos(1);
+  private static final int WINDOWS = 7;
+  private static final int WINDOWS_UNASKED = 30;
+
+  private final AtomicInteger windowsLeft = new AtomicInteger();
+  private final int[] percents = new int[WINDOWS];
+  private int next;
+  private volatile int median;
+
+  /** The median of the last few seconds, so one pause counts for nothing, however long it is. */
+  int starvedPercent() {
+    return median;
+  }
+
+  void keepWatching() {
+    if (windowsLeft.getAndSet(WINDOWS_UNASKED) == 0) {
+      Arrays.fill(percents, 0);
+      median = 0;
+      Thread.ofPlatform().name("stall-monitor").daemon().start(this::watch);
+    }
+  }
+
+  /** With half a core, a process stalls by its own load: its collector, or its quota of CPU. */
+  void endWindow(long nanos, long stalledNanos, long cpuNanos) {
+    percents[next] = 2 * cpuNanos < nanos ? (int) (100 * stalledNanos / nanos) : 0;
+    next = (next + 1) % WINDOWS;
+    median = Arrays.stream(percents).sorted().toArray()[WINDOWS / 2];
+  }
+
+  private void watch() {
+    long cpu = cpuNanos();
+    do {
+      long start = System.nanoTime();
+      long now = start;
+      long stalled = 0;
+      while (now - start < WINDOW_NANOS) {
+        long due = now + ThreadLocalRandom.current().nextLong(LONGEST_NAP_NANOS);
+        LockSupport.parkNanos(due - now);
+        now = System.nanoTime();
+        stalled += Math.max(0, now - due);
+      }
+      long cpuBefore = cpu;
+      cpu = cpuNanos();
+      endWindow(now - start, stalled, cpu - cpuBefore);
+    } while (windowsLeft.decrementAndGet() > 0);
+  }
+
+  private static long cpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+}
