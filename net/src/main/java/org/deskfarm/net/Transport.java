@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -100,8 +102,16 @@ public final class Transport implements Network, AutoCloseable {
   }
 
   @Override
-  public void probe(Contact peer, Runnable answered) {
-    connector.connect(peer, Protocol.PROBE, Probe.asking(() -> loop.execute(answered)), _ -> {});
+  public void probe(Contact peer, Consumer<Boolean> answered) {
+    var told = new AtomicBoolean();
+    Consumer<Boolean> once =
+        result -> {
+          if (!told.getAndSet(true)) {
+            loop.execute(() -> answered.accept(result));
+          }
+        };
+    connector.connect(
+        peer, Protocol.PROBE, Probe.asking(() -> once.accept(true)), _ -> once.accept(false));
   }
 
   @Override
@@ -111,7 +121,7 @@ public final class Transport implements Network, AutoCloseable {
 
   /** Calls an address with no name, so that the receiver hears which peer is found there. */
   public void identify(Contact address) {
-    probe(address.toBuilder().clearName().build(), () -> {});
+    probe(address.toBuilder().clearName().build(), _ -> {});
   }
 
   @Override

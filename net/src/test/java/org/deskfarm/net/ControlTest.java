@@ -179,12 +179,11 @@ class ControlTest {
     Node eve = office.node(new Credentials(foreign.key, List.of(foreign.certificate, ours)));
     BlockingQueue<String> answered = new LinkedBlockingQueue<>();
 
-    eve.transport.probe(bob.contact, () -> answered.add("eve"));
-    eve.transport.to(bob.contact).send(message(1, 0));
-    next(eve.broken);
-    ann.transport.probe(bob.contact, () -> answered.add("ann"));
+    eve.transport.probe(bob.contact, result -> answered.add("eve " + result));
+    assertThat(next(answered)).isEqualTo("eve false");
+    ann.transport.probe(bob.contact, result -> answered.add("ann " + result));
 
-    assertThat(next(answered)).isEqualTo("ann");
+    assertThat(next(answered)).isEqualTo("ann true");
     assertThat(answered).isEmpty();
     assertThat(bob.arrivals).isEmpty();
   }

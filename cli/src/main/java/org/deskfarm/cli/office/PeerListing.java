@@ -26,6 +26,7 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
     PRESENT,
     AWAY,
     LOST,
+    UNCALLABLE,
     DRAINING,
     QUARANTINED,
     JOINED;

@@ -18,7 +18,8 @@ public final class StatusJson {
   public static JsonObject of(ClusterStatus status) {
     var json = new JsonObject();
     json.addProperty("quorum", true);
-    json.addProperty("peers_present", StatusText.count(status, Presence.PRESENT));
+    json.addProperty("peers_present", StatusText.running(status).size());
+    json.addProperty("peers_uncallable", StatusText.count(status, Presence.UNCALLABLE));
     json.addProperty("peers_away", StatusText.count(status, Presence.AWAY));
     json.addProperty("peers_lost", StatusText.count(status, Presence.LOST));
     json.addProperty("leader", status.getLeader());

@@ -20,7 +20,7 @@ import org.deskfarm.format.wire.QuarantinedPeer;
 
 /** The cluster, described for people. */
 final class StatusText {
-  private static final int OUTPUTS_NAMED = 8;
+  private static final int MOST_NAMED = 8;
 
   private StatusText() {}
 
@@ -28,12 +28,23 @@ final class StatusText {
     var table = new TextTable("ll");
     table.row(
         "peers",
-        count(status, Presence.PRESENT)
+        running(status).size()
             + " present, "
             + count(status, Presence.AWAY)
             + " away, "
             + count(status, Presence.LOST)
             + " lost");
+    List<String> uncallable =
+        running(status).stream()
+            .filter(peer -> peer.getPresence() == Presence.UNCALLABLE)
+            .map(StatusText::name)
+            .toList();
+    if (!uncallable.isEmpty()) {
+      table.row("uncallable", firstOf(uncallable));
+      table.row(
+          "",
+          "other PCs can't connect to these, so they get no tasks and their copies don't count");
+    }
     table.row("leader", status.getLeader());
     table.row("seats", names(status.getSeatsList()));
     table.row("missing seats", names(missingSeats(status)));
@@ -102,12 +113,14 @@ final class StatusText {
     }
     List<String> latest =
         outputs.reversed().stream()
-            .limit(OUTPUTS_NAMED)
             .map(output -> output.getPath() + " (job " + output.getJob() + ")")
             .toList();
-    int more = outputs.size() - latest.size();
-    return "it worked on "
-        + names(latest)
+    return "it worked on " + firstOf(latest);
+  }
+
+  private static String firstOf(List<String> all) {
+    int more = all.size() - MOST_NAMED;
+    return names(all.stream().limit(MOST_NAMED).toList())
         + (more > 0 ? " and " + more + " more, which --json lists" : "");
   }
 
@@ -146,6 +159,15 @@ final class StatusText {
 
   static String state(PeerStatus peer) {
     return peer.getPresence().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Those that are in touch with the leader, whether or not they can be called. */
+  static List<PeerStatus> running(ClusterStatus status) {
+    return status.getPeersList().stream()
+        .filter(
+            peer ->
+                peer.getPresence() == Presence.PRESENT || peer.getPresence() == Presence.UNCALLABLE)
+        .toList();
   }
 
   private static List<PeerStatus> present(ClusterStatus status) {

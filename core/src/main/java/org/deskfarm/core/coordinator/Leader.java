@@ -127,6 +127,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     jobs.left(peer);
   }
 
+  @Override
+  public void turnedAway(String peer) {
+    store.turnedAway(peer);
+  }
+
   private void greet(Link from, Hello hello) {
     try {
       sessionManager.hello(from, quarantine.screen(authorizer.screen(from, hello)));

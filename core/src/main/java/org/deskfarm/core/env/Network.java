@@ -1,6 +1,7 @@
 package org.deskfarm.core.env;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 
@@ -9,8 +10,11 @@ public interface Network {
   /** The link to a peer: an open one if there is one, else a new one that connects by itself. */
   Link to(Contact peer);
 
-  /** Opens a new connection to the peer and closes it. If that worked, runs {@code answered}. */
-  void probe(Contact peer, Runnable answered);
+  /**
+   * Opens a new connection to the peer and closes it. {@code answered} hears once whether that
+   * worked.
+   */
+  void probe(Contact peer, Consumer<Boolean> answered);
 
   /** Looks for peers on the local networks where these once were. See {@link Receiver#found}. */
   default void discover(List<Contact> remembered) {}

@@ -8,6 +8,7 @@ import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Dial;
 import org.deskfarm.format.wire.Dismissal;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
@@ -159,12 +160,29 @@ public final class SessionClient implements Network.Receiver {
       boolean wasBusy = taskSlots.busy();
       storage.limitTrunk(orders.getTrunkAllowance());
       orders.getSilentList().forEach(storage::avoid);
+      orders.getDialsList().forEach(this::dial);
       orders.getStoreList().forEach(storage::execute);
       orders.getJobsList().forEach(taskSlots::obey);
       if (taskSlots.busy() != wasBusy) {
         flushSoon();
       }
     }
+  }
+
+  private void dial(Dial dial) {
+    long askedIn = session;
+    network.probe(
+        dial.getPeer(),
+        answered -> {
+          if (link != null && session == askedIn) {
+            report
+                .addDialledBuilder()
+                .setCheck(dial.getCheck())
+                .setPeer(dial.getPeer().getName())
+                .setAnswered(answered);
+            flushSoon();
+          }
+        });
   }
 
   private void dismissed(String reason) {
@@ -189,6 +207,10 @@ public final class SessionClient implements Network.Receiver {
     if (same && network.to(leader).equals(link) && (nextOrders > 0 || overdue)) {
       flushSoon();
     } else {
+      if (link != null && !same) {
+        // It neither ended the session nor closed the connection, so it is probably asleep.
+        storage.avoid(link.remote().name());
+      }
       long turn = Timing.turnMillis(directory.size(), loop.random());
       openAt = loop.now() + turn;
       close();

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Timing;
+import org.deskfarm.format.wire.Departure;
+import org.deskfarm.format.wire.Dial;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.JobOrder;
@@ -32,6 +34,7 @@ public final class Session {
   long nextSilentCallAt;
   long calledSilentAt = Long.MIN_VALUE / 2;
   DiskState disk;
+  Departure departure = Departure.NOT_KNOWN;
   final Complaints.Standing complaints = new Complaints.Standing();
   final List<String> silentPeers = new ArrayList<>();
 
@@ -44,6 +47,7 @@ public final class Session {
   private final SessionManager sessionManager;
   private final List<StoreOrder> storeOrders = new ArrayList<>();
   private final List<JobOrder> jobOrders = new ArrayList<>();
+  private final List<Dial> dials = new ArrayList<>();
   private long nextOrders;
   private long policyVersion;
   private @Nullable Seating toldSeating;
@@ -94,6 +98,16 @@ public final class Session {
     return now - dueAt;
   }
 
+  /** How it ended. Not known if it lasts, or if the leader ended it for another to be opened. */
+  public Departure departure() {
+    return departure;
+  }
+
+  void dial(Dial dial) {
+    dials.add(dial);
+    sessionManager.flushSoon(this);
+  }
+
   public void order(StoreOrder order) {
     storeOrders.add(order);
     sessionManager.flushSoon(this);
@@ -119,6 +133,7 @@ public final class Session {
             .setSession(number)
             .setNumber(nextOrders++)
             .setSeen(position)
+            .addAllDials(dials)
             .addAllStore(storeOrders)
             .addAllJobs(jobOrders)
             .addAllSilent(silentPeers)
@@ -135,6 +150,7 @@ public final class Session {
     storeOrders.clear();
     jobOrders.clear();
     silentPeers.clear();
+    dials.clear();
     sentAt = now;
     link.send(Message.newBuilder().setOrders(orders).build());
   }

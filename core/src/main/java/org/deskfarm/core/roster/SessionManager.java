@@ -1,5 +1,6 @@
 package org.deskfarm.core.roster;
 
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -7,15 +8,23 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.roster.DialBacks.Verdict;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.Peers;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Dismissal;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
@@ -34,10 +43,10 @@ public final class SessionManager {
     void reported(Session peer, Report report);
 
     void left(Session peer);
-  }
 
-  /** Long enough for every running peer to find a new leader. */
-  private static final long SETTLING_MILLIS = 2_000;
+    /** A peer, with a session or without, has been found uncallable. */
+    default void turnedAway(String peer) {}
+  }
 
   /** A gap this long between ticks means that the leader itself was stopped. */
   private static final long PAUSE_MILLIS = 1_000;
@@ -56,14 +65,6 @@ public final class SessionManager {
   /** Transfers that fail this soon after their peer was called silent tell nothing new. */
   private static final long SILENT_CALL_ECHO_MILLIS = 2_000;
 
-  /** Peers are still arriving while a step's worth of peers joins before each lull is over. */
-  private static final int ARRIVAL_STEP = 10;
-
-  private static final long LULL_MILLIS_PER_PEER = 20;
-  private static final long LONGEST_LULL_MILLIS = 2_000;
-  private static final long LONGEST_ARRIVAL_MILLIS = 30_000;
-  private static final double ALMOST_ALL = 0.8;
-
   private static final Logger LOG = LoggerFactory.getLogger(SessionManager.class);
 
   private final Loop loop;
@@ -73,12 +74,17 @@ public final class SessionManager {
   private final Map<Link, Session> byLink = new HashMap<>();
   private final Set<Session> unflushed = new LinkedHashSet<>();
   private final Lateness lateness = new Lateness();
+
+  /** They left while there was no leader, so transfers may still be waiting on them. */
+  private final Queue<String> missing = new ArrayDeque<>();
+
+  private final Arrivals arrivals;
+  private final DialBacks dialBacks;
   private final long openedAt;
+  private Function<String, @Nullable PeerRecord> logged = _ -> null;
   private long attentiveSince;
   private long awakeAt;
   private Predicate<String> barred = _ -> false;
-  private int arrived;
-  private long arrivingUntil = Long.MIN_VALUE;
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
   private int warningsLeft;
   double leniency = 1;
@@ -89,6 +95,8 @@ public final class SessionManager {
     this.loop = loop;
     this.log = log;
     this.listener = listener;
+    arrivals = new Arrivals(loop, log);
+    dialBacks = new DialBacks(loop, log::seating, present::get, this::takesNoCalls);
     openedAt = loop.now();
     attentiveSince = openedAt;
     awakeAt = openedAt;
@@ -115,32 +123,36 @@ public final class SessionManager {
   public boolean settled() {
     long now = loop.now();
     return now - awakeAt < PAUSE_MILLIS
-        && now - attentiveSince >= SETTLING_MILLIS
-        && now - openedAt >= SETTLING_MILLIS + arrivalMillis()
-        && !crowdArriving();
+        && (attentiveSince == openedAt || now - attentiveSince >= Arrivals.SETTLING_MILLIS)
+        && arrivals.over(present.size());
   }
 
   /** Whether the peers are still taking their turns to call on this leader. */
   public boolean crowdArriving() {
-    return loop.now() - openedAt < arrivalMillis()
-        || (loop.now() < arrivingUntil && present.size() < ALMOST_ALL * log.seating().getSize());
+    return arrivals.crowdArriving(present.size());
   }
 
-  /** A leader on a busy PC takes far longer to let the peers in than they take to call. */
-  private void countArrival() {
-    long now = loop.now();
-    boolean early =
-        now - openedAt < LONGEST_ARRIVAL_MILLIS
-            && (arrivingUntil == Long.MIN_VALUE || now < arrivingUntil);
-    if (early && present.size() >= arrived + ARRIVAL_STEP) {
-      arrived = present.size();
-      arrivingUntil =
-          now + Math.min(LULL_MILLIS_PER_PEER * log.seating().getSize(), LONGEST_LULL_MILLIS);
-    }
+  /** From the log, a new leader knows whom to expect, and who could be called. */
+  public void recall(Peers logged) {
+    this.logged = logged::named;
+    arrivals.expect(
+        logged.all().stream().filter(PeerRecord::present).map(PeerRecord::name).toList(),
+        logged.members());
   }
 
-  private long arrivalMillis() {
-    return 3 * Timing.arrivalMillis(log.seating().getSize()) / 2;
+  /** The peer's copies count, so a new leader no longer waits for it. */
+  public void reconciled(String peer) {
+    arrivals.accountedFor(peer);
+  }
+
+  /** A reader has failed with this peer, which may no longer take calls. */
+  public void doubt(String peer) {
+    dialBacks.doubt(peer);
+  }
+
+  /** The peers that ask for a session, and are refused one because nobody can call them. */
+  public List<PeerInfo> uncallable() {
+    return dialBacks.uncallable().toList();
   }
 
   public void hello(Link link, Hello hello) {
@@ -158,12 +170,22 @@ public final class SessionManager {
       if (hello.getSession() <= old.number) {
         return;
       }
-      end(old, "it has reconnected");
+      end(old, Departure.NOT_KNOWN, "it has reconnected");
+    }
+    Contact address = hello.getInfo().getContact();
+    Verdict verdict = dialBacks.hello(hello, loggedVerdict(address));
+    if (verdict != Verdict.CALLABLE) {
+      dismiss(
+          link,
+          hello.getBoot(),
+          hello.getSession(),
+          verdict == Verdict.PENDING ? "" : whyUncallable(address));
+      return;
     }
     var session = new Session(this, link, hello);
     present.put(name, session);
     byLink.put(link, session);
-    countArrival();
+    arrivals.joined(present.size());
     flushSoon(session);
     LOG.info(
         "Peer {} is here, on floor {}, with {} slots",
@@ -180,8 +202,10 @@ public final class SessionManager {
         || session.boot != report.getBoot()
         || session.number != report.getSession()) {
       dismiss(link, report.getBoot(), report.getSession(), "");
-    } else if (report.getNumber() > session.nextReport || report.getLeaving()) {
-      evict(session, report.getLeaving() ? "it gave notice" : "a report of its went missing");
+    } else if (report.getLeaving()) {
+      evict(session, Departure.GAVE_NOTICE, "it gave notice");
+    } else if (report.getNumber() > session.nextReport) {
+      evict(session, "a report of its went missing");
     } else if (report.getNumber() == session.nextReport) {
       accept(session, report);
     }
@@ -190,7 +214,7 @@ public final class SessionManager {
   public void broken(Link link) {
     Session session = byLink.get(link);
     if (session != null) {
-      end(session, "its connection closed");
+      end(session, Departure.CLOSED, "its connection closed");
     }
   }
 
@@ -202,12 +226,18 @@ public final class SessionManager {
     busyBeatMillis = Timing.busyBeatMillis(log.seating().getSize());
     long patience =
         Math.max((long) (leniency * Timing.PATIENCE_MILLIS), lateness.patienceMillis(now));
+    dialBacks.tick();
     int silentCalls = 0;
     warningsLeft = WARNINGS_PER_TICK;
+    missing.addAll(arrivals.takeMissing(present.size()));
+    missing.removeIf(present::containsKey);
+    for (; silentCalls < SILENT_CALLS_PER_TICK && !missing.isEmpty(); silentCalls++) {
+      warnOf(missing.remove());
+    }
     for (Session session : List.copyOf(present.values())) {
       long silence = now - Math.max(session.heardAt, attentiveSince);
       if (silence > session.beatMillis + patience) {
-        evict(session, "it was silent for " + silence + " ms");
+        evict(session, Departure.SILENT, "it was silent for " + silence + " ms");
         if (silentCalls++ < SILENT_CALLS_PER_TICK) {
           callSilent(session);
         }
@@ -284,10 +314,37 @@ public final class SessionManager {
     session.dueAt = session.heardAt + session.beatMillis;
     for (StoreEvent event : report.getStoreList()) {
       if (event.hasFailedPeer()) {
+        doubt(event.getFailedPeer());
         complained(session, present.get(event.getFailedPeer()));
       }
     }
+    report.getDialledList().forEach(result -> dialBacks.dialled(session, result));
     listener.reported(session, report);
+  }
+
+  private Verdict loggedVerdict(Contact address) {
+    PeerRecord peer = logged.apply(address.getName());
+    if (peer == null || !peer.info.getContact().equals(address)) {
+      return Verdict.PENDING;
+    }
+    return peer.uncallable()
+        ? Verdict.UNCALLABLE
+        : peer.present() ? Verdict.CALLABLE : Verdict.PENDING;
+  }
+
+  private void takesNoCalls(PeerInfo peer) {
+    String name = peer.getContact().getName();
+    LOG.warn("Peer {} is kept out: {}", name, whyUncallable(peer.getContact()));
+    Session session = present.get(name);
+    if (session != null) {
+      evict(session, Departure.TOOK_NO_CALLS, "it can't be called");
+    }
+    listener.turnedAway(name);
+  }
+
+  private static String whyUncallable(Contact address) {
+    return "other PCs can't call it at %s:%d. Check its firewall, its VPN and its host setting"
+        .formatted(address.getHost(), address.getPort());
   }
 
   private void complained(Session witness, @Nullable Session accused) {
@@ -309,9 +366,13 @@ public final class SessionManager {
   private void callSilent(Session silent) {
     silent.calledSilentAt = loop.now();
     silent.nextSilentCallAt = loop.now() + (long) (leniency * busyBeatMillis);
+    warnOf(silent.name());
+  }
+
+  private void warnOf(String silent) {
     for (Session other : present.values()) {
-      if (present.size() >= ENOUGH_TO_SPARE_ONE && other.busy && !other.equals(silent)) {
-        other.silentPeers.add(silent.name());
+      if (present.size() >= ENOUGH_TO_SPARE_ONE && other.busy && !other.name().equals(silent)) {
+        other.silentPeers.add(silent);
         if (warningsLeft-- > 0) {
           flushSoon(other);
         }
@@ -321,11 +382,19 @@ public final class SessionManager {
 
   /** Ends the session. The peer may open another. */
   public void evict(Session session, String why) {
-    dismiss(session.link, session.boot, session.number, "");
-    end(session, why);
+    evict(session, Departure.NOT_KNOWN, why);
   }
 
-  private void end(Session session, String why) {
+  private void evict(Session session, Departure departure, String why) {
+    dismiss(session.link, session.boot, session.number, "");
+    end(session, departure, why);
+  }
+
+  private void end(Session session, Departure departure, String why) {
+    session.departure = departure;
+    if (departure != Departure.NOT_KNOWN) {
+      arrivals.accountedFor(session.name());
+    }
     LOG.info("Peer {} has left: {}", session.name(), why);
     present.remove(session.name());
     byLink.remove(session.link, session);

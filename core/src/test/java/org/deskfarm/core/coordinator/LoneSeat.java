@@ -15,6 +15,7 @@ import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.FakeLog;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Dial;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
@@ -45,15 +46,18 @@ final class LoneSeat extends FakeLog {
 
   private Replica.Leadership leader;
   private long serial;
+  private final List<Runnable> reporters = new ArrayList<>();
 
   /** One end of a connection, with the replies that came on it. */
-  record Line(Identity remote, long generation, List<Reply> replies) implements Link {
+  record Line(Identity remote, long generation, List<Reply> replies, List<Dial> dials)
+      implements Link {
     Line(Identity remote, long generation) {
-      this(remote, generation, new ArrayList<>());
+      this(remote, generation, new ArrayList<>(), new ArrayList<>());
     }
 
     @Override
     public void send(Message message) {
+      dials.addAll(message.getOrders().getDialsList());
       if (message.hasReply()) {
         replies.add(message.getReply());
       }
@@ -158,13 +162,26 @@ final class LoneSeat extends FakeLog {
             .setDisk(1 + Long.parseLong(seat.getName()))
             .setRelease(Releases.own())
             .setMemoryBytes(memoryBytes);
-    leader.receive(line, Message.newBuilder().setHello(Hello.newBuilder().setInfo(info)).build());
+    Message hello = Message.newBuilder().setHello(Hello.newBuilder().setInfo(info)).build();
+    leader.receive(line, hello);
+    // It is let in once a seat has dialled it.
+    loop.run(0);
+    reporters.forEach(Runnable::run);
+    leader.receive(line, hello);
     var report = Report.newBuilder();
-    loop.every(
-        200,
+    reporters.add(
         () -> {
-          report.setNumber(report.getNumber() + 1);
+          report.setNumber(report.getNumber() + 1).clearDialled();
+          for (Dial dial : line.dials) {
+            report
+                .addDialledBuilder()
+                .setCheck(dial.getCheck())
+                .setPeer(dial.getPeer().getName())
+                .setAnswered(true);
+          }
+          line.dials.clear();
           leader.receive(line, Message.newBuilder().setReport(report).build());
         });
+    loop.every(200, reporters.getLast());
   }
 }

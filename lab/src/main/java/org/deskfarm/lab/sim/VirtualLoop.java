@@ -19,6 +19,7 @@ public final class VirtualLoop implements Loop {
   private long frozenAt;
   private int freezes;
   private int busySpells;
+  private int starvedPercent;
   private boolean clockStopped;
   private boolean dead;
 
@@ -62,6 +63,21 @@ public final class VirtualLoop implements Loop {
   /** Whether only the loop stands still, and has done since before this moment. */
   boolean occupiedSince(long millis) {
     return !dead && frozenAt <= millis && busySpells > 0 && freezes == busySpells;
+  }
+
+  /** From now on the process runs only in bursts, as on a PC that swaps. */
+  public void starve(long stoppedMillis, long runningMillis) {
+    if (!dead) {
+      starvedPercent = (int) (100 * stoppedMillis / (stoppedMillis + runningMillis));
+      freeze(false);
+      timeline.after(stoppedMillis, this::thaw);
+      timeline.after(stoppedMillis + runningMillis, () -> starve(stoppedMillis, runningMillis));
+    }
+  }
+
+  @Override
+  public int starvedPercent() {
+    return starvedPercent;
   }
 
   public void kill() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
@@ -108,7 +109,7 @@ public final class VirtualNetwork {
     }
 
     @Override
-    public void probe(Contact peer, Runnable answered) {
+    public void probe(Contact peer, Consumer<Boolean> answered) {
       Port listener = listening.get(address(peer));
       if (listener != null
           && !listener.deaf
@@ -117,7 +118,9 @@ public final class VirtualNetwork {
           && reaches.test(listener, this)) {
         timeline.atMicros(
             timeline.micros() + 4 * weather.latencyMicros(),
-            () -> listener.loop.execute(() -> loop.execute(answered)));
+            () -> listener.loop.execute(() -> loop.execute(() -> answered.accept(true))));
+      } else {
+        loop.after(listener == null ? 1 : CONNECT_MILLIS, () -> answered.accept(false));
       }
     }
 

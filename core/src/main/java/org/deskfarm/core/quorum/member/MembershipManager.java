@@ -76,6 +76,7 @@ final class MembershipManager {
 
   private final Beats beats;
   private final Invitations invitations = new Invitations();
+  private final Starvation starvation = new Starvation();
   private final List<Member> removed = new ArrayList<>();
   private Membership membership = Membership.getDefaultInstance();
   private long membershipIndex = -1;
@@ -194,8 +195,15 @@ final class MembershipManager {
     return leadership != null && cutOff >= 2 && 3 * cutOff >= leadership.present().size();
   }
 
-  /** {@code unreachable}: it is closed because of {@link #cutOffFromMany}. */
-  void close(boolean unreachable) {
+  boolean starved() {
+    return starvation.isWorseOffThan(
+        voters().stream().filter(voter -> followers.heardWithin(voter, QUORUM_MILLIS)).toList(),
+        loop.starvedPercent(),
+        loop.now());
+  }
+
+  /** {@code unfit}: it is closed because it is {@link #cutOffFromMany} or {@link #starved}. */
+  void close(boolean unfit) {
     closed = true;
     others()
         .forEach(
@@ -203,8 +211,7 @@ final class MembershipManager {
                 send(
                     member,
                     SeatMessage.newBuilder()
-                        .setBeat(
-                            SeatBeat.newBuilder().setResigned(true).setUnreachable(unreachable))));
+                        .setBeat(SeatBeat.newBuilder().setResigned(true).setUnfit(unfit))));
   }
 
   boolean includes(Member member) {
@@ -270,6 +277,7 @@ final class MembershipManager {
     long delay = beats.delayOf(message.getEcho().getBeat());
     reachability.echoed(member, message.getEcho(), delay);
     audit.echoed(member, message.getEcho());
+    starvation.echoed(member, message.getEcho());
     if (followers.echoed(link, member, message.getEcho())) {
       consensus.resend(member);
       planSoon();

@@ -40,7 +40,7 @@ final class Seat {
   /** A leader that is unfit asks to be replaced for this long, and doesn't stand meanwhile. */
   private static final long STAND_DOWN_MILLIS = 5_000;
 
-  /** Peers that one leader can't reach may be cut off from the next too. */
+  /** The next leader may be cut off from the same peers, or be starved by the same work. */
   private static final long HANDOVER_GAP_MILLIS = 60_000;
 
   /** What a leader offers the rest of its peer. */
@@ -269,7 +269,7 @@ final class Seat {
     }
     if (message.getTerm() >= consensus.term()) {
       if (message.getBeat().getResigned()) {
-        handedOverAt = message.getBeat().getUnreachable() ? loop.now() : handedOverAt;
+        handedOverAt = message.getBeat().getUnfit() ? loop.now() : handedOverAt;
         elections.giveUp();
       } else {
         elections.heard(link, from);
@@ -286,6 +286,7 @@ final class Seat {
     var echo =
         SeatEcho.newBuilder()
             .setBeat(message.getBeat().getNumber())
+            .setStarvedPercent(loop.starvedPercent())
             .setStanding(retiring() ? SeatEcho.Standing.RETIRING : SeatEcho.Standing.SERVING);
     probe.describe(echo, message.getTerm());
     machine.digests.describe(echo);
@@ -412,6 +413,12 @@ final class Seat {
     } else if (loop.now() - handedOverAt > HANDOVER_GAP_MILLIS && own.cutOffFromMany()) {
       handedOverAt = loop.now();
       standDown("many peers reach the other seats, but not it");
+    } else if (loop.now() - handedOverAt > HANDOVER_GAP_MILLIS && own.starved()) {
+      handedOverAt = loop.now();
+      standDown(
+          "its PC keeps it from running "
+              + loop.starvedPercent()
+              + "% of the time; it may be swapping");
     } else if (own.yielding()) {
       standDown("it has been set aside for computing wrongly");
     }

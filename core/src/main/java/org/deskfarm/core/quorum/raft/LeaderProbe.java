@@ -50,9 +50,11 @@ public final class LeaderProbe {
       probedAt = now;
       network.probe(
           leader,
-          () -> {
-            answeredProbe = now;
-            failedAt = Long.MIN_VALUE / 2;
+          answered -> {
+            if (answered) {
+              answeredProbe = now;
+              failedAt = Long.MIN_VALUE / 2;
+            }
           });
       loop.after(
           lenient(PATIENCE_MILLIS),

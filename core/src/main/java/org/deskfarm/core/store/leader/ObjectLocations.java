@@ -5,6 +5,7 @@ import java.util.List;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.tags.Confirmations;
+import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Locations;
 
 /** What the leader's scheduler asks of, and tells, the leader's side of the store. */
@@ -14,6 +15,9 @@ public interface ObjectLocations {
 
   /** The names of the other holders that aren't lost. */
   List<String> awayHolders(long object);
+
+  /** How an absent peer last left, also if that was under an earlier leader. */
+  Departure departure(String peer);
 
   /** Whether a holder is present, or parity can rebuild it from what is. */
   boolean readable(long object);

@@ -181,8 +181,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   void logIfChanged(String name) {
     Session session = sessionManager.session(name);
     PeerRecord peer = catalogue.peers.named(name);
-    if (session == null
-        || (peer != null && !peer.away && !peer.lost && peer.info.equals(session.info()))) {
+    if (session == null || (peer != null && peer.present() && peer.info.equals(session.info()))) {
       return;
     }
     if (sessionManager.isBarred(name)) {
@@ -229,6 +228,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   private void agreed(Member member) {
     if (!member.reconciled && reconcilers.containsKey(member)) {
       members.markReconciled(member);
+      sessionManager.reconciled(member.name());
       repairer.monitor.suspect(member.peer);
       moreCopiesCount.run();
     }

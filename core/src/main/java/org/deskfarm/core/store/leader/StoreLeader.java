@@ -8,7 +8,9 @@ import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -38,6 +40,7 @@ import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
@@ -70,6 +73,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private final Placer placer;
   private final StoreQueries queries;
   private final ReplicaReports replicaReports;
+  private final DepartureLog departureLog;
   private final Decisions decisions;
   private final MemoryLimit memory;
   private final Demands demands;
@@ -104,6 +108,8 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     memory = new MemoryLimit(catalogue, log);
     decisions = new Decisions(catalogue, members, locator, memory);
     waitingPuts = new WaitingPuts(catalogue.puts, confirmations());
+    departureLog = new DepartureLog(catalogue.peers, recorder, replicaReports::logIfChanged);
+    sessionManager.recall(catalogue.peers);
     catalogue.holdings.watch(replicaReports);
     tickedAt = loop.now();
   }
@@ -174,6 +180,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     long now = loop.now();
     long passed = now - tickedAt;
     tickedAt = now;
+    departureLog.flush();
     queries.retryHeld();
     replicaReports.deleteDiscarded();
     replicaReports.tagger.tick();
@@ -202,15 +209,22 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
 
   /** Fills in the peers, and the figures on objects and repair. */
   public void describe(ClusterStatus.Builder status) {
+    Map<String, PeerInfo> uncallable = new LinkedHashMap<>();
+    sessionManager.uncallable().forEach(info -> uncallable.put(info.getContact().getName(), info));
     for (PeerRecord peer : catalogue.peers.all()) {
       var described = status.addPeersBuilder().setInfo(peer.info).setSeenMillis(peer.seenMillis);
       Member member = members.reconciled(peer);
       if (member != null) {
         described.setPresence(Presence.PRESENT).setDisk(member.session.disk());
+      } else if (uncallable.containsKey(peer.name())) {
+        described.setPresence(Presence.UNCALLABLE).setInfo(uncallable.remove(peer.name()));
       } else {
         described.setPresence(peer.lost ? Presence.LOST : Presence.AWAY);
       }
     }
+    uncallable
+        .values()
+        .forEach(info -> status.addPeersBuilder().setInfo(info).setPresence(Presence.UNCALLABLE));
     status
         .setObjects(catalogue.objects.count())
         .setRepairBytes(catalogue.holdings.repairBytes())
@@ -256,6 +270,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
 
   @Override
   public void joined(Session peer) {
+    departureLog.returned(peer.name());
     replicaReports.joined(peer);
   }
 
@@ -266,7 +281,18 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
 
   @Override
   public void left(Session peer) {
+    departureLog.left(peer.name(), peer.departure());
     replicaReports.left(peer);
+  }
+
+  @Override
+  public void turnedAway(String peer) {
+    departureLog.left(peer, Departure.TOOK_NO_CALLS);
+  }
+
+  @Override
+  public Departure departure(String peer) {
+    return departureLog.of(peer);
   }
 
   @Override

@@ -87,14 +87,17 @@ final class StoreQueries {
   }
 
   void place(Place request, Call call) {
+    request.getAvoidList().forEach(sessionManager::doubt);
     hold(last -> tryPlace(request, call, last));
   }
 
   void locate(Locate request, Call call) {
+    request.getAvoidList().forEach(sessionManager::doubt);
     hold(last -> tryLocate(request, call, last));
   }
 
   void fsck(Fsck request, Call call) {
+    request.getAvoidList().forEach(sessionManager::doubt);
     hold(last -> tryFsck(request, call, last));
   }
 

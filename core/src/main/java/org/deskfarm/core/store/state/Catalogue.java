@@ -195,6 +195,7 @@ public final class Catalogue implements JobStorage {
         holdings.eras.newEdition(holdings.eras.now().getMark());
       }
       case JOINED -> join(record.getJoined());
+      case LEFT -> peers.left(record.getLeft()).forEach(holdings::discount);
       case COPIES -> holdings.apply(record.getCopies());
       case TRIM -> holdings.apply(record.getTrim());
       case TIME_PASSED -> timePassed(record.getTimePassed());

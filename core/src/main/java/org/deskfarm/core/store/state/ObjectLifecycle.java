@@ -214,6 +214,18 @@ public final class ObjectLifecycle {
     }
   }
 
+  /**
+   * Forgets the copies of a peer that can't serve them, until its inventory brings them back. The
+   * last copy of a chunk stays listed, so that whoever needs it waits, and knows for whom.
+   */
+  void discount(PeerRecord peer) {
+    for (long id : table.objectsOf(peer)) {
+      if (table.copies(id) > 1 || table.kind(id) == ObjectPurpose.PARITY) {
+        lose(id, peer);
+      }
+    }
+  }
+
   /** With fewer copies than this, an object is under-replicated. */
   public int fewestCopies(long id) {
     return table.kind(id) == ObjectPurpose.PARITY ? 1 : COPIES;

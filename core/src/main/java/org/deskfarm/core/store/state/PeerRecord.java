@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.PeerInfo;
 
 /** A PC that has ever joined, as the log knows it. */
@@ -9,6 +10,9 @@ public final class PeerRecord {
 
   public PeerInfo info;
   public boolean away;
+
+  /** How it left, until it is back. That is logged at once, and {@link #away} only later. */
+  public Departure departure = Departure.NOT_KNOWN;
 
   /** Away for so long that its copies were forgotten. They are found again if it returns. */
   public boolean lost;
@@ -39,6 +43,16 @@ public final class PeerRecord {
 
   public String floor() {
     return info.getContact().getFloor();
+  }
+
+  /** Whether the log has seen it come, and not go. */
+  public boolean present() {
+    return !away && !lost && departure == Departure.NOT_KNOWN;
+  }
+
+  /** Unlike one that is away, it isn't expected to serve its copies, so they are forgotten. */
+  public boolean uncallable() {
+    return departure == Departure.TOOK_NO_CALLS;
   }
 
   /** False once it is being drained. */

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.PeerFact;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.PeersLeft;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.TimePassed;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +48,15 @@ public final class Peers {
     return byName.get(name);
   }
 
-  /** The peer that has this copy, unless that disk is unknown, replaced or lost. */
+  /**
+   * The peer that has this copy, unless that disk is unknown, replaced or lost, or nobody can call
+   * it.
+   */
   public @Nullable PeerRecord holding(Copy copy) {
     PeerRecord peer = byName.get(copy.getPeer());
-    return peer != null && !peer.lost && peer.info.getDisk() == copy.getDisk() ? peer : null;
+    return peer != null && !peer.lost && !peer.uncallable() && peer.info.getDisk() == copy.getDisk()
+        ? peer
+        : null;
   }
 
   /** How many peers are present or away. */
@@ -74,9 +81,23 @@ public final class Peers {
     }
     peer.info = info;
     peer.away = false;
+    peer.departure = Departure.NOT_KNOWN;
     peer.lost = false;
     see(peer);
     count(peer, 1);
+  }
+
+  /** Returns those of them that can't be called. */
+  List<PeerRecord> left(PeersLeft left) {
+    var gone = new ArrayList<PeerRecord>();
+    for (PeersLeft.Peer each : left.getPeersList()) {
+      PeerRecord peer = byName.get(each.getName());
+      if (peer != null) {
+        peer.departure = each.getDeparture();
+        gone.add(peer);
+      }
+    }
+    return gone.stream().filter(PeerRecord::uncallable).toList();
   }
 
   /** Returns the peers that have now become lost. */
@@ -113,6 +134,7 @@ public final class Peers {
           PeerFact.newBuilder()
               .setInfo(peer.info)
               .setAway(peer.away)
+              .setDeparture(peer.departure)
               .setLost(peer.lost)
               .setAwaySince(peer.awaySince)
               .setSeenMillis(peer.seenMillis)
@@ -130,6 +152,7 @@ public final class Peers {
       PeerFact fact = in.next().getPeer();
       PeerRecord peer = enter(fact.getInfo());
       peer.away = fact.getAway();
+      peer.departure = fact.getDeparture();
       peer.lost = fact.getLost();
       peer.awaySince = fact.getAwaySince();
       peer.seenMillis = fact.getSeenMillis();

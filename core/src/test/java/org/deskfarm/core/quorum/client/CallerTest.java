@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
@@ -145,7 +146,7 @@ class CallerTest implements Network, Link, Directory.Memory {
   }
 
   @Override
-  public void probe(Contact peer, Runnable answered) {}
+  public void probe(Contact peer, Consumer<Boolean> answered) {}
 
   @Override
   public Seating load() {

@@ -324,7 +324,7 @@ public final class FakeOffice {
   byte @Nullable [] read(long id, List<Contact> sources) {
     return sources.stream()
         .map(source -> peer(source.getName()))
-        .filter(peer -> peer.up && peer.canRead(id))
+        .filter(peer -> peer.up && peer.takesCalls && peer.canRead(id))
         .findFirst()
         .map(peer -> peer.disk.get(id))
         .orElse(null);
@@ -433,6 +433,11 @@ public final class FakeOffice {
     @Override
     public void left(Session peer) {
       leader.left(peer);
+    }
+
+    @Override
+    public void turnedAway(String peer) {
+      leader.turnedAway(peer);
     }
   }
 

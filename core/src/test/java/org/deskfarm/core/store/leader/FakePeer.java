@@ -15,6 +15,8 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.Delivery;
+import org.deskfarm.format.wire.Dial;
+import org.deskfarm.format.wire.DialResult;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Inventory;
@@ -52,6 +54,11 @@ public final class FakePeer {
   public boolean up;
   public boolean asleep;
   public boolean failsAcquires;
+
+  /** Behind a firewall, one way or the other. */
+  public boolean takesCalls = true;
+
+  public boolean makesCalls = true;
   public long computingMillis;
 
   /** How long a message takes in each direction. */
@@ -248,6 +255,17 @@ public final class FakePeer {
           .build();
     }
 
+    void dial(Dial dial) {
+      FakePeer callee = office.peer(dial.getPeer().getName());
+      var result =
+          DialResult.newBuilder()
+              .setCheck(dial.getCheck())
+              .setPeer(callee.name)
+              .setAnswered(makesCalls && callee.up && callee.takesCalls);
+      Report report = next(List.of()).toBuilder().addDialled(result).build();
+      toLeader(() -> term.sessionManager.report(this, report));
+    }
+
     void toLeader(Runnable delivery) {
       office.loop.after(delayMillis, () -> term.deliver(delivery));
     }
@@ -266,6 +284,7 @@ public final class FakePeer {
               join();
             } else if (equals(connection)) {
               message.getOrders().getStoreList().forEach(FakePeer.this::obey);
+              message.getOrders().getDialsList().forEach(this::dial);
             }
           });
     }

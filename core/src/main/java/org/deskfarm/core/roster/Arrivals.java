@@ -1,0 +1,110 @@
+package org.deskfarm.core.roster;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Timing;
+import org.deskfarm.core.quorum.log.Replica;
+
+/**
+ * Whether the peers have found a new leader yet. That is certain once all are back that the log has
+ * as present. If any of them has left meanwhile, it is a matter of time.
+ */
+final class Arrivals {
+  /** Long enough for every running peer to find a new leader. */
+  static final long SETTLING_MILLIS = 2_000;
+
+  /** Peers are still arriving while a step's worth of peers joins before each lull is over. */
+  private static final int STEP = 10;
+
+  private static final long LULL_MILLIS_PER_PEER = 20;
+  private static final long LONGEST_LULL_MILLIS = 2_000;
+  private static final long LONGEST_ARRIVAL_MILLIS = 30_000;
+  private static final double ALMOST_ALL = 0.8;
+
+  private final Loop loop;
+  private final Replica.Log log;
+  private final long openedAt;
+  private final Set<String> awaited = new LinkedHashSet<>();
+  private final List<String> awaitedSeats = new ArrayList<>();
+
+  /** How many the log had as present, or 0 if that says little of who is on its way. */
+  private int expected;
+
+  private int arrived;
+  private long arrivingUntil = Long.MIN_VALUE;
+
+  Arrivals(Loop loop, Replica.Log log) {
+    this.loop = loop;
+    this.log = log;
+    openedAt = loop.now();
+  }
+
+  /** An office that was mostly away may be starting up, and then everybody is on the way. */
+  void expect(List<String> present, int members) {
+    if (2 * present.size() > members) {
+      expected = present.size();
+      awaited.addAll(present);
+      awaitedSeats.addAll(log.voters().all());
+    }
+  }
+
+  /** A leader on a busy PC takes far longer to let the peers in than they take to call. */
+  void joined(int present) {
+    long now = loop.now();
+    boolean early =
+        now - openedAt < LONGEST_ARRIVAL_MILLIS
+            && (arrivingUntil == Long.MIN_VALUE || now < arrivingUntil);
+    if (early && present >= arrived + STEP) {
+      arrived = present;
+      arrivingUntil = now + Math.min(LULL_MILLIS_PER_PEER * size(), LONGEST_LULL_MILLIS);
+    }
+  }
+
+  /** The peer's copies count again, or it has been seen to leave. */
+  void accountedFor(String peer) {
+    awaited.remove(peer);
+  }
+
+  /** Returns the peers that have now been waited for in vain. */
+  List<String> takeMissing(int present) {
+    if (!awaitedSeats.isEmpty()) {
+      // The last leader is seldom coming, and the seats are the first to know.
+
+      List<String> working = log.voters().working();
+      awaitedSeats.stream().filter(seat -> !working.contains(seat)).forEach(awaited::remove);
+      awaitedSeats.retainAll(awaited);
+    }
+    List<String> missing = over(present) ? List.copyOf(awaited) : List.of();
+    missing.forEach(awaited::remove);
+    return missing;
+  }
+
+  /** Whether the peers are still taking their turns to call. */
+  boolean crowdArriving(int present) {
+    return !allAreBack()
+        && (loop.now() - openedAt < turnsMillis()
+            || (loop.now() < arrivingUntil
+                && present < ALMOST_ALL * (expected > 0 ? expected : size())));
+  }
+
+  /** Whether a peer that is absent now has really left. */
+  boolean over(int present) {
+    return allAreBack()
+        || (loop.now() - openedAt >= SETTLING_MILLIS + turnsMillis() && !crowdArriving(present));
+  }
+
+  private boolean allAreBack() {
+    return expected > 0 && awaited.isEmpty();
+  }
+
+  private long turnsMillis() {
+    return 3 * Timing.arrivalMillis(size()) / 2;
+  }
+
+  private int size() {
+    return log.seating().getSize();
+  }
+}
