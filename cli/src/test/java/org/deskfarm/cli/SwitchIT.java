@@ -24,6 +24,7 @@ class SwitchIT {
   void oneCommandSwitchesAnOfficeThatIsAtWork() throws Exception {
     Path launcher = Rollout.install(folder);
     Path home = launcher.getParent().getParent();
+    doWithoutCache(home);
     Rollout.shell(folder, "cp -al '%s' forgotten".formatted(home));
     Path forgotten = folder.resolve("forgotten/bin/deskfarm");
     buildNext(home);
@@ -131,6 +132,15 @@ class SwitchIT {
 
   private void installNext(Path home) throws Exception {
     Rollout.shell(folder, "tar xf next.tar -C '%s' --strip-components 1".formatted(home));
-    Rollout.shell(home, "bin/deskfarm --version");
+  }
+
+  /**
+   * Has the launcher take an empty start-up cache for made, since making four would take minutes.
+   */
+  private static void doWithoutCache(Path home) throws Exception {
+    Rollout.shell(
+        home.resolve("lib/.."),
+        "mkdir -p cache && wc -c <lib/deskfarm.jar >cache/jar && touch -r lib/deskfarm.jar"
+            + " cache/jar && ln -sfn .. cache/home");
   }
 }

@@ -17,7 +17,7 @@ public final class TaskMemory {
     return Math.clamp(program.getMemoryBytes(), 0, MOST_BYTES) * (program.hasStreaming() ? 2 : 1);
   }
 
-  /** Older releases don't say. */
+  /** A peer that names none has no limit. */
   public static long allowance(PeerInfo peer) {
     return peer.hasTaskMemoryBytes() ? peer.getTaskMemoryBytes() : Long.MAX_VALUE;
   }

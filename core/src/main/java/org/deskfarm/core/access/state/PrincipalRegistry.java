@@ -305,7 +305,6 @@ public final class PrincipalRegistry {
     names.forEach(name -> bar(new Identity(Role.PEER, name), when));
   }
 
-  /** Answers are part of the state, so at level 1 they are the last release's. */
   private Refused unlisted(String kind, String name) {
     String advice = "; if a restore from backups has forgotten it, add --unlisted";
     return new Refused(NOT_FOUND, "there is no " + kind + " named " + name + advice);

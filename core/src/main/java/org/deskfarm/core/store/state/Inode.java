@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** A file, or a folder and all that is under it. */
 public final class Inode {
   /**
-   * The owner of the top, and of folders that protocol 1 made as parents. Anyone may add to them.
+   * The owner of the top, and of folders that release 0.1.0 made as parents. Anyone may add to
+   * them.
    */
   public static final String SHARED = "";
 
