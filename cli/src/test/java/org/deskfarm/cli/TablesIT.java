@@ -80,6 +80,26 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
+  void rowsThatAreOnlyCopiedKeepTheirLineBreaks() throws Exception {
+    String notes = "id,note\nA,\"roof\nthen cellar\"\n";
+    farm.ok("put", write("notes", notes), "/notes");
+    String copy = "deskfarm stream --reducers 0 --mapper cat ";
+    bash(copy + "--input /notes --csv --output /notes.1 --output-columns id,note").expect(0);
+    bash(copy + "--input /notes.1 --csv --output /notes.2").expect(0);
+    bash(copy + "--input /notes.2 --output /notes.3 --output-columns id,note").expect(0);
+    for (String output : List.of("/notes.1", "/notes.2", "/notes.3")) {
+      assertThat(farm.ok("cat", "--table", output, "--columns=id,note").out())
+          .as(output)
+          .isEqualTo(notes);
+    }
+  }
+
+  @Test
+  void aSignThatStoodForNoLineBreakStays() throws Throwable {
+    assertTable("signs", "id,note", "A\t\u240a\n", "A,\u240a");
+  }
+
+  @Test
   void anOutputsQuotesCanBeReadAsText() throws Exception {
     commit("quoted", "word,count", "\"fire\"\t1\nfire\t2\n");
 

@@ -307,9 +307,7 @@ public final class LoggedJob {
   }
 
   public List<NamedFile> outputFiles() {
-    TextOptions reading =
-        Misfits.reading(
-            spec.getOutputColumnsList(), winners.parts().stream().map(Winner::getOutput).toList());
+    TextOptions reading = outputReading();
     List<NamedFile> files = new ArrayList<>();
     for (List<Winner> part : winners.files()) {
       String name = String.format(Locale.ROOT, "part-%05d%s", files.size(), spec.getPartSuffix());
@@ -485,10 +483,21 @@ public final class LoggedJob {
     return (double) Integer.bitCount(shuffle.bandsOf(winner.getTask())) / shuffle.bands().size();
   }
 
+  private TextOptions outputReading() {
+    TextOptions.Builder reading =
+        spec.getOutputColumnsCount() == 0
+            ? TextOptions.newBuilder()
+            : Misfits.reading(
+                spec.getOutputColumnsList(),
+                winners.parts().stream().map(Winner::getOutput).toList())
+                .toBuilder();
+    return reading.setLineBreakSigns(agreement.traits().getLineBreakSigns()).build();
+  }
+
   private NamedFile file(String name, List<Winner> writers, TextOptions reading) {
     var manifest =
         JoinedFile.of(writers.stream().map(Winner::getOutput).toList()).setKey(spec.getKey());
-    if (!writers.isEmpty() && spec.getOutputColumnsCount() > 0) {
+    if (!writers.isEmpty() && reading.getSerializedSize() > 0) {
       manifest.setReading(reading);
     }
     return NamedFile.newBuilder().setPath(name).setManifest(manifest).build();
