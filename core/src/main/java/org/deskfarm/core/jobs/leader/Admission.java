@@ -171,7 +171,7 @@ public final class Admission {
   }
 
   private static Admitted.Builder defer(SubmitJob job) {
-    checkApart(job, job.getInputsList().stream().map(Paths::tidy).toList());
+    checkApart(job, job.getInputsList().stream().map(Paths::tidyPattern).toList());
     return Admitted.newBuilder().setFingerprint(SubmitTokens.fingerprintWaiting(job));
   }
 
@@ -305,7 +305,8 @@ public final class Admission {
                 .map(job -> job.view().getOutput())
                 .noneMatch(
                     inner ->
-                        !Paths.within(output, inner) && Paths.within(Paths.tidy(typed), inner)));
+                        !Paths.within(output, inner)
+                            && Paths.within(Paths.tidyPattern(typed), inner)));
   }
 
   private static void checkOptions(SubmitJob job) {

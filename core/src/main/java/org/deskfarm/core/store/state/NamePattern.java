@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import org.deskfarm.core.env.Refused;
 
 /**
@@ -16,6 +17,11 @@ import org.deskfarm.core.env.Refused;
  * backtracks as a regular expression may: a name costs its length times the pattern's.
  */
 public final class NamePattern {
+  /** Each of these can add to what is tried for every character of every name. */
+  private static final Pattern CHOICE = Pattern.compile("[*?{,]|\\[[^]]*");
+
+  private static final int MOST_CHOICES = 400;
+
   /** Takes one character that it accepts, or any number if it repeats. */
   private record Step(IntPredicate accepts, boolean repeats, List<Integer> skipsTo) {}
 
@@ -26,6 +32,12 @@ public final class NamePattern {
 
   public NamePattern(String text) {
     this.text = text;
+    if (CHOICE.matcher(text).results().mapToInt(choice -> choice.group().length()).sum()
+        > MOST_CHOICES) {
+      throw new Refused(
+          INVALID,
+          "one name of a pattern can have at most " + MOST_CHOICES + " wildcards and alternatives");
+    }
     int[] characters = text.codePoints().toArray();
     Deque<Braces> open = new ArrayDeque<>();
     for (int at = 0; at < characters.length; at++) {
@@ -62,7 +74,8 @@ public final class NamePattern {
   public boolean matches(String name) {
     var reached = new BitSet();
     var next = new BitSet();
-    reach(0, reached);
+    reached.set(0);
+    addSkips(reached);
     for (int at = 0; at < name.length() && !reached.isEmpty(); ) {
       int character = name.codePointAt(at);
       at += Character.charCount(character);
@@ -71,21 +84,20 @@ public final class NamePattern {
           i >= 0 && i < steps.size();
           i = reached.nextSetBit(i + 1)) {
         if (steps.get(i).accepts.test(character)) {
-          reach(steps.get(i).repeats ? i : i + 1, next);
+          next.set(steps.get(i).repeats ? i : i + 1);
         }
       }
       reached.clear();
       reached.or(next);
+      addSkips(reached);
     }
     return reached.get(steps.size());
   }
 
-  private void reach(int step, BitSet reached) {
-    if (!reached.get(step)) {
-      reached.set(step);
-      if (step < steps.size()) {
-        steps.get(step).skipsTo.forEach(next -> reach(next, reached));
-      }
+  /** Adds the steps that can be skipped to. Skips only lead on, so one pass finds them all. */
+  private void addSkips(BitSet reached) {
+    for (int i = reached.nextSetBit(0); i >= 0 && i < steps.size(); i = reached.nextSetBit(i + 1)) {
+      steps.get(i).skipsTo.forEach(reached::set);
     }
   }
 
@@ -106,18 +118,18 @@ public final class NamePattern {
   /** Returns the position of the closing bracket. */
   private int takeClass(int[] characters, int from) {
     boolean negated = from < characters.length && "^!".indexOf(characters[from]) >= 0;
-    IntPredicate listed = _ -> false;
+    List<IntPredicate> ranges = new ArrayList<>();
     for (int at = negated ? from + 1 : from; at < characters.length; at++) {
       int low = characters[at];
       if (low == ']') {
-        take(negated ? listed.negate() : listed);
+        take(other -> ranges.stream().anyMatch(range -> range.test(other)) != negated);
         return at;
       }
       boolean range =
           at + 2 < characters.length && characters[at + 1] == '-' && characters[at + 2] != ']';
       at += range ? 2 : 0;
       int high = characters[at];
-      listed = listed.or(other -> low <= other && other <= high);
+      ranges.add(other -> low <= other && other <= high);
     }
     throw unclosed(']');
   }

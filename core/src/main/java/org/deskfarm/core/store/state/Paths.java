@@ -23,6 +23,15 @@ public final class Paths {
 
   /** Checks a path as a user typed it. Slashes at either end, or doubled, make no difference. */
   public static String tidy(String path) {
+    return tidy(path, false);
+  }
+
+  /** The same for what may be a pattern, whose braces may hold many names. */
+  public static String tidyPattern(String typed) {
+    return tidy(typed, true);
+  }
+
+  private static String tidy(String path, boolean mayBePattern) {
     if (path.codePoints().anyMatch(Character::isISOControl)) {
       throw invalid(path, "a name can't hold a line break or another control character");
     }
@@ -42,7 +51,8 @@ public final class Paths {
       if (name.equals(".") || name.equals("..")) {
         throw invalid(path, "\".\" and \"..\" aren't names; paths start from the top of the store");
       }
-      if (name.getBytes(UTF_8).length > NAME_BYTES) {
+      if (name.getBytes(UTF_8).length > NAME_BYTES
+          && !(mayBePattern && NamePattern.isPattern(name))) {
         throw invalid(path, "a name can't be longer than " + NAME_BYTES + " bytes");
       }
     }

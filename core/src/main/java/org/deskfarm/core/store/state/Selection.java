@@ -75,7 +75,7 @@ public final class Selection {
 
   /** What is at a name, or at each path that a pattern matches. Refuses if nothing is. */
   public NavigableMap<String, Inode> matches(String typed) {
-    String path = Paths.tidy(typed);
+    String path = Paths.tidyPattern(typed);
     var found = new TreeMap<>(Map.of(Paths.ROOT, root));
     var logsPassed = new ArrayList<String>();
     for (String part : Paths.names(path)) {
