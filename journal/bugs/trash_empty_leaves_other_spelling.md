@@ -1,11 +1,13 @@
-# Emptying the trash of a name leaves its other spelling (open: no time)
+# Emptying the trash of a name left its other spelling
 
-**Found by** a model, as tester of running an office.
+**Found by** a model, as tester.
 
-**How it shows.** An accented name is put and removed twice, with its accents written in two ways that look alike. `trash empty` of the name exits 0 and leaves one, which `trash restore` then brings back.
+**How it showed.** An accented name was put and removed twice, with its accents written in two ways that look alike. `trash empty` exited 0 and left one, which `trash restore` brought back.
 
-**Cause.** `Spellings.inTrash` settles on [one spelling](restore_misses_respelled_name.md), the typed one first, and the logged request names only that path.
+**Cause.** The leader settled on [one spelling](restore_misses_respelled_name.md), and logged only that.
 
-**What a fix needs.** The request would name every spelling that the trash holds, and a restore would take the latest of them. That was not tried.
+**Fix.** It logs every spelling that the trash holds.
 
-**Test.** `NamesTest.emptyingANameTakesEverySpellingOfItFromTheTrash`, expected to fail.
+**Test.** `NamesTest.emptyingANameTakesEverySpellingOfItFromTheTrash`
+
+**Cost.** None.

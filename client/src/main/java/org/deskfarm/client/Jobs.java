@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutSource;
 import org.deskfarm.core.env.Refused;
@@ -90,7 +91,7 @@ public final class Jobs {
     }
     submit.putAllMapsByFile(MapsByLines.count(job, new Names(requests), store));
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
-      ship(file);
+      ship(file, file.getCopiedFromCount() > 0 ? job.getReadMap() : Map.of());
     }
     for (int tries = 1; ; tries++) {
       try {
@@ -121,7 +122,8 @@ public final class Jobs {
   }
 
   /** Code is named by its digest, so it is sent once however many jobs use it. */
-  private void ship(ShippedFile.Builder file) throws IOException, InterruptedException {
+  private void ship(ShippedFile.Builder file, Map<String, Long> read)
+      throws IOException, InterruptedException {
     Path local = Path.of(file.getPath());
     // The source notes the file's state first, so a change during the digest is caught too.
     PutSource source = PutSource.of(local);
@@ -133,7 +135,11 @@ public final class Jobs {
     String remote = "/.code/" + user + "/" + hex;
     file.setDigest(hex).setPath(remote);
     try {
-      store.put(source, remote, PutOptions.CODE, Progress.IGNORED);
+      store.put(
+          source,
+          remote,
+          PutOptions.forCode(new PutOptions.CodeOrigin(file.getCopiedFromList(), read)),
+          Progress.IGNORED);
     } catch (Refused refused) {
       if (refused.reason() != Refusal.Reason.EXISTS) {
         throw refused;

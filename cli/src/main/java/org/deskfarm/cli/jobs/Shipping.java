@@ -21,7 +21,9 @@ import java.util.zip.ZipOutputStream;
 import org.deskfarm.client.get.Scratch;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.OpenedVersion;
+import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ShippedFile;
@@ -45,6 +47,7 @@ final class Shipping implements AutoCloseable {
   private final Map<String, ShippedFile> byName = new LinkedHashMap<>();
   private final Map<Path, String> namesBySource = new HashMap<>();
   private final Map<String, Long> versions = new HashMap<>();
+  private final Map<Path, List<Long>> copiedFrom = new HashMap<>();
   private @Nullable Scratch scratch;
 
   Shipping(Fetcher fetcher) {
@@ -67,6 +70,7 @@ final class Shipping implements AutoCloseable {
         ShippedFile.newBuilder()
             .setName(name)
             .setPath((kind.isDirectory() ? zip(source) : source).toString())
+            .addAllCopiedFrom(copiedFrom.getOrDefault(source, List.of()))
             .setArchive(archive || kind.isDirectory());
     if (byName.put(name, file.build()) != null) {
       throw new IllegalArgumentException(
@@ -125,7 +129,15 @@ final class Shipping implements AutoCloseable {
         throw new IllegalArgumentException("'" + path + "' names no stored file");
       }
       Path copy = Files.createTempDirectory(scratch(), "stored-").resolve(name);
-      long version = OpenedVersion.of(fetcher.fetch(form, remote, copy));
+      OpenedFiles opened = fetcher.fetch(form, remote, copy);
+      copiedFrom.put(
+          copy,
+          opened.getFilesList().stream()
+              .map(NamedFile::getManifest)
+              .filter(file -> file.getSize() > 0)
+              .map(PackedManifest::startOf)
+              .toList());
+      long version = OpenedVersion.of(opened);
       if (versions.computeIfAbsent(remote, _ -> version) != version) {
         throw new Refused(Reason.CHANGED, remote + " kept changing while it was being fetched");
       }

@@ -98,7 +98,7 @@ public final class Upload {
       Progress progress)
       throws IOException, InterruptedException {
     source.requireStorableAt(path);
-    BeginPut begin =
+    BeginPut.Builder begin =
         source
             .expectation(options)
             .setPath(path)
@@ -106,9 +106,12 @@ public final class Upload {
             .setResume(options.resume())
             .setFingerprint(source.fingerprint(options.chunkSize()))
             .setCode(options.code())
-            .setReplace(options.replace())
-            .build();
-    Lease lease = RetryPacer.whileUnavailable(() -> new Lease(requests, begin));
+            .setReplace(options.replace());
+    PutOptions.CodeOrigin origin = options.origin();
+    if (origin != null) {
+      begin.addAllCopiedFrom(origin.copiedFrom()).putAllRead(origin.read());
+    }
+    Lease lease = RetryPacer.whileUnavailable(() -> new Lease(requests, begin.build()));
     // The catalogue also counts the copies of absent holders, whose disks may be gone.
     lease.keepOnly(transfers.checkCopies(lease.arrivedObjects()).soundOn(COPIES));
     try (var judges = new Judges(source, path, options)) {

@@ -15,14 +15,14 @@ import static org.deskfarm.core.coordinator.LoneSeat.ANN;
 import static org.deskfarm.core.coordinator.LoneSeat.BOB;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +34,24 @@ class NamesTest {
   private static final String MIXED = "Orl\u00e9ans-Se\u0300te";
 
   private final LoneSeat seat = new LoneSeat(0);
+
+  @Test
+  void bracesMayHoldMoreThanTheLongestName() {
+    String days =
+        IntStream.range(0, 366)
+            .mapToObj(day -> "day-" + day)
+            .collect(Collectors.joining(",", "/d/{", "}"));
+    for (String name : List.of("day-0", "day-365", "day-366")) {
+      put(seat, ANN, "/d/" + name);
+    }
+
+    assertThat(list(seat, days)).containsExactly("/d/day-0", "/d/day-365");
+    seat.have(ANN, submit(job("/out").clearInputs().addInputs(days)));
+    seat.have(ANN, remove(days));
+    assertThat(list(seat, "/d")).containsExactly("/d/day-366");
+    assertThat(refusal(ANN, begin(BeginPut.newBuilder().setPath(days)))).contains("255 bytes");
+    assertThat(refusal(ANN, remove("/d/" + "*a".repeat(2_000)))).contains("400 wildcards");
+  }
 
   @Test
   void aPatternMatchesWhatTheChangesAheadOfItLeave() {
@@ -151,13 +169,6 @@ class NamesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "trash_empty_leaves_other_spelling",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "If the trash holds a name with its accents written in two ways, `trash empty` of that"
-              + " name succeeds and leaves one of them.",
-      failsWith = "a restore of what was emptied")
   void emptyingANameTakesEverySpellingOfItFromTheTrash() {
     for (String spelling : List.of(JOINED, APART)) {
       put(seat, ANN, "/" + spelling);

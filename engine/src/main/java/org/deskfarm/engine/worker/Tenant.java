@@ -7,11 +7,14 @@ import org.deskfarm.format.wire.Task;
 /**
  * Tasks of equal tenants may use the same worker, whatever their code and parameters.
  *
- * @param owner a user; or, where workers are confined and the code can reach files, one job
+ * @param owner a user; or one job, if workers are confined and its code can reach files, or if it
+ *     ships a copy of stored files, which a busy worker would keep after they are purged
  */
 record Tenant(String owner, long memoryBytes, boolean wantsSharedMemory) {
   static Tenant of(Task task, Launcher launcher) {
-    boolean byJob = launcher.keepsApart() && !task.getProgram().getJava().getSelfContained();
+    boolean byJob =
+        (launcher.keepsApart() && !task.getProgram().getJava().getSelfContained())
+            || task.getShippedList().stream().anyMatch(file -> file.getCopiedFromCount() > 0);
     return new Tenant(
         (byJob ? task.getJob() : "") + ":" + task.getUser(),
         task.getProgram().getMemoryBytes(),

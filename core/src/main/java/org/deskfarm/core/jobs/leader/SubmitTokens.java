@@ -13,7 +13,6 @@ import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Refusal.Reason;
-import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,7 @@ final class SubmitTokens {
             .clearLiveCopies()
             .clearCurrentInput();
     essence.getProgramBuilder().clearMemoryBytes().clearTimeoutMillis();
-    essence.getShippedBuilderList().forEach(ShippedFile.Builder::clearManifest);
+    essence.getShippedBuilderList().forEach(file -> file.clearManifest().clearCopiedFrom());
     if (job.hasIncremental()) {
       essence.getIncrementalBuilder().clearKey();
     }

@@ -27,7 +27,7 @@ public final class JobDigests {
         .setStreaming(program.getStreaming())
         .putParameters("class", program.getJava().getClassName());
     for (ShippedFile file : job.getShippedList()) {
-      code.addShipped(file.toBuilder().clearPath().clearManifest());
+      code.addShipped(file.toBuilder().clearPath().clearManifest().clearCopiedFrom());
     }
     return HexFormat.of().formatHex(sha256(code.build()).toByteArray());
   }

@@ -24,7 +24,7 @@ public final class StateNames {
                     .clearMemoryBytes()
                     .clearTimeoutMillis());
     for (ShippedFile file : job.getShippedList()) {
-      code.addShipped(file.toBuilder().clearPath().clearManifest());
+      code.addShipped(file.toBuilder().clearPath().clearManifest().clearCopiedFrom());
     }
     var layout =
         SubmitJob.newBuilder()

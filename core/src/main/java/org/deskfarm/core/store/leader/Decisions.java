@@ -1,6 +1,7 @@
 package org.deskfarm.core.store.leader;
 
 import static org.deskfarm.format.Replication.COPIES;
+import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
@@ -50,7 +51,9 @@ final class Decisions {
   /** Whether records that are still ahead in the log could make the decision wrong. */
   boolean needsSettledState(StoreRecord.Builder asked) {
     return switch (asked.getKindCase()) {
-      case BEGIN_PUT -> !Spellings.isPlain(asked.getBeginPut().getPath());
+      case BEGIN_PUT ->
+          !Spellings.isPlain(asked.getBeginPut().getPath())
+              || asked.getBeginPut().getReadCount() > 0;
       case ADD_CHUNKS -> weigh(asked.getAddChunks()) > LIGHT_BYTES;
       case COMMIT_PUT -> {
         CommitPut commit = asked.getCommitPut();
@@ -105,6 +108,14 @@ final class Decisions {
 
   private void checkBegin(BeginPut.Builder put) {
     put.setPath(spelling(put.getPath()));
+    put.getReadMap()
+        .forEach(
+            (name, version) -> {
+              if (!catalogue.stillOpensAs(name, version)) {
+                throw new Refused(CHANGED, name + " has changed since it was fetched");
+              }
+            });
+    put.clearRead();
     if (put.getCode()) {
       // The submitter has the code in hand, so its job need not depend on holders that are away.
       boolean writable = members.reconciledCount() >= COPIES;
@@ -185,8 +196,11 @@ final class Decisions {
   }
 
   private void respell(EmptyTrash.Builder empty) {
-    empty.setPath(
-        Spellings.inTrash(Paths.tidy(empty.getPath()), catalogue.names.trash, Paths::within));
+    String path = Paths.tidy(empty.getPath());
+    empty
+        .setPath(path)
+        .clearOtherSpellings()
+        .addAllOtherSpellings(Spellings.othersInTrash(path, catalogue.names.trash));
   }
 
   private void respell(Restore.Builder restore) {
@@ -212,7 +226,7 @@ final class Decisions {
 
   private void resolve(Remove.Builder remove) {
     remove.clearMatches();
-    String typed = Paths.tidy(remove.getPath());
+    String typed = Paths.tidyPattern(remove.getPath());
     if (catalogue.names.find(typed) != null || meansItself(typed)) {
       return;
     }

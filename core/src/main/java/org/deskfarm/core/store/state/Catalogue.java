@@ -176,7 +176,7 @@ public final class Catalogue implements JobStorage {
       case REMOVE -> names.remove(record.getRemove(), user);
       case RESTORE -> names.restore(record.getRestore(), user);
       case KEEP_SCHEMAS -> names.keep(record.getKeepSchemas(), user);
-      case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash().getPath(), user);
+      case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
       case DISCARD_UNNAMED -> {
         leases.discardUnknown();

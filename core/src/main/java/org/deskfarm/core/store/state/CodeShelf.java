@@ -4,20 +4,28 @@ import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CodeFact;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.StoreFact;
 import org.jspecify.annotations.Nullable;
 
-/** Job code, named by its owner and its hash. It is in no listing, and goes when it is unused. */
+/**
+ * Job code, named by its owner and its hash. It is in no listing, and goes when it is unused, or
+ * with a stored file that it was copied from.
+ */
 final class CodeShelf {
   static final String FOLDER = "/.code";
   static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
@@ -35,20 +43,21 @@ final class CodeShelf {
 
   /**
    * Refuses unless the code has to be put: it isn't here, or has lost every copy of a chunk, or the
-   * leader has found it {@code scarce}.
+   * leader has found it scarce, and so asks to replace it.
    */
-  void checkVacant(String path, Identity user, boolean scarce) {
+  void checkVacant(BeginPut put, Identity user) {
+    String path = put.getPath();
     String own = Paths.tidy(FOLDER + "/" + user.name());
     if (!path.startsWith(Paths.prefix(own))) {
       throw new Refused(FORBIDDEN, "the job code of " + user.name() + " belongs under " + own);
     }
     CodeFact file = find(path);
     if (file != null
-        && !scarce
+        && !put.getReplace()
         && file.getManifest().getChunksList().stream()
             .allMatch(chunk -> table.copies(chunk.getObject().getId()) > 0)) {
       // A submit will follow, so the code must not expire in between.
-      use(path);
+      keep(usedBy(put, file).build());
       throw new Refused(EXISTS, path + " exists already");
     }
   }
@@ -60,10 +69,12 @@ final class CodeShelf {
         : file.getManifest().getChunksList().stream().mapToLong(chunk -> chunk.getObject().getId());
   }
 
-  void add(String path, Manifest manifest) {
-    var file = CodeFact.newBuilder().setPath(path).setManifest(manifest).setUsed(clock.elapsed);
-    CodeFact old = find(path);
-    keep(file.build());
+  void add(BeginPut put, Manifest manifest) {
+    CodeFact old = find(put.getPath());
+    keep(
+        usedBy(put, old == null ? CodeFact.getDefaultInstance() : old)
+            .setManifest(manifest)
+            .build());
     if (old != null) {
       holdings.release(old.getManifest());
     }
@@ -79,8 +90,19 @@ final class CodeShelf {
   }
 
   void expire() {
+    forget(file -> clock.elapsed - file.getUsed() >= KEPT_MILLIS);
+  }
+
+  /** Every file's {@code copied_from}. */
+  LongSet sources() {
+    var sources = new LongOpenHashSet();
+    all().forEach(file -> sources.addAll(file.getCopiedFromList()));
+    return sources;
+  }
+
+  void forget(Predicate<CodeFact> unwanted) {
     for (CodeFact file : all()) {
-      if (clock.elapsed - file.getUsed() >= KEPT_MILLIS) {
+      if (unwanted.test(file)) {
         files.remove(file.getPath());
         holdings.release(file.getManifest());
       }
@@ -95,6 +117,17 @@ final class CodeShelf {
     while (in.at(StoreFact.KindCase.CODE)) {
       keep(in.next().getCode());
     }
+  }
+
+  /** Equal bytes may have been copied from several files. */
+  private CodeFact.Builder usedBy(BeginPut put, CodeFact file) {
+    var sources = new TreeSet<>(file.getCopiedFromList());
+    sources.addAll(put.getCopiedFromList());
+    return file.toBuilder()
+        .setPath(put.getPath())
+        .setUsed(clock.elapsed)
+        .clearCopiedFrom()
+        .addAllCopiedFrom(sources);
   }
 
   private void keep(CodeFact file) {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ChosenFiles;
+import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.KeepSchemas;
 import org.deskfarm.format.wire.Listing;
@@ -223,9 +224,12 @@ public final class Namespace {
     attach(to, node, parentOwner, false);
   }
 
-  void emptyTrash(String typed, Identity user) {
-    String path = Paths.tidy(typed);
-    List<Trash.Item> items = trashedBy(user, path);
+  void emptyTrash(EmptyTrash empty, Identity user) {
+    String path = Paths.tidy(empty.getPath());
+    List<Trash.Item> items =
+        Stream.concat(Stream.of(path), empty.getOtherSpellingsList().stream())
+            .flatMap(spelling -> trashedBy(user, spelling).stream())
+            .toList();
     if (items.isEmpty() && !path.equals(Paths.ROOT)) {
       throw new Refused(
           NOT_FOUND, "the trash holds nothing of yours from " + path + hintFor(path, user));

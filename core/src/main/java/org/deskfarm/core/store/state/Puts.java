@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -68,6 +69,7 @@ public final class Puts {
     this.holdings = holdings;
     this.names = names;
     this.code = code;
+    names.trash.onDestroyed(this::forgetCopiesOf);
   }
 
   PutBegun begin(BeginPut typed, Identity user) {
@@ -202,7 +204,7 @@ public final class Puts {
     byLease.remove(put.lease);
     leases.close(put.lease);
     if (put.request.getCode()) {
-      code.add(put.path(), node.manifest());
+      code.add(put.request, node.manifest());
     } else {
       names.attach(put.path(), node, node.owner, false);
       holdings.protect(
@@ -290,6 +292,29 @@ public final class Puts {
     }
   }
 
+  /** Job code is in no listing, so nobody could remove a copy that outlived its source. */
+  private void forgetCopiesOf(List<Inode> destroyed) {
+    if (destroyed.isEmpty()) {
+      return;
+    }
+    LongSet sources = code.sources();
+    byLease.values().forEach(put -> sources.addAll(put.request.getCopiedFromList()));
+    if (sources.isEmpty()) {
+      return;
+    }
+    LongSet gone =
+        LongOpenHashSet.toSet(
+            destroyed.stream()
+                .flatMap(Inode::files)
+                .mapToLong(file -> file.packed().start())
+                .filter(sources::contains));
+    code.forget(file -> !Collections.disjoint(gone, file.getCopiedFromList()));
+    byLease.values().stream()
+        .filter(put -> !Collections.disjoint(gone, put.request.getCopiedFromList()))
+        .toList()
+        .forEach(this::forget);
+  }
+
   private static boolean resumes(BeginPut request, Identity user, Put earlier) {
     return request.getResume()
         && !earlier.beaten
@@ -306,7 +331,7 @@ public final class Puts {
 
   private void checkVacant(BeginPut request, Identity user) {
     if (request.getCode()) {
-      code.checkVacant(request.getPath(), user, request.getReplace());
+      code.checkVacant(request, user);
     } else if (request.getReplace()) {
       names.checkReplaceable(request.getPath(), user);
     } else {

@@ -1,6 +1,7 @@
 package org.deskfarm.core.store.state;
 
 import java.text.Normalizer;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
@@ -66,16 +67,31 @@ public final class Spellings {
     if (trashed.stream().anyMatch(other -> covers.test(other, path))) {
       return path;
     }
-    String wanted = composed(path);
-    return trashed.stream()
-        .filter(other -> covers.test(composed(other), wanted))
-        .findFirst()
-        .map(other -> Paths.names(other).subList(0, Paths.names(path).size()))
-        .map(names -> Paths.ROOT + String.join("/", names))
-        .orElse(path);
+    return spelt(path, trashed, covers).findFirst().orElse(path);
   }
 
   static String composed(String name) {
     return Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
+
+  /** The other spellings of a tidy path, under which the trash has anything. */
+  public static List<String> othersInTrash(String path, Trash trash) {
+    if (isPlain(path)) {
+      return List.of();
+    }
+    return spelt(
+            path, trash.within(Paths.ROOT).stream().map(Trash.Item::path).toList(), Paths::within)
+        .filter(other -> !other.equals(path))
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<String> spelt(
+      String path, List<String> trashed, BiPredicate<String, String> covers) {
+    String wanted = composed(path);
+    return trashed.stream()
+        .filter(other -> covers.test(composed(other), wanted))
+        .map(other -> Paths.names(other).subList(0, Paths.names(path).size()))
+        .map(names -> Paths.ROOT + String.join("/", names));
   }
 }

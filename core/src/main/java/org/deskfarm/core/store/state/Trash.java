@@ -118,9 +118,9 @@ public final class Trash {
     destroyed.accept(gone);
   }
 
-  /** Says who is to hear of what is gone for good. */
+  /** Adds one who is to hear of what is gone for good. */
   void onDestroyed(Consumer<List<Inode>> listener) {
-    destroyed = listener;
+    destroyed = destroyed.andThen(listener);
   }
 
   void rewriteStates(Consumer<Inode> change) {

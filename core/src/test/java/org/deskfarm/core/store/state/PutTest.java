@@ -16,6 +16,8 @@ import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.ListFiles;
+import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
@@ -210,5 +212,32 @@ class PutTest {
     large.skip(CodeShelf.KEPT_MILLIS);
     large.run(200);
     assertThat(large.copiesOnDisks()).isZero();
+  }
+
+  @Test
+  void codeThatWasCopiedFromAFileGoesWithItEvenIfItIsStillArriving() {
+    var large = new FakeOffice(12, 2);
+    large.put("/table", 1);
+    OpenedFiles table =
+        Reads.open(OpenFiles.newBuilder().setPath("/table").build(), large.catalogue.names)
+            .next()
+            .getOpened();
+    BeginPut.Builder copy =
+        to("/.code/ann/beef")
+            .setCode(true)
+            .putRead("/table", OpenedVersion.of(table))
+            .addCopiedFrom(PackedManifest.startOf(table.getFiles(0).getManifest()));
+    int lease = large.begin(copy).getLease();
+    large.send(lease, 0, 1);
+    large.commit(lease, 1);
+    large.send(large.begin(copy.setPath("/.code/ann/cafe")).getLease(), 0, 1);
+
+    large.ask(
+        StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath("/table").setPurge(true)));
+    large.run(60_000);
+
+    assertThat(large.copiesOnDisks()).isZero();
+    assertThatThrownBy(() -> large.begin(copy))
+        .hasMessageContaining("changed since it was fetched");
   }
 }
