@@ -288,7 +288,7 @@ public final class JobExecution implements Winners.Listener {
 
   /** Of any peer, whether or not it has slots. */
   void peerLeft(Session peer) {
-    losses.peerLeft(peer.name(), peer.quiet(context.now()));
+    losses.peerLeft();
     planner.peersChanged();
     feeds.forEach(feed -> feed.left(peer.name()));
   }

@@ -5,11 +5,9 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
@@ -17,6 +15,7 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.leader.ObjectLocations;
+import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.TaskName;
@@ -64,11 +63,6 @@ public final class LostOutputs {
   /** The outputs that are out of reach, needed or not, by winning attempt. */
   private final Map<Long, Loss> losses = new LinkedHashMap<>();
 
-  /**
-   * The peers that last left by saying so, or closing their connection. Any other may be asleep.
-   */
-  private final Set<String> gone = new HashSet<>();
-
   /** Present holders that serve no reader, and until when their copies don't count. */
   private final Map<Session, Long> doubted = new HashMap<>();
 
@@ -85,12 +79,7 @@ public final class LostOutputs {
   }
 
   /** An output is often gone for seconds before a reducer's new home asks for it. */
-  public void peerLeft(String peer, boolean silently) {
-    if (silently) {
-      gone.remove(peer);
-    } else {
-      gone.add(peer);
-    }
+  public void peerLeft() {
     surveyDue = true;
   }
 
@@ -241,7 +230,9 @@ public final class LostOutputs {
 
   private boolean mayBeAsleep(long object) {
     return !doubted.keySet().containsAll(store.presentHolders(object))
-        || !gone.containsAll(store.awayHolders(object));
+        || store.awayHolders(object).stream()
+            .map(store::departure)
+            .anyMatch(how -> how == Departure.SILENT || how == Departure.NOT_KNOWN);
   }
 
   private Stream<String> awayHolders(List<Long> objects) {

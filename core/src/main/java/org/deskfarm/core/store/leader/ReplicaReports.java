@@ -73,7 +73,6 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
             locator,
             placer,
             demands,
-            _ -> false,
             tagger.relay,
             this::reconciler);
     unnamedRepairer =

@@ -185,19 +185,28 @@ public final class Locator {
       var location = Location.newBuilder().setObject(table.ref(id));
       List<PeerRecord> away = table.holders(id);
       List<Member> holders = nearest(id, reader);
-
+      List<Source> sources =
+          holders.stream().allMatch(this::silent) ? sources(id, reader) : List.of();
+      if (!sources.isEmpty()
+          && sources.stream().noneMatch(each -> silent(each.holders.getFirst()))) {
+        // The reader would wait for each sleeper in turn before it asked for a recipe.
+        holders = List.of();
+      }
       for (Member holder : holders) {
         location.addPresent(number.applyAsInt(holder.contact()));
         away.remove(holder.peer);
       }
       away.forEach(peer -> location.addAway(number.applyAsInt(peer.info.getContact())));
-      List<Source> sources = location.getPresentCount() == 0 ? sources(id, reader) : List.of();
-      if (!sources.isEmpty()) {
+      if (holders.isEmpty() && !sources.isEmpty()) {
         location.setRecipe(recipe(id, sources));
       }
       locations.addLocations(location);
     }
     return locations.build();
+  }
+
+  private boolean silent(Member holder) {
+    return holder.session.silent(loop.now());
   }
 
   private boolean onFloor(long id, String floor) {

@@ -8,8 +8,7 @@ public enum Need {
   LAST_MAP_OUTPUT,
   /** It is read by day, and a few more departures would put it out of reach. */
   THIN_COVER,
-  /** The answer to its commit waits for another present copy. */
-  AWAITED_COPY,
+
   /** Fewer than three copies, counting those that are away unless a drain or a purge waits. */
   LOST_COPY,
   /** A running job wrote it, and fewer holders answer than the job wants. */

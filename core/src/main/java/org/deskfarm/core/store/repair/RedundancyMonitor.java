@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.deskfarm.core.store.placement.Balance;
 import org.deskfarm.core.store.placement.Demand;
@@ -47,9 +46,6 @@ public final class RedundancyMonitor {
   private final RepairQueue queue;
   private final Demands demands;
 
-  /** The objects of which a client's answer awaits another present copy. */
-  private final LongPredicate awaited;
-
   private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
   private final LinkedHashSet<PeerRecord> suspectPeers = new LinkedHashSet<>();
   final TrialCopies trials = new TrialCopies();
@@ -69,9 +65,8 @@ public final class RedundancyMonitor {
       Locator locator,
       Balance balance,
       Demands demands,
-      LongPredicate awaited,
       RepairQueue queue) {
-    this.awaited = awaited;
+
     this.demands = demands;
     this.catalogue = catalogue;
     this.members = members;
@@ -245,9 +240,7 @@ public final class RedundancyMonitor {
       present = counted(holders, members::here);
     }
     Need need = new Health(kind, demand, present, holders.size(), wanted, cover).need(jobsDue);
-    if (need != Need.LAST_COPY && awaited.test(id) && (present > 0 || locator.rebuildable(id))) {
-      return Need.AWAITED_COPY;
-    }
+
     if (need == null && present > 0 && trials.pending(id)) {
       return Need.LAST_MAP_OUTPUT;
     }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.placement.Demand;
@@ -102,7 +101,6 @@ public final class Repairer {
       Locator locator,
       Placer placer,
       Demands demands,
-      LongPredicate awaited,
       TagRelay tags,
       Function<Member, Reconciler> reconcilers) {
     this.demands = demands;
@@ -114,8 +112,7 @@ public final class Repairer {
     this.reconcilers = reconcilers;
     table = catalogue.objects;
     targets = new RepairTargets(table, locator, placer);
-    monitor =
-        new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, awaited, queue);
+    monitor = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
     underway = new PendingRepairs(loop, table, monitor);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
     seals = new SealChecks(catalogue, locator);
@@ -483,8 +480,7 @@ public final class Repairer {
   private boolean yields(RepairQueue.Line line) {
     long sinceLull = loop.now() - lullAt;
     return switch (line.need) {
-      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, AWAITED_COPY, LOST_COPY, RENEWAL, SURPLUS ->
-          false;
+      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, LOST_COPY, RENEWAL, SURPLUS -> false;
       case COVERED_LAST_COPY -> shuffling;
       case EXTRA_COPY, PARITY ->
           line.demand != Demand.RESULT

@@ -59,7 +59,7 @@ class DoubtedHoldersTest extends OnAJobLog {
 
   @Test
   void norBecauseAReducersHomeHasLeft() {
-    losses.peerLeft("2", false);
+    losses.peerLeft();
     losses.neededByOpenRanges(0);
 
     assertThat(due()).isEmpty();

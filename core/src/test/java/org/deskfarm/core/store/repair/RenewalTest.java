@@ -112,6 +112,19 @@ class RenewalTest {
     assertThat(office.acquires()).hasSize(1);
   }
 
+  @Test
+  void inputWhoseHoldersAllSleepIsRebuiltWithoutThem() {
+    long chunk = office.putProtected("/claims", 16).getFirst();
+    office.publishedSize = 100;
+    office.holders(chunk).forEach(peer -> peer.asleep = true);
+    office.run(3_500);
+
+    assertThat(office.term.sessionManager.present()).hasSize(24);
+    assertThat(office.leader().locate(List.of(chunk), "low").getLocations(0).getPresentList())
+        .isEmpty();
+    assertThat(office.fetch(chunk, "low")).isEqualTo(office.truth.get(chunk));
+  }
+
   private long written(Purpose purpose, int liveCopies) {
     long id = office.store(purpose, holders);
     office.leader().keepLive(id, liveCopies);

@@ -12,6 +12,7 @@ class LostRunsTest {
    */
   private static final long NOTICE_MILLIS = 8_000;
 
+  private long holderWaitMillis;
   private Scene scene;
   private long job;
   private Winner map;
@@ -68,10 +69,24 @@ class LostRunsTest {
     assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
   }
 
+  @EverySeed
+  void aJobThatWaitsForSleepersDoesNotWaitForPcsThatCrashedWhileSuspected(long seed) {
+    holderWaitMillis = 120_000;
+    reachTheReduce(seed, Code.Kind.STEADY, 20_000);
+    holders.forEach(pc -> pc.sleep(false));
+    scene.office.runFor(1_600);
+    holders.forEach(Pc::crash);
+    // The reducer may be the leader, which must have logged how they left.
+    scene.office.runFor(1_000);
+    loseWhatWasGathered();
+
+    assertThat(awaitRerun()).isLessThan(map.getMillis() + NOTICE_MILLIS);
+  }
+
   private void reachTheReduce(long seed, Code.Kind kind, long taskMillis) {
     scene = new Scene(seed, 20);
     scene.office.runFor(60_000);
-    job = scene.submit(scene.job(kind, taskMillis, 1));
+    job = scene.submit(scene.job(kind, taskMillis, 1).setHolderWaitMillis(holderWaitMillis));
     Pc home = awaitReducer();
     for (Winner winner : scene.winners(job, false)) {
       map = winner;
