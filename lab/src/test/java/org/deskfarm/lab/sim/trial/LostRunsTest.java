@@ -74,7 +74,8 @@ class LostRunsTest {
     holderWaitMillis = 120_000;
     reachTheReduce(seed, Code.Kind.STEADY, 20_000);
     holders.forEach(pc -> pc.sleep(false));
-    scene.office.runFor(1_600);
+    // They are suspected by now, and would be given up as silent from 1.5 s on.
+    scene.office.runFor(1_300);
     holders.forEach(Pc::crash);
     // The reducer may be the leader, which must have logged how they left.
     scene.office.runFor(1_000);
