@@ -68,9 +68,9 @@ final class ModelTransfer {
       }
     }
 
-    /** The process that opened it must be awake to notice. */
+    /** The process that opened it must be awake to notice, and alive to pass that on. */
     void breakSoon() {
-      from.loop.after(1, () -> owner.loop.execute(() -> end(this)));
+      from.loop.after(1, () -> owner.loop.execute(this::broke));
     }
 
     /** The peer has fallen silent. */
@@ -87,6 +87,12 @@ final class ModelTransfer {
               breakSoon();
             }
           });
+    }
+
+    private void broke() {
+      if (!from.loop.dead()) {
+        end(this);
+      }
     }
 
     private void begin() {
