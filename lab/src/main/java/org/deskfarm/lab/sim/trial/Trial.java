@@ -24,6 +24,10 @@ public final class Trial {
   /** From this seed on, there are {@link Disasters}. */
   static final long FIRST_DISASTROUS = 4_000_000;
 
+  /** From this seed on, one job meets {@link EndlessChurn}. */
+  static final long FIRST_RESTLESS = 5_000_000;
+
+  private static final int[] RESTLESS_SIZES = {30, 60, 120};
   private static final int[] BANDED_SIZES = {6, 9, 12, 12, 16, 24};
   private static final int[] CROWDS = {70, 105, 120, 150};
   private static final int[] SIZES = {3, 4, 5, 6, 8, 10, 12, 16, 24};
@@ -40,7 +44,9 @@ public final class Trial {
     office.trace.note(plan);
     String failure = null;
     try {
-      if (seed >= FIRST_DISASTROUS) {
+      if (seed >= FIRST_RESTLESS) {
+        new EndlessChurn(office).play();
+      } else if (seed >= FIRST_DISASTROUS) {
         new Disasters(office).play();
       } else {
         play(office, banded(seed), seed >= FIRST_NIGHTLY);
@@ -57,7 +63,10 @@ public final class Trial {
 
   private static Office.Plan plan(long seed) {
     var random = new SplittableRandom(~seed);
-    if (banded(seed)) {
+    if (seed >= FIRST_RESTLESS) {
+      int pcs = RESTLESS_SIZES[random.nextInt(RESTLESS_SIZES.length)];
+      return new Office.Plan(pcs, 1 + random.nextInt(2), 1, 0);
+    } else if (banded(seed)) {
       int pcs = BANDED_SIZES[random.nextInt(BANDED_SIZES.length)];
       return new Office.Plan(
           pcs,

@@ -56,6 +56,15 @@ class SeedsTest {
   }
 
   @Test
+  @Tag("slow")
+  void aJobCommitsUnderChurnThatNeverEnds() {
+    List<Trial.Outcome> outcomes =
+        Seeds.run(Trial.FIRST_RESTLESS, Trial.FIRST_RESTLESS + 59, THREADS);
+
+    assertThat(outcomes).hasSize(60).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();
