@@ -1,11 +1,11 @@
-# A PC that was cleared while off returns to quarantine (open: no time)
+# A PC that was cleared while off returned to quarantine
 
 **Found by** a model, as tester of [the fix that keeps a quarantine through a recovery](recovery_forgets_quarantine.md). That fix caused it.
 
-**How it shows.** A PC in quarantine is off from before a recovery. `peer clear` succeeds. When the PC returns, it is put back: "it was in quarantine before the coordinator was recovered". A second `peer clear` works.
+**How it showed.** A PC in quarantine was off from before a recovery. `peer clear` succeeded. When the PC returned, it was put back.
 
-**Cause.** The PC's note names an earlier epoch, so `QuarantineLeader.screen` takes it that the catalogue forgot the quarantine. A clear leaves no record that says otherwise.
+**Cause.** The PC's note names an earlier epoch, so the leader took it that the catalogue had forgotten the quarantine. A clear left no record that said otherwise.
 
-**What a fix needs.** The catalogue would remember a clear until that PC has dropped its note. That was not tried.
+**Fix.** The catalogue remembers who has been cleared since the last recovery, and their notes don't count. A recovery forgets that list, since the lost history may have undone a clear.
 
-**Test.** `SalvageTest.aPcThatHasBeenOffSinceBeforeARecoveryStaysCleared`, expected to fail.
+**Test.** `SalvageTest.aPcThatHasBeenOffSinceBeforeARecoveryStaysCleared`.

@@ -65,7 +65,10 @@ public final class QuarantineLeader {
     Hello.Builder screened = hello.toBuilder();
     String peer = hello.getInfo().getContact().getName();
     long noted = hello.getReport().getDisk().getQuarantinedInEpoch();
-    if (noted != 0 && noted != log.position().getEpoch() && !holds(peer)) {
+    if (noted != 0
+        && noted != log.position().getEpoch()
+        && !holds(peer)
+        && !quarantine.wasCleared(peer)) {
       impose(peer, "it was in quarantine before the coordinator was recovered");
     }
     boolean held = holds(peer);

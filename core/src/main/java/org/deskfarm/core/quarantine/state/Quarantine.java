@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.deskfarm.format.wire.CommittedOutput;
@@ -19,15 +20,17 @@ import org.deskfarm.format.wire.QuarantinedPeer;
 /** The replicated set of peers that may not compute. {@code QuarantineLeader} decides on them. */
 public final class Quarantine {
   private final Map<String, QuarantinedPeer> peers = new TreeMap<>();
+  private final Set<String> cleared = new TreeSet<>();
   private final Provenance provenance;
 
   public Quarantine(QuarantineImage image) {
     image.getPeersList().forEach(peer -> peers.put(peer.getPeer(), peer));
+    cleared.addAll(image.getClearedList());
     provenance = new Provenance(image);
   }
 
   public void save(QuarantineImage.Builder image) {
-    provenance.save(image.addAllPeers(peers.values()));
+    provenance.save(image.addAllPeers(peers.values()).addAllCleared(cleared));
   }
 
   /** Returns whether a peer was added, whose work for running jobs must now be discarded. */
@@ -35,6 +38,7 @@ public final class Quarantine {
     String peer = change.getPeer();
     if (change.getClear()) {
       peers.remove(peer);
+      cleared.add(peer);
       return false;
     } else if (peers.containsKey(peer)) {
       return false;
@@ -80,8 +84,9 @@ public final class Quarantine {
     makers.forEach(peer -> provenance.worked(job, peer));
   }
 
-  /** A recovery fails every running job. */
+  /** A recovery fails every running job, and the lost history may have undone a clear. */
   public void recovered() {
+    cleared.clear();
     provenance.runningJobsFailed();
   }
 
@@ -91,5 +96,10 @@ public final class Quarantine {
 
   public Collection<QuarantinedPeer> all() {
     return peers.values();
+  }
+
+  /** Since the last recovery. */
+  public boolean wasCleared(String peer) {
+    return cleared.contains(peer);
   }
 }

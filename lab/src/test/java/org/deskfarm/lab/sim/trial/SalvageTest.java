@@ -31,8 +31,6 @@ import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -214,13 +212,6 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "recovery_undoes_clear_of_absent_pc",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "`peer clear` of a PC that has been off since before a recovery is undone when the PC"
-              + " returns, and must be repeated.",
-      failsWith = "it was in quarantine before the coordinator was recovered")
   void aPcThatHasBeenOffSinceBeforeARecoveryStaysCleared() {
     var scene = new Scene(1, PCS);
     Office office = scene.office;
