@@ -76,7 +76,8 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
             tagger.relay,
             this::reconciler);
     unnamedRepairer =
-        new UnnamedRepairer(recorder.loop(), catalogue, members, placer, tagger.reader, repairer);
+        new UnnamedRepairer(
+            recorder.loop(), catalogue, members, placer, tagger.reader, tagger.relay, repairer);
   }
 
   @Override

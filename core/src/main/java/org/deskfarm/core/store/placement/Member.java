@@ -43,6 +43,9 @@ public final class Member {
   /** What its last inventory had beyond the catalogue, and may not be garbage. */
   public final LongList strays = new LongArrayList();
 
+  /** The objects of which it has a tag that only a lost history could judge, as last listed. */
+  public final LongList unnamedTags = new LongArrayList();
+
   /** Its floor and switch, as of then. */
   List<String> switchName = List.of();
 

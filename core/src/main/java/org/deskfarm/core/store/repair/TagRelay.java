@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.store.placement.Member;
@@ -54,12 +55,25 @@ public final class TagRelay {
    */
   public void toHolders(
       LongList objects, List<Member> leaving, int copies, Consumer<LongSet> lacking) {
-    new Round(leaving, copies, false, lacking).begin(objects);
+    new Round(holders::present, leaving, copies, false, lacking).begin(objects);
   }
 
   /** The same, but other peers stand in for holders that can't take them. */
   void toAnyone(LongList objects, List<Member> leaving, int copies, Consumer<LongSet> lacking) {
-    new Round(leaving, copies, true, lacking).begin(objects);
+    new Round(holders::present, leaving, copies, true, lacking).begin(objects);
+  }
+
+  /** The same for unnamed objects, among the peers that have each of them or its tag. */
+  public void among(Long2ObjectMap<List<Member>> peers, int copies, Runnable done) {
+    var round =
+        new Round(
+            id -> Stream.concat(peers.get(id).stream(), holders.present(id).stream()).toList(),
+            List.of(),
+            copies,
+            true,
+            _ -> done.run());
+    round.unnamed = true;
+    round.begin(new LongArrayList(peers.keySet()));
   }
 
   /** Every tag that a peer has, or none if it doesn't answer. */
@@ -72,6 +86,7 @@ public final class TagRelay {
   }
 
   private final class Round {
+    private final LongFunction<List<Member>> involved;
     private final List<Member> leaving;
     private final int copies;
     private final boolean standIns;
@@ -79,8 +94,15 @@ public final class TagRelay {
     private final Long2ObjectMap<Whereabouts> tags = new Long2ObjectLinkedOpenHashMap<>();
     private int unanswered = 1;
     private boolean writing;
+    private boolean unnamed;
 
-    Round(List<Member> leaving, int copies, boolean standIns, Consumer<LongSet> lacking) {
+    Round(
+        LongFunction<List<Member>> involved,
+        List<Member> leaving,
+        int copies,
+        boolean standIns,
+        Consumer<LongSet> lacking) {
+      this.involved = involved;
       this.leaving = leaving;
       this.copies = copies;
       this.standIns = standIns;
@@ -91,7 +113,7 @@ public final class TagRelay {
       Map<Member, LongList> questions = new LinkedHashMap<>();
       for (long id : objects) {
         tags.put(id, new Whereabouts());
-        Stream.concat(leaving.stream(), holders.present(id).stream())
+        Stream.concat(leaving.stream(), involved.apply(id).stream())
             .distinct()
             .filter(peer -> peer.session.disk().hasTagsDigest())
             .forEach(peer -> questions.computeIfAbsent(peer, _ -> new LongArrayList()).add(id));
@@ -155,7 +177,7 @@ public final class TagRelay {
 
     private Set<Member> recipients(long id, Whereabouts known) {
       Set<Member> keepers = new LinkedHashSet<>(known.peers);
-      holders.present(id).stream().filter(courier::serves).forEach(keepers::add);
+      involved.apply(id).stream().filter(courier::serves).forEach(keepers::add);
       keepers.removeIf(peer -> !counts(peer));
       while (standIns && keepers.size() < copies) {
         Member standIn =
@@ -177,6 +199,10 @@ public final class TagRelay {
           synced -> {
             if (synced) {
               batch.getTagsList().forEach(tag -> tags.get(tag.getObject()).peers.add(to));
+            }
+            if (synced && unnamed) {
+              // In a large store its next list may be minutes away.
+              batch.getTagsList().forEach(tag -> to.unnamedTags.add(tag.getObject()));
             }
             answered();
           });

@@ -2,8 +2,6 @@ package org.deskfarm.core.store.tags;
 
 import static org.deskfarm.format.Replication.COPIES;
 
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -28,8 +26,8 @@ import org.deskfarm.format.wire.TagOrder;
 
 /**
  * Looks after the tags that a sweep must leave although it would not make them. A stand-in keeps
- * its tag until three holders have it. That of an unfinished put which a lost history went on to
- * commit follows the object's copies.
+ * its tag until three holders have it. A prepared one stays until its commit has been made or given
+ * up.
  */
 final class LooseTags {
   private static final int LOOKS_PER_TICK = 1_000;
@@ -43,8 +41,7 @@ final class LooseTags {
   private final LongPredicate mayGetName;
   private final Consumer<Member> listAgain;
 
-  /** For each tag, a digest of the holders that it has been given to. */
-  private final Map<Member, Long2LongMap> byPeer = new LinkedHashMap<>();
+  private final Map<Member, LongSet> byPeer = new LinkedHashMap<>();
 
   private final Deque<Member> turns = new ArrayDeque<>();
   private final Set<Member> relaying = new HashSet<>();
@@ -70,10 +67,9 @@ final class LooseTags {
 
   /** Takes over those of a peer's unasked tags that are loose, and returns them. */
   LongSet adopt(Member peer, LongSet unasked) {
-    var loose = new Long2LongLinkedOpenHashMap();
-    unasked.longStream().filter(id -> isLoose(peer, id)).sorted().forEach(id -> loose.put(id, 0));
+    var loose = LongOpenHashSet.toSet(unasked.longStream().filter(id -> isLoose(peer, id)));
     byPeer.compute(peer, (_, _) -> loose.isEmpty() ? null : loose);
-    return new LongOpenHashSet(loose.keySet());
+    return loose.clone();
   }
 
   void left(Member peer) {
@@ -87,7 +83,7 @@ final class LooseTags {
     }
     for (int looks = 0; looks < LOOKS_PER_TICK && !turns.isEmpty(); ) {
       Member peer = turns.remove();
-      Long2LongMap tags = byPeer.get(peer);
+      LongSet tags = byPeer.get(peer);
       if (tags != null && !relaying.contains(peer)) {
         looks += tags.size();
         review(peer, tags);
@@ -102,48 +98,37 @@ final class LooseTags {
         : mayGetName.test(id) && (ObjectIds.isObjectless(id) || catalogue.objects.contains(id));
   }
 
-  private void review(Member peer, Long2LongMap tags) {
-    if (!tags.keySet().longStream().allMatch(id -> isLoose(peer, id))) {
+  private void review(Member peer, LongSet tags) {
+    if (!tags.longStream().allMatch(id -> isLoose(peer, id))) {
       byPeer.remove(peer);
       listAgain.accept(peer);
       return;
     }
-    var due = new Long2LongLinkedOpenHashMap();
-    var spare = new LongArrayList();
-    for (long id : tags.keySet()) {
-      List<Member> able = holders.present(id).stream().filter(courier::isWorthWaitingFor).toList();
-      long digest =
-          able.stream()
-              .mapToLong(holder -> ObjectIds.hash(holder.peer.info.getDisk()) + holder.peer.number)
-              .sum();
-      if (hasName.test(id)
-          && able.stream().filter(holder -> holder.peer.stays()).count() >= COPIES) {
-        spare.add(id);
-        due.put(id, digest);
-      } else if (catalogue.leases.isUndecided(id)
-          && !ObjectIds.isObjectless(id)
-          && digest != tags.get(id)) {
-        due.put(id, digest);
-      }
-    }
-    if (!due.isEmpty()) {
+    var spare = LongArrayList.toList(tags.longStream().filter(this::needsNoStandIn).sorted());
+    if (!spare.isEmpty()) {
       relaying.add(peer);
       relay.toHolders(
-          new LongArrayList(due.keySet()),
+          spare,
           List.of(peer),
-          spare.isEmpty() ? COPIES - 1 : COPIES,
+          COPIES,
           lacking -> {
             relaying.remove(peer);
-            due.keySet().removeAll(lacking);
             spare.removeAll(lacking);
-            tags.putAll(due);
             drop(peer, spare, tags);
           });
     }
   }
 
+  private boolean needsNoStandIn(long id) {
+    return hasName.test(id)
+        && holders.present(id).stream()
+                .filter(holder -> holder.peer.stays() && courier.isWorthWaitingFor(holder))
+                .count()
+            >= COPIES;
+  }
+
   /** The peer may have been given a copy meanwhile. */
-  private void drop(Member peer, LongList spare, Long2LongMap tags) {
+  private void drop(Member peer, LongList spare, LongSet tags) {
     var drop = ObjectList.newBuilder();
     spare.longStream().filter(id -> isLoose(peer, id)).forEach(drop::addObjects);
     drop.getObjectsList().forEach(id -> tags.remove((long) id));

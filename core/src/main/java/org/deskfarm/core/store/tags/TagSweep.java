@@ -277,6 +277,13 @@ public final class TagSweep {
   private void dropUnneeded(Member member, Account account, Long2LongMap unneeded) {
     account.foreign = unneeded.values().longStream().sum();
     var objects = unneeded.keySet().longStream().filter(id -> !catalogue.leases.isUndecided(id));
+    member.unnamedTags.clear();
+    unneeded
+        .keySet()
+        .longStream()
+        .filter(catalogue.leases::isUndecided)
+        .sorted()
+        .forEach(member.unnamedTags::add);
     LongSet kept = loose.adopt(member, unneeded.keySet());
     for (long id : account.uncommitted) {
       if (kept.add(id) && unneeded.containsKey(id) && !catalogue.leases.isUndecided(id)) {
@@ -290,7 +297,8 @@ public final class TagSweep {
         own -> {
           var drop = ObjectList.newBuilder();
           own.longStream().filter(id -> !kept.contains(id)).forEach(drop::addObjects);
-          account.foreign -= drop.getObjectsList().stream().mapToLong(unneeded::get).sum();
+          account.foreign -=
+              drop.getObjectsList().stream().mapToLong(id -> unneeded.get((long) id)).sum();
           member.order(TagOrder.newBuilder().setDrop(drop));
         },
         () -> listAgain(member));

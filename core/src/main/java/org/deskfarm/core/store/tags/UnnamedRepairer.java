@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
@@ -23,6 +24,7 @@ import org.deskfarm.core.store.placement.Spread;
 import org.deskfarm.core.store.repair.Budget;
 import org.deskfarm.core.store.repair.Repairer;
 import org.deskfarm.core.store.repair.TagReader;
+import org.deskfarm.core.store.repair.TagRelay;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.tags.UnnamedSurvey.Found;
 import org.deskfarm.format.wire.Acquire;
@@ -44,6 +46,7 @@ public final class UnnamedRepairer {
   private static final long REST_MILLIS = 5_000;
   private static final long PATIENCE_MILLIS = 60_000;
   private static final int MOST_AT_ONCE = 16;
+  private static final int MOST_TAGS_AT_ONCE = 5_000;
 
   private enum Step {
     /** The source reads its copy through, and tells its size. */
@@ -75,6 +78,7 @@ public final class UnnamedRepairer {
   private final Loop loop;
   private final Placer placer;
   private final TagReader tags;
+  private final TagRelay relay;
   private final Repairer repairer;
   private final UnnamedSurvey survey;
   private final Deque<Unasked> unasked = new ArrayDeque<>();
@@ -85,6 +89,7 @@ public final class UnnamedRepairer {
   private final Long2LongMap unplaced = new Long2LongOpenHashMap();
 
   private int asking;
+  private boolean relaying;
   private long surveyAt;
 
   public UnnamedRepairer(
@@ -93,7 +98,9 @@ public final class UnnamedRepairer {
       Members members,
       Placer placer,
       TagReader tags,
+      TagRelay relay,
       Repairer repairer) {
+    this.relay = relay;
     this.loop = loop;
     this.placer = placer;
     this.tags = tags;
@@ -174,8 +181,13 @@ public final class UnnamedRepairer {
 
   /** The source is drawn at random, since some holders may lack the tag. */
   private void survey() {
+    List<Found> slice = survey.next();
+    spreadTags(slice);
     Map<Member, Unasked> bySource = new LinkedHashMap<>();
-    for (Found object : repairer.mayRescueUnwanted() ? survey.next() : List.<Found>of()) {
+    for (Found object :
+        slice.stream()
+            .filter(each -> repairer.mayRescueUnwanted() && survey.lacksCopies(each))
+            .toList()) {
       Member source = object.holders().get(loop.random().nextInt(object.holders().size()));
       bySource
           .computeIfAbsent(source, _ -> new Unasked(source, new Long2ObjectOpenHashMap<>()))
@@ -183,6 +195,22 @@ public final class UnnamedRepairer {
           .put(object.id(), object);
     }
     unasked.addAll(bySource.values());
+  }
+
+  private void spreadTags(List<Found> slice) {
+    Long2ObjectMap<List<Member>> peers = new Long2ObjectLinkedOpenHashMap<>();
+    slice.stream()
+        .filter(survey::lacksTags)
+        .limit(MOST_TAGS_AT_ONCE)
+        .forEach(
+            each ->
+                peers.put(
+                    each.id(),
+                    Stream.concat(each.tagged().stream(), each.holders().stream()).toList()));
+    if (!relaying && !peers.isEmpty()) {
+      relaying = true;
+      relay.among(peers, survey.enough(), () -> relaying = false);
+    }
   }
 
   private void askForTags(Unasked question) {

@@ -29,6 +29,30 @@ class UnnamedRepairTest {
     outlivesItsHolders(seed, 2, Pc::crash);
   }
 
+  /** Extra copies get their tags only from a sweep, which the loss of the catalogue overtook. */
+  @EverySeed
+  void itsTagOutlivesTheOnlyHoldersThatHadIt(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    List<Long> put = put(scene, "/put", 1);
+    office.runFor(CALM_MILLIS);
+    wipeSeats(office);
+    List<Pc> holders = office.contents.holders(put.getFirst());
+    holders.stream().skip(3).forEach(pc -> pc.disk.tags.remove(put.getFirst()));
+    office.pcs.forEach(Pc::start);
+    var admin = new Rescuer(office);
+    assertThat(admin.recover()).isPresent();
+
+    for (Pc tagged : holders.subList(0, 3)) {
+      office.runFor(BETWEEN_FAULTS_MILLIS);
+      loseDisk(tagged);
+    }
+    office.runFor(BETWEEN_FAULTS_MILLIS);
+
+    admin.salvage(false);
+    assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
+  }
+
   @Test
   void whileNoDiskHasRoomItsLastCopyIsNotReadAgainAndAgain() {
     var scene = new Scene(1, PCS);
