@@ -1,29 +1,58 @@
-# One rule for telling a client that something is stored
+# A commit that churn can't hold off
 
-A file outlives the catalogue only through its [tags](tags.md), so no client may hear of it before three holders have each one.
-At first each kind of answer had its own wait, in the leader's memory, which found the files by their path. Three answers got past it:
-[a job's after 3 s](bugs/output_acknowledged_without_tags.md), [a moved put's](bugs/moved_put_acknowledged_without_tags.md), and [an unchanged put's](bugs/replace_repeat_acks_without_tags.md).
+A file outlives the catalogue only through its [tags](tags.md), so no client may hear of it before three PCs have each one.
 
-**The rule now.** A commit enters a list in the replicated state (`UntaggedCommits`). Every leader works through that list, whether or not anyone asks, finds the files by the commit's number,
-and logs each commit that is done. Every answer passes one place (`Confirmations`), and tells of no commit that is on the list.
+## The problem
+
+In 0.3.0 a job committed once every part had three present holders at one instant. It then had its name, and showed as running until those holders had synced its tags.
+
+- Nearly every PC holds a part, so each departure set the whole job back by one repair. On 1,000 peers a job of 39 s committed after 407 s, when its storm was over.
+- The wait for tags took another 7 to 17 s in storms on 100 peers, since a sleeper counted as a holder until it was evicted. The report's `seconds` left that out.
+- Between the two moments a job could be read but not cancelled, and [could fail after it had replaced the old output](bugs/failed_job_leaves_old_output_in_trash.md).
+
+## The design
+
+1. One record gives the commit a number and a date. It changes nothing else.
+2. The leader seals the tags that the files would have, marked `prepared`, and sends each to its object's holders. **Any other PC stands in** for a holder that is away, suspected, failing or 250 ms late.
+3. Once three PCs have synced each tag, and each part has a holder that answers, one record publishes.
+4. The tags are sealed again without the mark. Answers wait for one PC to have each, and for half a second at most.
+
+Each part had its three copies when it won, and the log knows it. So steps 1 and 2 need no particular PC and no repair. A new leader begins them again, which costs one round trip: there is no progress worth logging.
+A stand-in keeps its tag until three holders have been seen to have it (`LooseTags`).
 
 | Option | Verdict |
 |---|---|
-| A job state between running and committed | No. Clients of 0.2.0 would take it for an end. The job shows as running, and the stall says why |
-| Tag the parts before the commit | No. A recovery would bring back the output of a job that was cancelled in between |
-| Hold a job's status back, as a put's answer is | No. `job status` would exit 3 and name no cause. It is held only while the work goes forward |
-| Keep the list in the leader's memory | No. The next leader can't tell a job that was reported from one that wasn't, and would show old jobs as running while their holders are off |
-| Take the commit back if a part is lost | No. Readers and later jobs may have seen it. The job commits only with three working holders of each part, so until then a task can run again |
+| Clear each part once, when it has had three present holders (tried as a switch on 0.3.0) | Storms took 1.3 to 1.6 times calm, together with early renewal. Every part that has lost a holder still waits for a copy, which for a night's output is terabytes. A new leader forgets what was cleared |
+| Tag each part as it wins (not built) | A tag holds the part's offset and the next file, which aren't known until all have won. Winners can be put out later, so a last list would still have to reach three PCs. That last round is all that the chosen design has |
+| The whole manifest on three PCs, and no tag beside the parts (not built) | Seats that are put back to a backup delete an untagged object as garbage |
+| Stand-ins (chosen) | They were [once rejected](bugs/holder_absent_at_commit_has_no_tag.md) because the promise is about holders. But a holder that left early had no tag then either. It takes the loss of three PCs and of every catalogue to lose the file, in both designs |
+| Log the prepared files, reserve the name, and have any leader publish (not built) | A rival put would be refused for a name that no reader can see. A put whose client had gone could appear hours later |
+| Publish a put first, and hold only its answer (as in 0.3.0) | One round less. But a put that gets no tags then ends as unknown with its name there, and not as refused |
 
-## What it costs
+## What a recovery makes of prepared tags
 
-- One more log record for each put and job, and one more round of the log before its answer.
-- A job whose part has lost a holder commits only when another PC has a copy. If none can take it, the job stalls and names the holder.
-- If holders go in the moment after the commit, the output can be read while its job shows as running. If their disks are lost, the job shows as failed, and the output has to be removed.
-- `job list` doesn't wait, so it shows a job as running for some milliseconds after its output appears.
-- An unchanged `put --replace` has its tags sealed again. That, and a commit that was moved while it waits, make the leader look through all names once for each round. It no longer works out their tags.
+Tagging before the commit was rejected for 0.3.0, since a recovery would bring back a job that was cancelled in between. That can't be avoided: the disks just before the last record are those just after it.
+So a prepared commit comes back if it is whole, is named as uncertain, and goes behind any commit of its path that is known to have been made.
+The job's audit runs before the tags, so what comes back is a right answer. Every tag has its preparation's id, so parts of two preparations never fit together.
+
+**A wrong guess:** that nobody need wait for step 4. `RecoveredFoldersTest` cuts the power as a put is acknowledged, and that put then came back behind the folder that it had replaced. Hence the half second.
+
+## What it gains by itself
+
+On 100 peers, an exodus took 1.06 times calm and sleepers 1.28, in one run.
+
+## What it costs, and can't do
+
+- An output may commit with one holder of a part present, where it had three. Repair copies it meanwhile, as it would have a moment after the commit.
+- If step 4 reaches nobody, as when the leader falls just then, the next sweep does it. Until then a recovery names the commit as uncertain. And if the seats are put back, unnoticed, to a backup made between steps 1 and 3, it stays an unfinished put. An empty put is then lost.
+- If a recovery finds an uncertain commit in one run, and the acknowledged one only in a later run, the first has `/recovered` and the second `/recovered-2`.
+- The leader assembles a put's files twice.
+
+## Before that
+
+At first each kind of answer had its own wait, and three got past it: [a job's after 3 s](bugs/output_acknowledged_without_tags.md), [a moved put's](bugs/moved_put_acknowledged_without_tags.md), and [an unchanged put's](bugs/replace_repeat_acks_without_tags.md).
+0.3.0 kept a replicated list of commits that lacked tags, and screened every answer against it. Now a name implies its tags, so only the unchanged put needs a rule of its own.
 
 ## How it is checked
 
-`ConfirmationsTest` has the stories. In the simulator's recovery seeds, every put and output must have had three tagged holders when it is acknowledged.
-Those seeds used to excuse a file whose holders were away at that moment, and no longer do.
+`ConfirmationsTest` has the stories. In the simulator's recovery seeds, every put and output must have had its tags on three PCs when it is acknowledged, and must come back while any PC has a copy and any has the tag.

@@ -13,7 +13,7 @@ The brief promises that a put reads back unless all three of its holders are los
 ## How it works
 
 - **A tag is small.** Only a file's first object has its path and key. The others say which file they belong to, so a move rewrites one tag for each file.
-- **A commit's tags go at once,** and its answer waits for [three holders of each object](confirmations.md), side by side with the wait for keepers.
+- **A commit's tags go at once,** and [three PCs have each before it is made](confirmations.md).
 - **Everything else is a sweep.** Each peer reports the sum of its tags' digests. The leader walks the tree, 1,000 chunks a tick, and adds up what each should have.
   A peer that differs sends its list, and the next sweep corrects it. So no rule is needed for moves, purges, repair, rot or upgrades, and the leader keeps nothing for each copy.
 - **The administrator's command does the rest,** since only the authority's key opens a tag. A file comes back if its chunks tile it, and a put or an output if [its ring closes](rings.md).
@@ -35,7 +35,6 @@ Seeds from 4,000,000 restore and recover many PCs. [Their own page](recovery-see
 ## What it costs
 
 - A put's or a job's commit waits for one more round trip, and a file's and a folder's sync on each present holder. It was not timed by itself: the machine's load was 50 to 70.
-- A holder that has left, or whose disk hangs for 10 s, holds the answer up until its chunks have another copy.
 - 200,000 files of a few bytes each made 16 MB of tags on each of four peers, beside 5 MB of objects. With every seat's folder deleted, `admin recover` brought them all back in 38 s.
 - While names or copies change, the leader sweeps all the time. By arithmetic a sweep of 1.9 million chunks takes 190 s, and giving tags to 60 TB that has none about eight sweeps. That was not run.
 - Garbage that an inventory shows is deleted a round trip later.
@@ -59,6 +58,5 @@ One step had no bound: it parsed the reading options of every file in a shared o
 - A copy that repair has just made has no tag until the next sweeps. The three that were tagged at the commit would have to be lost meanwhile, with every catalogue.
 - Nothing repairs an object that has no name, and a `trash restore` that only a lost history had is undone like any other change of a name, though [the file is kept](bugs/recovery_undoes_trash_restore.md).
 - Parity has no tags, so it can't stand in for a chunk whose holders are all gone.
-- An empty file has no holder. It comes back with a tag of its commit, or a neighbour's, and one tag has up to 10,001.
 - A file that was purged while a holder was off comes back below `/recovered` if the catalogue is lost before that holder returns.
 - Users, policy, jobs and kept state are not in tags.

@@ -11,7 +11,7 @@ The catalogue alone can't tell which objects should have one, since a kept state
 
 **Test.** `TagHandoverTest`.
 
-**Cost.** A drain waits for a sweep: seconds, or some minutes at 60 TB. If other holders' disks can't write tags, it waits until they can.
+**Later.** A trim and `peer revoke` still went by copies alone, and a drain waited for a sweep, or for ever if the other holders couldn't write tags.
+Now all three use `TagRelay`, which copies the sealed tag from whoever has it. A drain or a revocation takes a stand-in where holders can't write, and hands over the tags that have no object on that PC too.
 
-**What remains.** A trim and `peer revoke` go by copies alone. A trim leaves the older holders' tags, and a revocation never promised three copies.
-`TagHandoverTest` has an expected failure for each.
+**Cost.** Each trim asks the object's holders for its tag: about eight more messages.

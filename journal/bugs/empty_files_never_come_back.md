@@ -1,13 +1,15 @@
-# Empty puts and outputs don't come back from tags (open: no time)
+# Empty puts and outputs didn't come back from tags
 
 **Found by** a model, as tester of running an office.
 
-**How it shows.** Every copy of the catalogue is lost. `admin recover` brings back neither a put of only empty files nor an output with no records, and doesn't mention them. Only names are lost, but an output that was empty now looks like one that was never made.
+**How it showed.** Every copy of the catalogue was lost. `admin recover` brought back neither a put of only empty files nor an output with no records, and didn't mention them. An output that was empty looked like one that was never made.
 
-**Cause.** A [tag](../tags.md) is kept beside an object, and an empty file has none. It comes back only with other bytes of its put or output, or of a file in the same folder.
+**Cause.** A [tag](../tags.md) was kept beside an object, and an empty file has none. It came back only with other bytes of its commit, or of a file in the same folder.
 
-**What a fix needs.** A commit with no objects would need holders for a tag alone, and repair and purge would have to look after it. That was not tried.
+**Fix.** Empty files for which their commit's objects have no room get a tag with no object, in the same ring. Five PCs keep it, chosen by consistent hashing (`TagHolders`), so the catalogue lists nothing and the sweep repairs and purges it as any other.
+Files that are already stored get theirs from the first sweep. A recovery knows such a tag for a lost one by its era.
+A real object of no bytes was rejected: every reader would meet a chunk of length 0, nobody would write one for a job with no task, and stored files would get none.
 
-**Test.** `SalvageTest.anEmptyPutAndAnOutputWithNoRecordsOutliveTheCatalogue`, expected to fail.
+**Test.** `SalvageTest.anEmptyPutAndAnOutputWithNoRecordsOutliveTheCatalogue` and the two after it, and `TagsTest.aRingGainsATagIfItsOthersCannotHoldAllItsEmptyFiles`.
 
-**On the way.** The test's empty file first lay beside the input, and came back with it. It now has a folder of its own.
+**What remains.** Empty folders still don't come back.

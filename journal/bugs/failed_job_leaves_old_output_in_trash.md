@@ -1,11 +1,11 @@
-# A job that fails at its commit leaves the old output in the trash (open: no time)
+# A job that failed at its commit left the old output in the trash
 
-**Found by** a model, as the fixer who wrote [the rule for acknowledgements](../confirmations.md).
+**Found by** a model, as the fixer who wrote the rule for acknowledgements.
 
-**How it shows.** Every copy of a part is lost after the commit is logged, and before its tags are written. The job fails, its name holds an output that lacks the part, and the output that it replaced is in the trash. A failed job should leave the name as it was. The failure says where the old output is.
+**How it showed.** Every copy of a part was lost after the commit was logged, and before its tags were written. The job failed, its name held an output that lacked the part, and the output that it replaced was in the trash.
 
-**Cause.** The commit swaps the outputs at once, but the job's end is told only after the tags. Nothing takes the swap back or makes the part again.
+**Cause.** The commit swapped the outputs at once, but the job's end was told only after the tags.
 
-**What a fix needs.** Taking the commit back was rejected, since readers and later jobs may have seen it. The new output would have to stay unseen until it has tags, or the job would have to keep what it needs to run the task again. Neither was tried.
+**Fix.** [The tags come first](../confirmations.md). Until then the job runs, so a lost part is made again.
 
-**Test.** `ConfirmationsTest.aJobThatFailsForALostPartLeavesTheOutputThatItWouldReplace`, expected to fail. It accepts the old output after a failure, or a whole new one after a commit.
+**Test.** `ConfirmationsTest.aPartThatIsLostBeforeItHasTagsIsMadeAgainAndTheOldOutputStaysUntilThen`.

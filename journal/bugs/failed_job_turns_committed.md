@@ -11,3 +11,5 @@
 **Test.** `ConfirmationsTest.aJobWhosePartIsLostBeforeItHasTagsFailsForGood`.
 
 **Cost.** The job stays failed even if a lost PC returns with the part. Its name isn't given back to the old output, since readers may have seen the new one.
+
+**Later.** [The tags now come before the commit](../confirmations.md), so such a part is made again.

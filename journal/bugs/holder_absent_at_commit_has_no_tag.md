@@ -11,3 +11,5 @@
 **Test.** `ConfirmationsTest.aHolderThatLeftBeforeTheCommitIsEnough`, `aPutIsAnsweredOnlyOnceThreeHoldersHaveWrittenItsTag` and `aClientWaitsBeyondItsPatienceWhileTagsAreOnTheirWay`.
 
 **Cost.** The answer is later by those copies. With 15% of PCs gone since they took their chunks, that is 39% of a put, by arithmetic. If no PC can take them, the put exits 3 although its name is there. [A job waits likewise](output_acknowledged_without_tags.md).
+
+**Later.** That cost stalled large jobs, so [other PCs now stand in](../confirmations.md) for absent holders.

@@ -8,4 +8,4 @@
 
 **Fix.** [The log lists the commits that lack tags](../confirmations.md), and their files are found by the commit's number.
 
-**Test.** `ConfirmationsTest.aPutThatIsMovedWhileItWaitsIsNotAnsweredByTheNextLeader`.
+**Test.** `ConfirmationsTest.aPutThatWaitsIsNeitherShownNorAnsweredByTheNextLeader`.

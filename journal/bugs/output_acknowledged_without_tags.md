@@ -8,7 +8,7 @@
 
 **Fix.** [One rule for every answer](../confirmations.md). A job commits only with three working holders of each part, and then shows as running, with a named stall, until they have its tags.
 
-**Test.** In `ConfirmationsTest`: `anOutputIsReportedOnlyOnceItsHoldersHaveTags`, `anOutputThatIsMovedWaitsAllTheSame`, `aJobCommitsOnlyOnceEachPartHasThreePresentHolders` and `aJobWhosePartIsLostBeforeItHasTagsFailsForGood`.
+**Test.** `ConfirmationsTest.anOutputIsReportedOnlyOnceItsHoldersHaveTags`, and those after it.
 
 **Cost.** A job stalls while no third PC can take a copy or a tag.
 

@@ -11,3 +11,5 @@
 **Test.** `AwaitedCopiesTest`.
 
 **Cost.** A put still exits 3 if one of its own chunks is a last copy and waits behind many others, or if it waits that long behind a large commit.
+
+**Later.** [A commit waits for no repair](../confirmations.md) any more, so the rule and its test have gone.

@@ -22,5 +22,7 @@ On eight real peers, a chunk that waited kept three copies while its four holder
 
 **On the way.** At first, while no disk had room, each survey had the sources read their copies again for their sizes. The third case shows that.
 
-**What remains.** A chunk that the catalogue still has in an unfinished put is repaired as such, and its new copies get no tag until it has a name again.
-`UnnamedRepairTest` has an expected failure for it, in which the file is lost.
+**Tags were left out at first,** in two ways that each lost a file. A chunk that the catalogue had in an unfinished put was repaired as such, and its new copies got no tag.
+And a copy counted whether or not it had a tag, so with five copies the last tag could go before anything was repaired. That one was found by reading, while the first was being fixed.
+Now the survey also counts each unnamed tag, from the sweep's lists, and `TagRelay` copies it to every present holder, and to three PCs at least.
+The tests are `newCopiesGetTagsThoughTheCatalogueHasThePutAsUnfinished` and `itsTagOutlivesTheOnlyHoldersThatHadIt`.

@@ -2,11 +2,20 @@ package org.deskfarm.core.jobs.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.Preparation;
+import org.deskfarm.format.wire.StoreFact;
+import org.deskfarm.format.wire.StorePart;
 import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.UntaggedCommit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +40,47 @@ class CommitTest extends OnAJobLog {
 
     assertThat(jobs.history(job).state()).isEqualTo(JobState.COMMITTED);
     assertThat(catalogue.exists("/out/part-00001")).isTrue();
+  }
+
+  @Test
+  void aCommitWhoseTagsAreOfOtherPartsIsNotMade() {
+    put(ANN, "/in", 2);
+    long job = submit(ANN, job("/in", "/out").setReducers(0));
+    long part = writePart(job, 0);
+    var tagged =
+        Preparation.newBuilder().setNumber(1).setObjects(jobs.running(job).digestOfObjects());
+    change(CopiesChanged.newBuilder().setHolder(THIRD).addMissing(part));
+    writePart(job, 1);
+    change(CopiesChanged.newBuilder().setHolder(THIRD).addGained(part));
+
+    jobs.apply(JobRecord.newBuilder().setJob(job).setCommit(tagged).build(), ANN, 1);
+    assertThat(catalogue.exists("/out")).isFalse();
+
+    tagged.setObjects(jobs.running(job).digestOfObjects());
+    jobs.apply(JobRecord.newBuilder().setJob(job).setCommit(tagged).build(), ANN, 1);
+    assertThat(catalogue.exists("/out")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitOfTheLastReleaseThatAwaitedItsTagsStandsUnlessItHadFailed(boolean lost)
+      throws Exception {
+    put(ANN, "/in", 1);
+    long job = submit(ANN, job("/in", "/out").setReducers(0));
+    writePart(job, 0);
+    StorePart.Builder part = StorePart.newBuilder().mergeFrom(catalogue.snapshot().getFirst());
+    int tree = (int) part.getFactsList().stream().takeWhile(fact -> !fact.hasNode()).count();
+    part.addFacts(
+        tree,
+        StoreFact.newBuilder().setUntagged(UntaggedCommit.newBuilder().setJob(job).setLost(lost)));
+    var image = CoordinatorImage.newBuilder();
+    jobs.save(image);
+
+    Catalogue opened = Catalogue.restore(List.of(part.build().toByteString()));
+
+    assertThat(opened.snapshot()).isEqualTo(catalogue.snapshot());
+    assertThat(new JobTable(opened, image.build()).history(job).state())
+        .isEqualTo(lost ? JobState.FAILED : JobState.COMMITTED);
   }
 
   private long writePart(long job, int split) {
