@@ -1,6 +1,6 @@
 # Bash's read joins lines that aren't UTF-8
 
-**Open.** There was no time for a fix.
+**Not deskfarm's.** A plain pipeline [gives the same lines](../one-pc.md), and the manual says so.
 
 **Found by** a model, as tester of the repairs to fixes.
 
@@ -12,4 +12,4 @@ It does the same outside deskfarm, under such a locale, and says nothing.
 **Options, none tried.** The C locale for all scripts would change how R and `awk` count characters. Refusing lines that aren't UTF-8 would end jobs that pass such bytes through rightly.
 Refusing only a line that ends inside a character, and only for a script that names Bash, would still end one that merely wraps `awk`.
 
-**Test.** `ShellsTest.bashReadsEveryLineOfAFileThatIsNotUtf8`, expected to fail.
+**Test.** `ShellsTest.bashReadsAFileThatIsNotUtf8AsItDoesOnOnePc`, which runs both.

@@ -6,8 +6,8 @@
 
 **Cause.** The first fix of [bash_script_run_by_sh](bash_script_run_by_sh.md) chose the shell by a pattern. Its author had seen the risk, and judged it rare. A tester needed ten minutes.
 
-**Fix.** It was undone: such a script gets `sh`.
+**Fix.** It was undone: such a script got `sh`, and is now refused.
 
-**Test.** `ShellsTest.aScriptForDashRunsAsItDoesOutside`.
+**Test.** `ShellsTest.aScriptRunsUnderTheShellThatItNamesAndIsRefusedIfItNamesNone`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 Three ways remain by which a job catches an exception itself, just as with `try`: a handler that it gives a thread, a default one that it sets in the middle of its work, and a scheduled pool, which keeps what `execute` threw in a `Future` that it gives to nobody. Nothing reaches the engine there, and the same code gives the same answer outside deskfarm. The manual names them.
 
-**Test.** `MistakesTest.aDefaultHandlerThatTheJobSetsUpHidesNoException`. `aScheduledPoolHidesNoException` and `aThreadsOwnHandlerHidesNoException` are expected to fail.
+**Test.** `MistakesTest.aDefaultHandlerThatTheJobSetsUpHidesNoException`. `aJobThatCatchesItsThreadsExceptionsGivesAPlainProgramsLines` runs the same code as a `main` in a JVM of its own, and [gets the same lines](../one-pc.md).
 
 **Cost.** None.

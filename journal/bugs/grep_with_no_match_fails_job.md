@@ -10,4 +10,4 @@
 
 **Test.** `ScriptRunTest.aGrepThatFindsNothingHasNotFailed`.
 
-**Cost.** A subshell that writes after its script's end, and whose last test is false, still fails the attempt. It can't be told from one that crashed, and would fail as the mapper too.
+**Cost.** A subshell passes on `grep`'s status, so its 1 is excused too. It can't be told from one whose last command crashed with 1.

@@ -6,8 +6,8 @@
 
 **Cause.** The second fix of [bash_script_run_by_sh](bash_script_run_by_sh.md) took Bash with dash's `echo` for a superset of dash. Under a UTF-8 locale, Bash's `read` takes the newline after a byte such as `é` as part of that character.
 
-**Fix.** It was undone: such a script gets `sh`.
+**Fix.** It was undone: such a script got `sh`, and is now refused.
 
-**Test.** `ShellsTest.aScriptForDashRunsAsItDoesOutside` fails under plain Bash. The tester's script was run again.
+**Test.** `ShellsTest.aScriptRunsUnderTheShellThatItNamesAndIsRefusedIfItNamesNone` fails under plain Bash. The tester's script was run again.
 
 **Cost.** None. A script that asks for Bash has that `read`, as it does outside deskfarm.

@@ -1,4 +1,4 @@
-# A background process that fails can leave a partial output (narrowed, still open)
+# A background process that fails can leave a partial output
 
 **Found by** a model, as tester of the day's fixes.
 
@@ -10,7 +10,9 @@
 
 - Filters are noted at the moment that the script ends.
 - So is whatever feeds one, found by following the pipes back from the output. We had thought that this looks like a helper that talks to its script over two pipes, but no filter reads such a helper's pipe.
-- If output comes after the script's end, and every process that can have written it fails, so does the attempt. The pipe's bytes are counted for this, so that a slow reader can't make the script's own output look late.
+
+A third rule counted the pipe's bytes, and failed the attempt if output came late and all who could have written it failed. It failed a sound `{ ...; grep -c X f; } &`, and [was deleted](../one-pc.md).
+What is left gives the lines of a plain pipeline.
 
 **Why the rest can't be fixed without failing sound jobs.** In each row the two scripts differ only in what their authors meant, so even a tracer would give both one verdict.
 
@@ -22,6 +24,6 @@
 One that wrote before the script's end, or beside others that succeed, is judged like the second row, since a pipe doesn't say whose its bytes are. Failing them all [was tried, and failed sound jobs](heartbeat_fails_whole_output.md).
 A script that waits for each process that it starts, or uses a pipeline with `pipefail`, is safe.
 
-**Test.** `ScriptRunTest.aWriterThatFailsAfterItsScriptHasEndedFailsTheAttempt` and `aHeartbeatIsNotBlamedForWhatOthersWrote`. `everyWriterInTheBackgroundIsJudged` is expected to fail.
+**Test.** `ScriptRunTest.aWriterThatFailsAfterItsScriptHasEndedFailsTheAttempt` and `aHeartbeatIsNotBlamedForWhatOthersWrote`. `ShellsTest.aStatusInTheBackgroundCountsForAsLittleAsOnOnePc` compares the rest with a plain pipeline.
 
-**Cost.** A few more system calls for each read of a script's output. A background process whose error [does no harm](grep_with_no_match_fails_job.md) must be waited for.
+**Cost.** A filter whose error [does no harm](grep_with_no_match_fails_job.md) must be waited for.

@@ -18,6 +18,7 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.jobs.leader.PendingOutputs;
 import org.deskfarm.core.jobs.state.JobStates;
+import org.deskfarm.engine.stream.ShippedScripts;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.AttemptLog;
 import org.deskfarm.format.wire.JobList;
@@ -82,6 +83,7 @@ public final class Jobs {
    * it is refused as CHANGED, the caller may read again what it has {@code read}.
    */
   public JobStatus submit(SubmitJob job) throws IOException, InterruptedException {
+    ShippedScripts.check(job);
     SubmitJob.Builder submit = job.toBuilder().setKey(Secrets.newKey());
     if (MapsByLines.linesPerMap(job.getProgram()) > 0) {
       checkReadAtSubmit(job, job.getInputsList(), "--lines-per-map");

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.job;
 
 import java.lang.ref.WeakReference;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,9 +36,11 @@ final class JobThreads {
   private final List<String> earlierReapers;
 
   private final ClassLoader loader;
+  private final Path scratch;
 
   JobThreads(Workload workload, ClassLoader loader) {
     this.loader = loader;
+    scratch = Path.of(workload.getScratch());
     earlier = PartOutput.mayHaveThreads(workload) ? Thread.getAllStackTraces().keySet() : null;
     earlierReapers =
         earlier == null
@@ -126,10 +129,11 @@ final class JobThreads {
 
   /** False for a thread that only another can wake, and for an idle pool's. */
   private boolean mayRunAgain(Thread thread, StackTraceElement[] frames) {
-    // Virtual threads can't be listed, but this one lives from the start of the first. The reader
-    // of Parquet starts some too.
+    // This one stands for the virtual threads, and lives on from the start of the first.
     if (thread.getName().equals("VirtualThread-unblocker")) {
-      return !(loader instanceof JobLoader own) || own.mayStartVirtualThreads();
+      return (!(loader instanceof JobLoader own) || own.mayStartVirtualThreads())
+          && outputsAreReachable()
+          && VirtualThreads.anyIsAlive(scratch);
     }
     boolean timer = runs(frames, "DelayScheduler") || runs(frames, "DelayedWorkQueue");
     // The JDK's thread that waits for a program, and then calls whatever was to follow.

@@ -72,11 +72,6 @@ public final class ProcessFamily implements Closeable {
     return head;
   }
 
-  /** As {@link OutputPipe#bytesWritten}. */
-  public long outputBytes() throws IOException {
-    return output.bytesWritten();
-  }
-
   /**
    * The members that have outlived their parents, and hold the standard output or feed a filter
    * that is among these.

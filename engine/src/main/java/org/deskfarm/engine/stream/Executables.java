@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.engine.TaskException;
@@ -26,7 +27,10 @@ final class Executables {
 
   /** For scripts that have no "#!" line. */
   private static final Map<String, String> INTERPRETERS =
-      Map.of("py", "python3", "r", "Rscript", "sh", "sh", "pl", "perl", "rb", "ruby");
+      Map.of("py", "python3", "r", "Rscript", "pl", "perl", "rb", "ruby");
+
+  /** Text that Windows runs by itself. */
+  private static final Set<String> BATCH_FILES = Set.of("bat", "cmd");
 
   private final Path workingFolder;
   private final String searchPath;
@@ -74,7 +78,12 @@ final class Executables {
     return !argumentOfEnv.startsWith("-") && !argumentOfEnv.contains("=");
   }
 
-  private static List<String> namedInterpreter(Path script) throws IOException {
+  /**
+   * What a shipped file asks to be run by; empty for a program that needs nothing.
+   *
+   * @throws TaskException for a script that doesn't say
+   */
+  static List<String> namedInterpreter(Path script) throws IOException {
     String start;
     try (InputStream in = Files.newInputStream(script)) {
       start = new String(in.readNBytes(256), UTF_8);
@@ -83,7 +92,22 @@ final class Executables {
       String line = start.substring(2).lines().findFirst().orElse("");
       return SPACES.splitAsStream(line).filter(word -> !word.isEmpty()).toList();
     }
-    return Stream.ofNullable(INTERPRETERS.get(extension(script.toString()))).toList();
+    String name = name(script.toString());
+    String usual = INTERPRETERS.get(extension(name));
+    boolean isText = start.indexOf(0) < 0;
+    // Its author's Bash would run it itself, and the C library would give it to sh.
+    if (usual == null && (isText || isForAShell(name)) && !BATCH_FILES.contains(extension(name))) {
+      throw new TaskException(
+          Blame.INPUT,
+          ("%1$s has no #! line, and sh and Bash give different lines for one script. Begin it"
+                  + " with #!/bin/bash or #!/bin/sh, or name what runs it, as in \"bash %1$s\".")
+              .formatted(name));
+    }
+    return Stream.ofNullable(usual).toList();
+  }
+
+  static boolean isForAShell(String program) {
+    return extension(program).equals("sh");
   }
 
   private Optional<String> installed(String program) {
@@ -110,7 +134,7 @@ final class Executables {
 
   private static TaskException missing(String program) {
     boolean inWorkingFolder = !name(program).equals(program) && !Path.of(program).isAbsolute();
-    if (inWorkingFolder || INTERPRETERS.containsKey(extension(program))) {
+    if (inWorkingFolder || isForAShell(program) || INTERPRETERS.containsKey(extension(program))) {
       return new TaskException(
           Blame.PROGRAM,
           program

@@ -1,16 +1,12 @@
 package org.deskfarm.engine.stream;
 
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.process.OutputPipe;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.engine.process.ProcessTree;
@@ -19,16 +15,15 @@ import org.deskfarm.engine.process.ProcessTree;
  * The processes that a script left with a way to its output. It could not see how they end, so they
  * are judged here.
  *
- * <p>A filter's status counts as the script's own. Any other may be a heartbeat that ends with 1 as
- * its script goes, so only a signal counts, unless output came late and all that can have written
- * it failed.
+ * <p>A filter stands between the script and its output, so its status counts as the script's own.
+ * Of any other only a death by a signal counts, which is the PC's doing and not the program's.
  */
 final class Leftovers {
   private static final long PAUSE_NANOS = 250_000;
 
-  /** These answer "no" with status 1, and have 2 for trouble. */
+  /** These answer "no" with status 1, and a subshell passes on its last command's answer. */
   private static final Set<String> ANSWERING =
-      Set.of("grep", "egrep", "fgrep", "zgrep", "rg", "diff", "cmp");
+      Set.of("grep", "egrep", "fgrep", "zgrep", "rg", "diff", "cmp", "sh", "bash", "dash");
 
   private record Ending(String program, ScriptExit status) {
     boolean isAnswer() {
@@ -50,14 +45,11 @@ final class Leftovers {
   /** Those that outlasted the first look, as one that the script has just killed does not. */
   private final Set<ProcessHandle> lasting = new HashSet<>();
 
-  private final long writtenBefore;
-
   /** Takes the first look, as the script ends. */
-  Leftovers(ProcessFamily family, StreamingSettings settings) throws IOException {
+  Leftovers(ProcessFamily family, StreamingSettings settings) {
     this.family = family;
     this.settings = settings;
     family.orphanedWriters().forEach(this::note);
-    writtenBefore = family.outputBytes();
   }
 
   void lookAgain() {
@@ -80,15 +72,11 @@ final class Leftovers {
    * @param patience for the processes to end after it
    * @param watch throws if the task is no longer wanted
    */
-  void judge(String subject, Duration patience, Runnable watch)
-      throws IOException, InterruptedException {
-    boolean othersWrote =
-        filters.isEmpty() && family.outputBytes() > writtenBefore + OutputPipe.UNCOUNTED_BYTES;
+  void judge(String subject, Duration patience, Runnable watch) throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
-    List<Ending> failures = new ArrayList<>();
     for (ProcessHandle each : all) {
       boolean filter = filters.contains(each);
-      if (!filter && !othersWrote && !lasting.contains(each)) {
+      if (!filter && !lasting.contains(each)) {
         continue;
       }
       Ending ending = await(each, deadline);
@@ -97,15 +85,12 @@ final class Leftovers {
         // So a script stops a server that it started. But so, too, a PC leaves.
         ProcessTree.allowForDeparture(status.value());
         watch.run();
-      } else if (status.isFailure(settings) && !status.isBrokenPipe() && !ending.isAnswer()) {
-        if (filter || (status.isSignal() && lasting.contains(each))) {
-          throw ending.failure(subject);
-        }
-        failures.add(ending);
+      } else if ((filter || status.isSignal())
+          && status.isFailure(settings)
+          && !status.isBrokenPipe()
+          && !ending.isAnswer()) {
+        throw ending.failure(subject);
       }
-    }
-    if (othersWrote && !failures.isEmpty() && failures.size() == all.size()) {
-      throw failures.getFirst().failure(subject);
     }
   }
 

@@ -150,7 +150,7 @@ final class ScriptRun {
    * >(sort)}, or may only be holding the pipe open. It is waited for while it writes or computes.
    * After that, nobody can tell whether the output is whole.
    */
-  private Leftovers awaitEndOfOutput(Thread reader) throws IOException, InterruptedException {
+  private Leftovers awaitEndOfOutput(Thread reader) throws InterruptedException {
     var leftovers = new Leftovers(family, settings);
     Duration computed = Duration.ZERO;
     int idleLooks = 0;

@@ -26,12 +26,6 @@ final class StandardError implements LineSplitter.Receiver {
    */
   private static final byte[] HELD_BACK = ": binary file matches".getBytes(UTF_8);
 
-  private static final byte[] NOT_FOUND = ": not found".getBytes(UTF_8);
-
-  /** What dash says of Bash's own commands, before it carries on. */
-  private static final Pattern BASH_ONLY =
-      Pattern.compile(": \\d+: (?:\\[\\[|let|declare|source|\\w+\\+[+=].*): not found$");
-
   private final TaskContext context;
   private final LogTail log;
 
@@ -57,12 +51,6 @@ final class StandardError implements LineSplitter.Receiver {
           Blame.PROGRAM,
           "grep left out matching lines, because they have a NUL or are not UTF-8. Give the"
               + " input's --encoding, such as windows-1252, or use grep -a.");
-    }
-    if (endsWith(bytes, start, end, NOT_FOUND)
-        && BASH_ONLY.matcher(new String(bytes, start, end - start, UTF_8)).find()) {
-      throw new TaskException(
-          Blame.PROGRAM,
-          "sh passed over a command that only Bash has. Begin the script with #!/bin/bash.");
     }
   }
 

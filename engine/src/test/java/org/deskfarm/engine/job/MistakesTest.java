@@ -1,10 +1,12 @@
 package org.deskfarm.engine.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Counter;
@@ -30,8 +33,7 @@ import org.deskfarm.api.Row;
 import org.deskfarm.api.Text;
 import org.deskfarm.api.TextField;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
+import org.deskfarm.engine.process.ClassPath;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -201,47 +203,44 @@ class MistakesTest {
     }
   }
 
+  /** Prices three claims in threads, and catches what the second throws. */
   public static final class Hiding extends GeneratorJob {
+    public static void main(String[] arguments) throws InterruptedException {
+      price(arguments[0], System.out::println);
+    }
+
     @Override
     public void generate(int task, int tasks, Emitter out) throws InterruptedException {
-      Runnable work =
-          () -> {
-            throw new IllegalStateException("no rate");
-          };
-      if (parameter("how", "").equals("scheduled")) {
-        try (var pool = Executors.newScheduledThreadPool(1)) {
-          pool.execute(work);
+      price(parameter("how"), line -> out.output().append(line).endLine());
+    }
+
+    private static void price(String how, Consumer<String> out) throws InterruptedException {
+      for (String claim : List.of("1", "no rate", "3")) {
+        Runnable work = () -> out.accept("paid " + Long.parseLong(claim));
+        if (how.equals("scheduled")) {
+          try (var pool = Executors.newScheduledThreadPool(1)) {
+            pool.execute(work);
+          }
+        } else {
+          Thread.ofPlatform().uncaughtExceptionHandler((_, _) -> {}).start(work).join();
         }
-      } else {
-        Thread.ofPlatform().uncaughtExceptionHandler((_, _) -> {}).start(work).join();
       }
     }
   }
 
-  @Test
-  @KnownBug(
-      slug = "default_handler_hides_exception",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A Java job commits without a thread's records if a scheduled pool, or a handler that the"
-              + " job gave the thread, takes its exception.",
-      failsWith = "Expecting code to raise a throwable")
-  void aScheduledPoolHidesNoException() {
-    assertThatThrownBy(LocalJob.of(Hiding.class).parameter("how", "scheduled").reducers(0)::run)
-        .hasMessageContaining("no rate");
-  }
+  @ParameterizedTest
+  @ValueSource(strings = {"scheduled", "handler"})
+  void aJobThatCatchesItsThreadsExceptionsGivesAPlainProgramsLines(String how) throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process plain =
+        new ProcessBuilder(java, "-cp", ClassPath.absolute(), Hiding.class.getName(), how).start();
+    List<String> lines = plain.inputReader(UTF_8).readAllLines();
+    assertThat(plain.errorReader(UTF_8).readAllAsString()).doesNotContain("no rate");
+    assertThat(plain.waitFor()).isZero();
 
-  @Test
-  @KnownBug(
-      slug = "default_handler_hides_exception",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A Java job commits without a thread's records if a scheduled pool, or a handler that the"
-              + " job gave the thread, takes its exception.",
-      failsWith = "Expecting code to raise a throwable")
-  void aThreadsOwnHandlerHidesNoException() {
-    assertThatThrownBy(LocalJob.of(Hiding.class).parameter("how", "handler").reducers(0)::run)
-        .hasMessageContaining("no rate");
+    assertThat(LocalJob.of(Hiding.class).parameter("how", how).reducers(0).run().lines())
+        .hasSize(2)
+        .isEqualTo(lines);
   }
 
   public static final class Late extends GeneratorJob {

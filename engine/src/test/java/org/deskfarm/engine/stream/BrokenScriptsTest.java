@@ -139,7 +139,9 @@ class BrokenScriptsTest {
 
   @Test
   void aMissingInterpreterIsThePcsFaultAndAMissingScriptTheJobs() throws IOException {
-    job.input("x\n").ship("map", "#!/usr/bin/env python9\n").ship("wrap.sh", "python9 x\n");
+    job.input("x\n")
+        .ship("map", "#!/usr/bin/env python9\n")
+        .ship("wrap.sh", "#!/bin/sh\npython9 x\n");
     job.mapper("python9 map");
     assertFails(0, Blame.HOST, "python9 is not installed");
     job.mapper("map");

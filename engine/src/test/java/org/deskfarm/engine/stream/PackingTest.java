@@ -48,7 +48,7 @@ class PackingTest {
         new ScriptJob(folder)
             .ship("rates", "4%\n")
             .ship("notes", "none\n")
-            .ship("map.sh", "cat >rows\n" + String.join("\n", habits) + "\n")
+            .ship("map.sh", "#!/bin/sh\ncat >rows\n" + String.join("\n", habits) + "\n")
             .mapper("map.sh");
     job.program.setRecords(seed % 3 == 0 ? RecordKind.CSV_ROWS : RecordKind.LINES);
     for (int file = 0; file < 5; file++) {

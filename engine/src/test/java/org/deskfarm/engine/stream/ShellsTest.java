@@ -1,15 +1,18 @@
 package org.deskfarm.engine.stream;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.SubmitJob;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -18,16 +21,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A script that names no shell gets {@code sh}, which on Debian is not its author's Bash. */
+/** A shell script gives the lines that it gives in a plain pipeline, which each test runs too. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
 class ShellsTest {
   @TempDir Path folder;
-
-  @BeforeEach
-  void shIsDash() throws IOException {
-    assumeTrue(Path.of("/bin/sh").toRealPath().endsWith("dash"));
-  }
 
   @ParameterizedTest
   @ValueSource(
@@ -37,52 +35,84 @@ class ShellsTest {
         "n=0; ((n++)); echo $n",
         "declare -i n=1; echo $n",
         "all+=$line; echo $all",
-        "echo 'rate=2' >settings; source ./settings; echo $rate"
+        "echo 'rate=2' >settings; source ./settings; echo $rate",
+        "echo -e \"$line\\t1\"",
+        "optional-tool || true # [[ x ]]; source is the input\necho \"$line\\t1\""
       })
-  void whatDashPassesOverFailsTheTask(String body) throws IOException {
-    ScriptJob job = job(body);
-    assertThatThrownBy(() -> job.run(0)).hasMessageContaining("#!/bin/bash");
+  void aScriptRunsUnderTheShellThatItNamesAndIsRefusedIfItNamesNone(String body) throws Exception {
+    String script = "read line\n" + body + "\necho end\n";
+    assertAsOnOnePc("/bin/sh", script, "x\n");
+    assertAsOnOnePc("/bin/bash", script, "x\n");
+    for (String name : new String[] {"map.sh", "map"}) {
+      ScriptJob job = new ScriptJob(folder).input("x\n").ship(name, script).mapper(name);
+      assertThatThrownBy(() -> job.run(0)).hasMessageContainingAll("#!/bin/bash", "bash " + name);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sum.sh", "./sum.sh", "lib/deep/sum.sh"})
+  void thatRefusalComesAtSubmit(String reducer) throws IOException {
+    ShippedScripts.check(submit(reducer, "\uFEFF#!/bin/sh\r\ncat\r\n"));
+    ShippedScripts.check(submit("sh " + reducer, "cat\n"));
+    SubmitJob job = submit(reducer, "cat\n");
+
+    assertThatThrownBy(() -> ShippedScripts.check(job)).hasMessageContaining("sum.sh has no #!");
   }
 
   @Test
-  void aScriptForDashRunsAsItDoesOutside() throws IOException {
-    ScriptJob job = job("optional-tool || true # [[ x ]]; source is the input\necho \"$line\\t1\"");
-    assertThat(job.run(0)).containsExactly("x\t1\n");
+  void bashReadsAFileThatIsNotUtf8AsItDoesOnOnePc() throws Exception {
+    String count = "while read -r _; do n=$((n + 1)); done\necho \"$n\t1\"\n";
+    assertAsOnOnePc("/bin/bash", count, "café\nthe\n");
+    assertThat(assertAsOnOnePc("/bin/bash", "LC_ALL=C\n" + count, "café\nthe\n"))
+        .isEqualTo("2\t1\n");
   }
 
-  @Test
-  @KnownBug(
-      slug = "bash_script_run_by_sh",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A `.sh` with no `#!` line runs under `sh`. Where that is dash, Bash's `==`, `echo -e`"
-              + " and the like give other lines, and the job commits them.",
-      failsWith = "-e x")
-  void aScriptForBashGivesWhatBashGives() throws IOException {
-    assertThat(job("echo -e \"$line\\t1\"").run(0)).containsExactly("x\t1\n");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(echo half; exit 1) & sleep 1",
+        "(sleep 1; echo half; exit 3) &",
+        "cat >rows; { sleep 1; echo errors; grep -c ERROR rows; } &",
+        "cat | { sleep 1; echo errors; grep -c ERROR; } &"
+      })
+  void aStatusInTheBackgroundCountsForAsLittleAsOnOnePc(String script) throws Exception {
+    assertAsOnOnePc("/bin/sh", script, "x\n");
+    assertAsOnOnePc("/bin/bash", script, "x\n");
   }
 
-  @Test
-  @KnownBug(
-      slug = "bash_read_joins_lines",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "Bash's `read` joins two lines if the first ends with an accented letter that isn't"
-              + " UTF-8. It takes a file in windows-1252 that is read without `--encoding`.",
-      failsWith = "\"1\t1")
-  void bashReadsEveryLineOfAFileThatIsNotUtf8() throws IOException {
-    ScriptJob job =
-        new ScriptJob(folder)
-            .input("/in/data", "café\nthe\n".getBytes(ISO_8859_1), 1 << 24)
-            .ship("map.sh", "#!/bin/bash\nwhile read -r _; do n=$((n + 1)); done\necho \"$n\t1\"\n")
-            .mapper("map.sh");
-    assertThat(job.run(0)).containsExactly("2\t1\n");
+  private SubmitJob submit(String reducer, String script) throws IOException {
+    Path file = Files.writeString(folder.resolve("sum.sh"), script);
+    Path zip = folder.resolve("lib.zip");
+    try (var out = new ZipOutputStream(Files.newOutputStream(zip))) {
+      out.putNextEntry(new ZipEntry("deep/sum.sh"));
+      Files.copy(file, out);
+    }
+    return SubmitJob.newBuilder()
+        .setProgram(new ScriptJob(folder).mapper("cat").reducer(reducer).program)
+        .addShipped(ShippedFile.newBuilder().setName("sum.sh").setPath(file.toString()))
+        .addShipped(
+            ShippedFile.newBuilder().setName("lib").setPath(zip.toString()).setArchive(true))
+        .build();
   }
 
-  private ScriptJob job(String body) throws IOException {
-    return new ScriptJob(folder)
-        .input("x\n")
-        .ship("map.sh", "read line\n" + body + "\n")
-        .mapper("map.sh");
+  /** Returns the lines. The input is saved in Latin-1, and the locale is the manual's. */
+  private String assertAsOnOnePc(String shell, String body, String input) throws Exception {
+    String script = "#!" + shell + "\n" + body;
+    byte[] records = input.getBytes(ISO_8859_1);
+    Path desk = Files.createTempDirectory(folder, "desk");
+    Files.write(desk.resolve("data"), records);
+    Files.writeString(desk.resolve("map.sh"), script);
+    var pipeline =
+        new ProcessBuilder("bash", "-o", "pipefail", "-c", "<data " + shell + " map.sh | cat");
+    pipeline.environment().put("LC_ALL", "C.UTF-8");
+    Process plain = pipeline.directory(desk.toFile()).redirectError(Redirect.DISCARD).start();
+    String lines = new String(plain.getInputStream().readAllBytes(), UTF_8);
+    assertThat(plain.waitFor()).isZero();
+    assertThat(lines).isNotEmpty();
+
+    ScriptJob job = new ScriptJob(folder).input("/in/data", records, 1 << 24);
+    job.ship("map.sh", script).mapper("map.sh").set(StreamingSettings.PLAIN_OUTPUT, "true");
+    assertThat(job.run(0)).containsExactly(lines);
+    return lines;
   }
 }

@@ -206,8 +206,7 @@ class StreamingContractTest {
         "#!/bin/sh\ncat table\n",
         "#!/usr/bin/env sh\r\ncat table\r\n",
         "\uFEFF#!/bin/sh\r\ncat table\r\n",
-        "#!/opt/elsewhere/sh -e\ncat table\n",
-        "cat table\n"
+        "#!/opt/elsewhere/sh -e\ncat table\n"
       })
   void aShippedScriptRunsHoweverItWasSaved(String script) throws IOException {
     job.input("x\n").ship("map.sh", script).ship("table", "found\t1\n");
@@ -255,7 +254,7 @@ class StreamingContractTest {
 
   @Test
   void aLocalRunTakesASampleFromEveryFile() throws Exception {
-    Path script = Files.writeString(folder.resolve("local.sh"), "sed 's/$/\t1/'\n");
+    Path script = Files.writeString(folder.resolve("local.sh"), "#!/bin/sh\nsed 's/$/\t1/'\n");
     List<Path> inputs =
         List.of(
             Files.writeString(folder.resolve("a"), "b\na\nunread\n"),

@@ -24,8 +24,6 @@ import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -281,13 +279,6 @@ class IsolationTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "threadless_job_blamed_for_engines_threads",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "Over Parquet, a Java job with no threads fails if it calls methods by reflection and"
-              + " keeps its `Emitter` in a static field.",
-      failsWith = "VirtualThread-unblocker")
   void norIsOneThatUsesReflection() throws Exception {
     assertThat(output(map("ReflectiveKeeping", true))).isEqualTo("4");
   }
