@@ -27,6 +27,8 @@ final class CLibrary {
   static final MethodHandle SETPGID = function("setpgid", 5);
   static final MethodHandle MOUNT = function("mount", 5);
   static final MethodHandle CAPSET = function("capset", 5);
+  static final MethodHandle STATX = function("statx", 5);
+  static final MethodHandle SHMCTL = function("shmctl", 5);
   static final MethodHandle WAITPID = function("waitpid", 5);
 
   private static final long O_PATH_CLOEXEC = 0x200000 | 0x80000;

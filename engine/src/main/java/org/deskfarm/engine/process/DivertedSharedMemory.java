@@ -6,65 +6,91 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.Arena;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.deskfarm.engine.process.Seccomp.Call;
 import org.deskfarm.engine.process.Seccomp.Match;
 
 /**
  * Stands in for {@link OwnSharedMemory} where there are no namespaces. /dev/shm stays closed, and
- * the calls by which the C library keeps semaphores and shared memory there are carried out in a
- * folder of the worker's own. See journal/bugs/multiprocessing_fails_without_namespaces.md.
+ * the calls by which the C library keeps semaphores and shared memory there are sent to a folder of
+ * the worker's own. The process that does so is confined as the worker is, so it is no part of the
+ * confinement. See journal/diverting-shared-memory.md.
  */
-final class DivertedSharedMemory {
-  private static final Pattern ENTRY =
-      Pattern.compile(OwnSharedMemory.FOLDER + "(/(?!\\.\\.?$)[^/]+)");
-  private static final int LONGEST_PATH = "/dev/shm/".length() + 255;
-  private static final int O_RDWR = 2;
-  private static final int O_CLOEXEC = 0x80000;
+public final class DivertedSharedMemory {
+  private static final String PREFIX = "/dev/shm/";
+  private static final Pattern ENTRY = Pattern.compile(PREFIX + "((?!\\.\\.?$)[^/]+)");
+  private static final int LONGEST_PATH = PREFIX.length() + 255;
 
-  private final SystemCalls table;
+  private static final int OPEN = 2;
+  private static final int LINK = 86;
+  private static final int UNLINK = 87;
+  private static final int OPEN_AT = 257;
+  private static final int UNLINK_AT = 263;
+  private static final int LINK_AT = 265;
+  private static final int O_RDWR_OR_NOFOLLOW = 2 | 0x20000;
 
-  /** A character for each byte, as in the paths of calls. */
-  private final String folder;
+  /** A filter can't read paths. By their flags it at least lets most opens pass at full speed. */
+  private static final List<Match> CALLS =
+      List.of(
+          new Match(OPEN, 1, O_RDWR_OR_NOFOLLOW),
+          new Match(OPEN_AT, 2, O_RDWR_OR_NOFOLLOW),
+          new Match(LINK, 0, 0),
+          new Match(LINK_AT, 0, 0),
+          new Match(UNLINK, 0, 0),
+          new Match(UNLINK_AT, 0, 0));
 
-  private DivertedSharedMemory(SystemCalls table, Path folder) {
-    this.table = table;
-    this.folder = new String(folder.toString().getBytes(UTF_8), ISO_8859_1);
-  }
+  /** So much below its stack pointer is still a function's own. */
+  private static final int RED_ZONE = 128;
 
-  /** For this thread and all that it starts from now on. Does nothing if /dev/shm is open. */
-  static void divertIfClosed(Path folder) throws IOException {
-    SystemCalls table = SystemCalls.ofThisProcessor().orElse(null);
-    if (table != null && isClosed()) {
-      var diverted = new DivertedSharedMemory(table, Files.createDirectories(folder));
-      Seccomp.intercept(table, diverted.matches(), diverted::carryOut);
-    }
-  }
+  private static final long PR_SET_PTRACER = 0x59616d61;
+  private static final long ANY_PROCESS = -1;
+
+  private DivertedSharedMemory() {}
 
   /**
-   * Only tells of an open in a closed /dev/shm. A signal can fail a call that waits for an answer,
-   * and while interpreters repeat an open, they don't repeat an unlink.
+   * For this thread and all that it starts from now on, before this process adopts any orphans.
+   *
+   * @return false if /dev/shm is open, or this is not x86-64
    */
-  static void watchIfClosed(Runnable wanted) throws IOException {
-    SystemCalls table = SystemCalls.ofThisProcessor().orElse(null);
-    if (table != null && isClosed()) {
-      Seccomp.intercept(
-          table,
-          opens(table),
-          call -> {
-            if (entry(call, call.number() == table.openAt() ? 1 : 0).matches()) {
-              wanted.run();
-            }
-          });
+  static boolean divertIfClosed(Path folder) throws IOException {
+    if (!System.getProperty("os.arch").equals("amd64") || !isClosed()) {
+      return false;
+    }
+    // As an orphan it is spared when the worker kills its descendants.
+    List<String> command = new ArrayList<>(List.of("setsid", "--fork"));
+    command.addAll(HelperJvm.command(DivertedSharedMemory.class));
+    command.addAll(List.of(LinuxPlatform.thisThread(), Files.createDirectories(folder).toString()));
+    var tracer =
+        new ProcessBuilder(command).directory(new File("/")).redirectError(Redirect.DISCARD);
+    // Yama would otherwise let only an ancestor attach.
+    CLibrary.call(CLibrary.PRCTL, PR_SET_PTRACER, ANY_PROCESS);
+    try (var ready = new LinuxOutputPipe(tracer::redirectOutput)) {
+      if (ready.readingEnd(tracer.start().onExit().join().getInputStream()).read() < 0) {
+        throw new IOException("the system doesn't let a worker be traced");
+      }
+    } finally {
+      CLibrary.call(CLibrary.PRCTL, PR_SET_PTRACER, 0);
+    }
+    Seccomp.stopAt(CALLS);
+    return true;
+  }
+
+  /** The tracing process. Takes the thread's id, and the folder. */
+  public static void main(String[] arguments) {
+    // A character for each byte, as in the paths of calls.
+    String folder = new String(arguments[1].getBytes(UTF_8), ISO_8859_1);
+    if (new Tracee(Integer.parseInt(arguments[0])).seize()) {
+      System.out.println();
+      new Tracer((tracee, registers) -> divert(tracee, registers, folder)).serve();
     }
   }
 
@@ -78,57 +104,25 @@ final class DivertedSharedMemory {
     }
   }
 
-  /** A filter can't read paths. By their flags it at least lets most opens pass at full speed. */
-  private static List<Match> opens(SystemCalls table) {
-    int flags = O_RDWR | table.noFollowFlag();
-    return List.of(new Match(table.open(), 1, flags), new Match(table.openAt(), 2, flags));
-  }
-
-  private List<Match> matches() {
-    Stream<Match> others =
-        Stream.of(table.link(), table.linkAt(), table.unlink(), table.unlinkAt())
-            .map(number -> new Match(number, 0, 0));
-    return Stream.concat(opens(table).stream(), others).toList();
-  }
-
-  private static Matcher entry(Call call, int argument) {
-    return ENTRY.matcher(call.text(argument, LONGEST_PATH));
-  }
-
-  private void carryOut(Call call) {
-    int number = call.number();
+  private static void divert(Tracee tracee, long[] registers, String folder) {
     // In the newer calls a folder's descriptor comes before each path. A full path ignores it.
-    int first = List.of(table.openAt(), table.linkAt(), table.unlinkAt()).contains(number) ? 1 : 0;
-    try (Arena arena = Arena.ofConfined()) {
-      long path = diverted(call, first, arena);
-      if (path == 0) {
-        return;
-      }
-      if (number == table.open() || number == table.openAt()) {
-        open(call, path, (int) call.argument(first + 1), call.argument(first + 2));
-      } else if (number == table.link() || number == table.linkAt()) {
-        long newPath = diverted(call, 2 * first + 1, arena);
-        if (newPath != 0) {
-          call.answer(CheckedCall.LINK.call(path, newPath, 0));
+    List<Integer> paths =
+        switch ((int) registers[Tracee.NUMBER]) {
+          case OPEN, UNLINK -> List.of(0);
+          case LINK -> List.of(0, 1);
+          case LINK_AT -> List.of(1, 3);
+          default -> List.of(1);
+        };
+    long free = registers[Tracee.STACK] - RED_ZONE;
+    for (int argument : paths) {
+      int register = Tracee.ARGUMENTS.get(argument);
+      if (tracee.text(registers[register], PREFIX.length()).equals(PREFIX)) {
+        Matcher entry = ENTRY.matcher(tracee.text(registers[register], LONGEST_PATH + 1));
+        if (entry.matches()) {
+          free = tracee.writeBelow(free, folder + "/" + entry.group(1));
+          registers[register] = free;
         }
-      } else {
-        call.answer(CheckedCall.UNLINK.call(path, 0, 0));
       }
     }
-  }
-
-  private static void open(Call call, long path, int flags, long mode) {
-    int file = CheckedCall.OPEN.call(path, flags | O_CLOEXEC, mode);
-    if (file < 0) {
-      call.answer(file);
-    } else {
-      call.answerWithFile(file, flags & O_CLOEXEC);
-    }
-  }
-
-  /** The address of the path that takes an argument's place; 0 unless that lies in /dev/shm. */
-  private long diverted(Call call, int argument, Arena arena) {
-    Matcher entry = entry(call, argument);
-    return entry.matches() ? arena.allocateFrom(folder + entry.group(1), ISO_8859_1).address() : 0;
   }
 }

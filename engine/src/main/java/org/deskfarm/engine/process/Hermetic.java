@@ -39,12 +39,12 @@ public final class Hermetic implements ScriptStarter {
   }
 
   @Override
-  public ProcessFamily start(ProcessBuilder script) throws IOException {
+  public ProcessFamily start(ProcessBuilder script, Path folder) throws IOException {
     return call(
         () -> {
           try {
             enter(own, script.environment(), script.command().getFirst());
-            return new ProcessFamily(script);
+            return new ProcessFamily(script, folder);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

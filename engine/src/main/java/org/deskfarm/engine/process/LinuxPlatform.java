@@ -1,8 +1,8 @@
 package org.deskfarm.engine.process;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.deskfarm.engine.process.KernelFiles.read;
 
 import java.io.File;
 import java.io.IOException;
@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.StringTokenizer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reads /proc, and calls the C library. */
@@ -32,6 +33,10 @@ final class LinuxPlatform implements Platform {
 
   private final OtherPlatform portable = new OtherPlatform();
   private final OrphanReaper undertaker = new OrphanReaper();
+  private final LastingMemory lasting = new LastingMemory();
+
+  /** The folder that stands in for /dev/shm, if one does. */
+  private volatile List<Path> divertedTo = List.of();
 
   @Override
   public Optional<Launcher> confining(Enclosure enclosure) {
@@ -48,18 +53,26 @@ final class LinuxPlatform implements Platform {
   @Override
   public void makeThreadHermetic(List<Path> readable) throws IOException {
     if (canBeHermetic()) {
-      Landlock.readOnlyFrom(readable);
+      Landlock.readOnlyFrom(Stream.concat(readable.stream(), divertedTo.stream()).toList());
     }
   }
 
   @Override
   public void provideSharedMemory(Path folder) throws IOException {
-    DivertedSharedMemory.divertIfClosed(folder);
+    if (DivertedSharedMemory.divertIfClosed(folder)) {
+      divertedTo = List.of(folder);
+    }
   }
 
   @Override
-  public void whenSharedMemoryIsWanted(Runnable action) throws IOException {
-    DivertedSharedMemory.watchIfClosed(action);
+  public void freeSharedMemory() {
+    lasting.free();
+    divertedTo.forEach(folder -> KernelFiles.list(folder).forEach(Folders::delete));
+  }
+
+  @Override
+  public List<ProcessHandle> taskProcesses() {
+    return undertaker.without(ProcessTree.descendants(ProcessHandle.current()));
   }
 
   @Override
@@ -194,7 +207,7 @@ final class LinuxPlatform implements Platform {
 
   @Override
   public long outOfMemoryKills() {
-    return figure(Path.of("/proc/vmstat"), "oom_kill");
+    return OutOfMemoryKills.NEAR_THIS_PROCESS.count();
   }
 
   /** The JDK reads every process on the machine to answer this, which takes milliseconds. */
@@ -222,44 +235,22 @@ final class LinuxPlatform implements Platform {
     return read(proc(descendant, "environ")).contains(assignment + "\0");
   }
 
-  /**
-   * Anonymous memory only: mapped files can be dropped, and untouched reservations cost nothing.
-   * The first figure is cheap, but counts pages shared after a fork once for each sharer.
-   */
   @Override
-  public boolean holdMoreThan(List<ProcessHandle> processes, long bytes) {
-    return total(processes, "status", "RssAnon:") > bytes
-        && total(processes, "smaps_rollup", "Pss_Anon:") > bytes;
+  public MemoryMeter meter(
+      Supplier<List<ProcessHandle>> processes, List<Path> folders, boolean withAllShared) {
+    return new LinuxMemoryMeter(processes, folders, lasting, withAllShared);
   }
 
-  private static long total(List<ProcessHandle> processes, String entry, String label) {
-    return 1024 * processes.stream().mapToLong(each -> figure(proc(each, entry), label)).sum();
-  }
-
-  private static long figure(Path entry, String label) {
-    StringTokenizer words = new StringTokenizer(read(entry));
-    while (words.hasMoreTokens()) {
-      if (words.nextToken().equals(label)) {
-        return Long.parseLong(words.nextToken());
-      }
-    }
-    return 0;
+  static String thisThread() {
+    return read(Path.of("/proc/thread-self/stat")).split(" ", 2)[0];
   }
 
   private static Path ofThisThread(String entry) {
-    String id = read(Path.of("/proc/thread-self/stat")).split(" ", 2)[0];
+    String id = thisThread();
     return id.isEmpty() ? proc(ProcessHandle.current(), entry) : Path.of("/proc", id, entry);
   }
 
   static Path proc(ProcessHandle process, String entry) {
     return Path.of("/proc", Long.toString(process.pid()), entry);
-  }
-
-  private static String read(Path entry) {
-    try {
-      return Files.readString(entry, ISO_8859_1);
-    } catch (IOException processHasEnded) {
-      return "";
-    }
   }
 }

@@ -13,10 +13,15 @@ import java.util.regex.Pattern;
 
 /** Linux's table of mounts, by which one file can have several paths with no link in them. */
 final class Mounts {
+  private static final Path TABLE = Path.of("/proc/self/mountinfo");
   private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
   /** The folder {@code root} of a device, as seen at {@code point}. */
-  private record Mount(String device, Path root, Path point) {}
+  private record Mount(String device, Path root, Path point, String rest) {}
+
+  private static final class AtStart {
+    static final Mounts MOUNTS = new Mounts(KernelFiles.read(TABLE));
+  }
 
   private final List<Mount> mounts;
 
@@ -26,12 +31,27 @@ final class Mounts {
         table
             .lines()
             .map(line -> line.split(" ", 6))
-            .map(fields -> new Mount(fields[2], path(fields[3]), path(fields[4])))
+            .map(fields -> new Mount(fields[2], path(fields[3]), path(fields[4]), fields[5]))
             .toList();
   }
 
   static Mounts ofThisProcess() throws IOException {
-    return new Mounts(new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), UTF_8));
+    return new Mounts(new String(Files.readAllBytes(TABLE), UTF_8));
+  }
+
+  /** This process's, as they were when it first asked. */
+  static Mounts atStart() {
+    return AtStart.MOUNTS;
+  }
+
+  /** Takes "major:minor". */
+  boolean isInMemory(String device) {
+    return mounts.stream()
+        .anyMatch(any -> any.device.equals(device) && any.rest.contains(" - tmpfs "));
+  }
+
+  boolean hasTmpfsCalled(String source) {
+    return mounts.stream().anyMatch(any -> any.rest.contains(" - tmpfs " + source + " "));
   }
 
   /** A real path, and every other place that shows it or anything under it. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -30,6 +31,11 @@ final class OrphanReaper {
 
   private final Set<Long> leaders = new TreeSet<>();
   private @Nullable Process shell;
+
+  synchronized List<ProcessHandle> without(List<ProcessHandle> processes) {
+    long own = shell == null ? 0 : shell.pid();
+    return processes.stream().filter(process -> process.pid() != own).toList();
+  }
 
   synchronized void watch(long leader, boolean wanted) throws IOException {
     if (wanted ? !leaders.add(leader) : !leaders.remove(leader)) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Little but what the JDK can do: orphans aren't found, and only Windows measures memory. */
@@ -33,7 +34,13 @@ final class OtherPlatform implements Platform {
   public void provideSharedMemory(Path folder) {}
 
   @Override
-  public void whenSharedMemoryIsWanted(Runnable action) {}
+  public void freeSharedMemory() {}
+
+  /** None is found once its task has ended, and on Windows a console's host would be. */
+  @Override
+  public List<ProcessHandle> taskProcesses() {
+    return List.of();
+  }
 
   @Override
   public void hideMemory() {}
@@ -143,7 +150,9 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
-  public boolean holdMoreThan(List<ProcessHandle> processes, long bytes) {
-    return WINDOWS && processes.stream().mapToLong(WindowsMemory::residentBytes).sum() > bytes;
+  public MemoryMeter meter(
+      Supplier<List<ProcessHandle>> processes, List<Path> folders, boolean withAllShared) {
+    return bytes ->
+        WINDOWS && processes.get().stream().mapToLong(WindowsMemory::residentBytes).sum() > bytes;
   }
 }

@@ -89,12 +89,21 @@ public final class OwnSharedMemory {
         kept.put(folder.toRealPath(), CLibrary.openPath(folder));
       }
     }
-    mount(arena, "none", FOLDER, NO_SETUID_NOR_DEVICES);
+    mount(arena, source(), FOLDER, NO_SETUID_NOR_DEVICES);
     for (Map.Entry<Path, Integer> folder : kept.entrySet()) {
       Path place = Files.createDirectories(folder.getKey());
       mount(arena, "/proc/self/fd/" + folder.getValue(), place, BIND);
       mount(arena, "none", place, REMOUNT | BIND | READ_ONLY | NO_SETUID_NOR_DEVICES | NO_PROGRAMS);
     }
+  }
+
+  /** Whether /dev/shm, and with it the System V segments, are this very process's own. */
+  static boolean isMounted() {
+    return Mounts.atStart().hasTmpfsCalled(source());
+  }
+
+  private static String source() {
+    return "deskfarm-" + ProcessHandle.current().pid();
   }
 
   static boolean isInside(Path path) throws IOException {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What running other people's programs needs from the operating system. */
 public interface Platform {
@@ -47,8 +48,11 @@ public interface Platform {
    */
   void provideSharedMemory(Path folder) throws IOException;
 
-  /** In place of that, which disturbs other calls: runs the action if one of them wants it. */
-  void whenSharedMemoryIsWanted(Runnable action) throws IOException;
+  /** Frees the shared memory that tasks have left. None may be running. */
+  void freeSharedMemory();
+
+  /** All that tasks have started, abandoned or not; empty if that can't be told. */
+  List<ProcessHandle> taskProcesses();
 
   /** Closes the memory of this process to others of its account, and keeps it out of core dumps. */
   void hideMemory();
@@ -120,7 +124,7 @@ public interface Platform {
   /** The name of the program that a process runs, until it is cleared away; empty if not known. */
   String programName(ProcessHandle process);
 
-  /** How many processes the system has killed for lack of memory; 0 if it doesn't say. */
+  /** Rises when the system kills a process that may be a task's, for lack of memory. */
   long outOfMemoryKills();
 
   List<ProcessHandle> children(ProcessHandle parent);
@@ -128,6 +132,12 @@ public interface Platform {
   /** Whether a descendant was started with this NAME=value; false if that can't be told. */
   boolean hasVariable(ProcessHandle descendant, String assignment);
 
-  /** Whether the processes together hold more memory than this; false if that can't be told. */
-  boolean holdMoreThan(List<ProcessHandle> processes, long bytes);
+  /**
+   * For processes that have yet to start.
+   *
+   * @param folders theirs, which count if they are in memory
+   * @param withAllShared also counts all that {@link #freeSharedMemory} would free
+   */
+  MemoryMeter meter(
+      Supplier<List<ProcessHandle>> processes, List<Path> folders, boolean withAllShared);
 }

@@ -3,16 +3,18 @@ package org.deskfarm.engine.process;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * A script and all that it starts, even what it puts in the background and abandons. It has a
  * session of its own. A process may leave that, drop a variable or close a pipe, so a member is
- * known by any one of the three.
+ * known by any one of the three, or by having been one.
  */
 public final class ProcessFamily implements Closeable {
   private static final String VARIABLE = "DESKFARM_SCRIPT";
@@ -29,11 +31,15 @@ public final class ProcessFamily implements Closeable {
   private final Optional<String> input;
   private final OutputPipe output;
   private final OutputPipe errors;
+  private final MemoryMeter memory;
+  private List<ProcessHandle> lastMembers = List.of();
 
-  public ProcessFamily(ProcessBuilder builder) throws IOException {
+  /** The folders are the script's own, and count as its memory if they lie in memory. */
+  public ProcessFamily(ProcessBuilder builder, Path... folders) throws IOException {
     String number = Long.toString(STARTED.incrementAndGet());
     builder.environment().put(VARIABLE, number);
     mark = VARIABLE + "=" + number;
+    memory = Platform.CURRENT.meter(this::headAndMembers, List.of(folders), false);
     output = Platform.CURRENT.pipeFrom(builder::redirectOutput);
     errors = Platform.CURRENT.pipeFrom(builder::redirectError);
     try {
@@ -105,7 +111,12 @@ public final class ProcessFamily implements Closeable {
   }
 
   public boolean holdsMoreThan(long bytes) {
-    return Platform.CURRENT.holdMoreThan(members(), bytes);
+    return memory.exceeds(bytes);
+  }
+
+  /** Even a head that has ended, since what it made may last. */
+  private List<ProcessHandle> headAndMembers() {
+    return Stream.concat(Stream.of(head.toHandle()), members().stream()).distinct().toList();
   }
 
   /** Of the members that are alive. */
@@ -136,11 +147,13 @@ public final class ProcessFamily implements Closeable {
         members.addAll(ProcessTree.descendants(child));
       }
     }
+    lastMembers = members;
     return members;
   }
 
   private boolean isMember(ProcessHandle child) {
     return child.pid() == head.pid()
+        || lastMembers.contains(child)
         || Platform.CURRENT.isInSession(child, head.pid())
         || Platform.CURRENT.hasVariable(child, mark)
         || output.isHeldBy(child)

@@ -36,6 +36,16 @@ public final class ProcessTree {
     }
   }
 
+  /** The same for {@link Platform#taskProcesses}, in a process that lives on. */
+  public static void killTaskProcesses() {
+    List<ProcessHandle> killed;
+    do {
+      killed =
+          Platform.CURRENT.taskProcesses().stream().filter(ProcessHandle::destroyForcibly).toList();
+      killed.forEach(Platform.CURRENT::reap);
+    } while (!killed.isEmpty());
+  }
+
   /** Whether a process that ended so was told to by the system. */
   public static boolean wasTerminated(int exitStatus) {
     return TERMINATED.contains(exitStatus);

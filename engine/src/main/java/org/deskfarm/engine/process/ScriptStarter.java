@@ -12,8 +12,8 @@ public interface ScriptStarter extends AutoCloseable {
     return Platform.CURRENT.shortName(folder);
   }
 
-  default ProcessFamily start(ProcessBuilder script) throws IOException {
-    return new ProcessFamily(script);
+  default ProcessFamily start(ProcessBuilder script, Path folder) throws IOException {
+    return new ProcessFamily(script, folder);
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.engine.shipped.ShippedFiles;
 import org.deskfarm.format.text.ChunkCutter;
@@ -79,6 +80,7 @@ public final class LocalStreaming {
       result.setFailure(e.failure());
     } finally {
       Folders.delete(folder);
+      Platform.CURRENT.freeSharedMemory();
       forget(ending);
     }
     return result.setLog(log.text()).build();

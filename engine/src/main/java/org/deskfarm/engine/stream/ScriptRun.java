@@ -99,6 +99,7 @@ final class ScriptRun {
       input.scriptEnded();
       errorReader.join();
       pumps.check();
+      checkMemory();
       if (failed) {
         throw status.failure(subject, "");
       }
@@ -137,6 +138,10 @@ final class ScriptRun {
     if (context.cancelled()) {
       throw new TaskException(Blame.NOBODY, "The task was cancelled.");
     }
+    checkMemory();
+  }
+
+  private void checkMemory() {
     if (family.holdsMoreThan(memoryBytes)) {
       throw new TaskException(
           Blame.PROGRAM,

@@ -86,7 +86,7 @@ final class Scripts {
       Path temporaryFolder = Files.createDirectory(alias.path().resolve("tmp"));
       try (var _ = OwnCopies.provide(shipped, workingFolder, context)) {
         ProcessBuilder builder = describe(command, variables, workingFolder, temporaryFolder);
-        return runProcess(subject, starter, builder, feed, tolerance, output);
+        return runProcess(subject, starter, builder, folder, feed, tolerance, output);
       }
     } finally {
       Folders.delete(folder);
@@ -97,6 +97,7 @@ final class Scripts {
       String subject,
       ScriptStarter starter,
       ProcessBuilder builder,
+      Path folder,
       Feed feed,
       Tolerance tolerance,
       LineSplitter output)
@@ -104,7 +105,7 @@ final class Scripts {
     long memoryBytes = task.getProgram().getMemoryBytes();
     var errors = new LineSplitter(new StandardError(context, log), LogTail.CAPACITY);
     try (InputPipe pipe = Platform.CURRENT.pipeInto(builder);
-        ProcessFamily family = start(subject, starter, builder)) {
+        ProcessFamily family = start(subject, starter, builder, folder)) {
       context.start();
       Tolerance ignorable = settings.unreadInputFails ? tolerance : Tolerance.ANY;
       var input = new ScriptInput(pipe, family.head(), ignorable, context);
@@ -150,9 +151,9 @@ final class Scripts {
   }
 
   private static ProcessFamily start(
-      String subject, ScriptStarter starter, ProcessBuilder builder) {
+      String subject, ScriptStarter starter, ProcessBuilder builder, Path folder) {
     try {
-      return starter.start(builder);
+      return starter.start(builder, folder);
     } catch (IOException e) {
       throw new TaskException(Blame.HOST, subject + " could not be started: " + e.getMessage(), e);
     }

@@ -1,9 +1,6 @@
 package org.deskfarm.engine.worker;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Supplier;
-import org.deskfarm.engine.process.Platform;
 
 /**
  * The JVM's own limit has room for a task in every slot. This holds a worker to the caps of only as
@@ -14,9 +11,6 @@ final class HeapCap {
   private static final long SLACK_BYTES = 32 << 20;
 
   private static final long MOST_GARBAGE_BYTES = 256 << 20;
-
-  /** What a JVM holds beside its heap, for classes, compiled code and the compiler's work. */
-  private static final long JVM_BYTES = 192 << 20;
 
   private volatile long allowedBytes;
   private long keptBytes;
@@ -44,17 +38,6 @@ final class HeapCap {
   /** Runs work whose memory is not held against the tasks. */
   synchronized <T> T excuse(Supplier<T> work) {
     return work.get();
-  }
-
-  /** A task's programs may hold its cap besides, as a script may. So may its native memory. */
-  void checkOutsideHeap(List<ProcessHandle> descendants) {
-    List<ProcessHandle> all = new ArrayList<>(descendants);
-    all.add(ProcessHandle.current());
-    long jvmBytes = Runtime.getRuntime().totalMemory() + JVM_BYTES;
-    if (Platform.CURRENT.holdMoreThan(descendants, allowedBytes)
-        || Platform.CURRENT.holdMoreThan(all, jvmBytes + allowedBytes)) {
-      throw new OutOfMemoryError("the task's programs or native memory hold more than its cap");
-    }
   }
 
   /**

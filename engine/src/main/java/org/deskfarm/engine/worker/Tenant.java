@@ -10,15 +10,13 @@ import org.deskfarm.format.wire.Task;
  * @param owner a user; or one job, if workers are confined and its code can reach files, or if it
  *     ships a copy of stored files, which a busy worker would keep after they are purged
  */
-record Tenant(String owner, long memoryBytes, boolean wantsSharedMemory) {
+record Tenant(String owner, long memoryBytes) {
   static Tenant of(Task task, Launcher launcher) {
     boolean byJob =
         (launcher.keepsApart() && !task.getProgram().getJava().getSelfContained())
             || task.getShippedList().stream().anyMatch(file -> file.getCopiedFromCount() > 0);
     return new Tenant(
-        (byJob ? task.getJob() : "") + ":" + task.getUser(),
-        task.getProgram().getMemoryBytes(),
-        task.getWantsSharedMemory());
+        (byJob ? task.getJob() : "") + ":" + task.getUser(), task.getProgram().getMemoryBytes());
   }
 
   /** Whether the task's code could notice or disturb another task in the same process. */

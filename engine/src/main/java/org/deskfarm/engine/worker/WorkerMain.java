@@ -9,8 +9,10 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessTree;
+import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.WorkerOrder;
@@ -22,9 +24,6 @@ import org.deskfarm.format.wire.Workload;
  * the peer is gone, however it went, and the worker ends with all that it started.
  */
 public final class WorkerMain {
-  /** The exit status that has a worker's tasks run again in one that provides shared memory. */
-  static final int WANTS_SHARED_MEMORY = 93;
-
   private static final long REPORT_MILLIS = 200;
 
   private final WorkerChannel link;
@@ -34,10 +33,7 @@ public final class WorkerMain {
   private final BlockingQueue<WorkerReport> results = new LinkedBlockingQueue<>();
   private final TaskRunner runner = new TaskRunner(folder);
   private final HeapCap heapCap = new HeapCap();
-
-  /** Whether the task at hand may hold memory outside the heap. Scripts are watched one by one. */
-  private volatile boolean alone;
-
+  private final OutsideHeap outsideHeap = new OutsideHeap(TaskJvm.workingFolder(folder));
   private volatile boolean ending;
   private boolean sharedMemoryProvided;
 
@@ -70,17 +66,22 @@ public final class WorkerMain {
     try {
       duty.run();
     } catch (Exception | Error e) {
-      System.err.println("The worker is ending: " + e);
+      die(e);
     } finally {
-      end(1);
+      end();
     }
   }
 
-  private void end(int exitStatus) {
+  private void die(Throwable cause) {
+    System.err.println("The worker is ending: " + cause);
+    end();
+  }
+
+  private void end() {
     try {
       killDescendants();
     } finally {
-      Runtime.getRuntime().halt(exitStatus);
+      Runtime.getRuntime().halt(1);
     }
   }
 
@@ -99,41 +100,43 @@ public final class WorkerMain {
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private void start(Workload workload) {
     if (!workload.getTask().getProgram().getJava().getSelfContained()) {
-      provideSharedMemory(workload.getTask().getWantsSharedMemory());
+      provideSharedMemory();
     }
     long attempt = workload.getTask().getAttempt();
     RunningTask task = new RunningTask(workload);
     running.put(attempt, task);
     heapCap.allow(running.size() * workload.getTask().getProgram().getMemoryBytes());
-    alone = Tenant.needsOwnWorker(workload.getTask());
+    outsideHeap.starting(workload.getTask());
     // A new thread has no earlier task's thread-local values, name or interrupt.
     // With a task on every core, the compilers would wait while the tasks ran slow code.
     Thread.ofPlatform()
         .name("task")
         .priority(Thread.MIN_PRIORITY)
-        .start(() -> run(workload.getTask().getJob(), attempt, task));
+        .start(() -> run(workload.getTask(), task));
   }
 
-  /** On the thread that starts the tasks, which inherit it. Most do well without. */
-  private void provideSharedMemory(boolean wanted) {
+  /** On the thread that starts the tasks, which inherit it. */
+  private void provideSharedMemory() {
     if (!sharedMemoryProvided) {
       sharedMemoryProvided = true;
       try {
-        if (wanted) {
-          Platform.CURRENT.provideSharedMemory(folder.resolve("shm"));
-        } else {
-          Platform.CURRENT.whenSharedMemoryIsWanted(() -> end(WANTS_SHARED_MEMORY));
-        }
+        Platform.CURRENT.provideSharedMemory(folder.resolve("shm"));
       } catch (IOException e) {
         System.err.println("Tasks have no /dev/shm on this PC: " + e.getMessage());
       }
     }
   }
 
-  private void run(long job, long attempt, RunningTask task) {
+  private void run(Task order, RunningTask task) {
+    long attempt = order.getAttempt();
     long start = System.nanoTime();
     TaskResult unchecked = task.run(runner);
-    TaskResult result = selfCheck.vouchFor(unchecked, job, System.nanoTime() - start);
+    TaskResult result = selfCheck.vouchFor(unchecked, order.getJob(), System.nanoTime() - start);
+    try {
+      outsideHeap.ended(order, result.hasOutput());
+    } catch (RuntimeException | OutOfMemoryError e) {
+      die(e);
+    }
     running.remove(attempt);
     var report = WorkerReport.newBuilder().setAttempt(attempt).setResult(result);
     report.addAllChangedCopies(task.changedCopies());
@@ -162,21 +165,17 @@ public final class WorkerMain {
     while (true) {
       Thread.sleep(REPORT_MILLIS);
       if (!running.isEmpty()) {
-        List<ProcessHandle> descendants = report();
+        report();
         heapCap.check();
-        if (alone) {
-          heapCap.checkOutsideHeap(descendants);
-        }
+        outsideHeap.check();
       }
     }
   }
 
-  /** Returns the worker's descendants. */
-  private List<ProcessHandle> report() {
+  private void report() {
     List<ProcessHandle> descendants = ProcessTree.descendants(ProcessHandle.current());
     var processes = descendants.stream().map(ProcessHandle::pid).toList();
     running.values().forEach(task -> send(task.report().addAllProcesses(processes).build()));
-    return descendants;
   }
 
   /** A job called System.exit: what it printed first probably says why. */
@@ -189,6 +188,7 @@ public final class WorkerMain {
   private void killDescendants() {
     ending = true;
     ProcessTree.killDescendants();
+    Platform.CURRENT.freeSharedMemory();
   }
 
   private void send(WorkerReport report) {

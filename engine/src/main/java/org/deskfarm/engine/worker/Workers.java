@@ -1,5 +1,6 @@
 package org.deskfarm.engine.worker;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -7,9 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.LogTail;
@@ -52,8 +51,6 @@ public final class Workers implements AutoCloseable {
   private final WorkerPool pool;
   private final Habits habits = new Habits();
 
-  private final Set<Long> jobsThatWantSharedMemory = ConcurrentHashMap.newKeySet();
-
   /** The last job that killed a shared worker. Its tasks now run alone from the start. */
   private volatile long suspectJob = -1;
 
@@ -81,13 +78,10 @@ public final class Workers implements AutoCloseable {
    */
   public TaskResult run(Workload workload, Listener listener) throws InterruptedException {
     Task task = workload.getTask();
-    boolean wanted = jobsThatWantSharedMemory.contains(task.getJob());
     try {
       WorkerReport first = runOnce(workload, runsAlone(task), listener);
       if (first == null) {
-        if (wanted == jobsThatWantSharedMemory.contains(task.getJob())) {
-          suspectJob = task.getJob();
-        }
+        suspectJob = task.getJob();
       } else if (first.getResult().getFailure().getBlame() == Blame.HOST
           || habits.strange(task.getJob(), first.getChangedCopiesList()).isEmpty()) {
         return first.getResult();
@@ -103,10 +97,7 @@ public final class Workers implements AutoCloseable {
       throws IOException, InterruptedException {
     Task task = workload.getTask();
     Folders.empty(Path.of(workload.getScratch()));
-    WorkerReport second = runOnce(secondRun(workload), true, listener);
-    if (second == null) {
-      return failure(Blame.NOBODY, "The task needs a worker that has shared memory.", "");
-    }
+    WorkerReport second = requireNonNull(runOnce(secondRun(workload), true, listener));
     habits.learn(task.getJob(), changedBefore, second.getChangedCopiesList());
     List<String> strange = habits.strange(task.getJob(), second.getChangedCopiesList());
     return strange.isEmpty()
@@ -120,14 +111,7 @@ public final class Workers implements AutoCloseable {
 
   private @Nullable WorkerReport runOnce(Workload workload, boolean alone, Listener listener)
       throws IOException, InterruptedException {
-    Task task = withWants(workload.getTask());
-    return runIn(pool.acquire(task, alone), workload.toBuilder().setTask(task).build(), listener);
-  }
-
-  private Task withWants(Task task) {
-    return jobsThatWantSharedMemory.contains(task.getJob())
-        ? task.toBuilder().setWantsSharedMemory(true).build()
-        : task;
+    return runIn(pool.acquire(workload.getTask(), alone), workload, listener);
   }
 
   private boolean runsAlone(Task task) {
@@ -156,7 +140,7 @@ public final class Workers implements AutoCloseable {
   /** A hint that this task will run once its input is local: starts its worker meanwhile. */
   public void warm(Task task) {
     try {
-      pool.warm(withWants(task), runsAlone(task));
+      pool.warm(task, runsAlone(task));
     } catch (IOException e) {
       // As above.
     }
@@ -174,7 +158,7 @@ public final class Workers implements AutoCloseable {
     }
   }
 
-  /** Null if the worker died and another task may have killed it, or if it lacked shared memory. */
+  /** Null if the worker died and another task may have killed it. */
   private @Nullable WorkerReport runIn(Member worker, Workload workload, Listener listener)
       throws InterruptedException {
     Task task = workload.getTask();
@@ -203,12 +187,6 @@ public final class Workers implements AutoCloseable {
             silence.heard(report);
             log = report.getLog();
             listener.progress(report.getProgress(), report.getStatus());
-          }
-          case Death death
-              when death.exitStatus() == WorkerMain.WANTS_SHARED_MEMORY
-                  && !task.getWantsSharedMemory() -> {
-            jobsThatWantSharedMemory.add(task.getJob());
-            return null;
           }
           case Death death -> {
             ProcessTree.allowForDeparture(death.exitStatus());

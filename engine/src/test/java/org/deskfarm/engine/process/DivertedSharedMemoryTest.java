@@ -17,8 +17,6 @@ import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.StreamingProgram;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -167,13 +165,6 @@ class DivertedSharedMemoryTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "seccomp_interrupts_unlink",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "On a confined PC with no user namespaces, a script that uses shared memory and catches"
-              + " signals can have an `unlink` fail with `EINTR`.",
-      failsWith = "InterruptedError")
   void norIsOneThatWantsSome() throws Exception {
     String script =
         """
@@ -189,6 +180,59 @@ class DivertedSharedMemoryTest {
         """;
 
     assertThat(python("ann", "-c", script)).isEqualTo("done");
+  }
+
+  @Test
+  void norIsAnOpenThatNobodyRepeats() throws Exception {
+    String script =
+        """
+        import ctypes, os, signal
+        libc = ctypes.CDLL(None)
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+        for _ in range(5000):
+            os.close(libc.open(b"scenario", os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600))
+            os.close(libc.mkstemp(ctypes.create_string_buffer(b"pathXXXXXX")))
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        print("done")
+        """;
+
+    assertThat(python("ann", "-c", script)).isEqualTo("done");
+  }
+
+  @Test
+  void theEndOfAChildCutsNoCallShort() throws Exception {
+    String script =
+        """
+        import ctypes, hashlib, os, select, subprocess as sub
+        rows = os.urandom(1_000_000)
+        reader = sub.Popen("sleep 1; md5sum", shell=True, stdin=sub.PIPE, stdout=sub.PIPE)
+        others = [sub.Popen(["sleep", time]) for time in ("0.3", "0.6", "1.5")]
+        print(os.write(reader.stdin.fileno(), rows))
+        print(reader.communicate()[0].decode().startswith(hashlib.md5(rows).hexdigest()))
+        events = select.epoll()
+        print(ctypes.CDLL(None).epoll_wait(events.fileno(), ctypes.create_string_buffer(99), 1, 1000))
+        """;
+
+    assertThat(python("ann", "-c", script).lines()).containsExactly("1000000", "True", "0");
+  }
+
+  @Test
+  void aChildCanBeStoppedAndContinued() throws Exception {
+    String script =
+        """
+        import os, signal, subprocess, time
+        child = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+        child.send_signal(signal.SIGSTOP)
+        print(os.WIFSTOPPED(os.waitpid(child.pid, os.WUNTRACED)[1]))
+        child.stdin.close()
+        time.sleep(0.3)
+        print(child.poll())
+        child.send_signal(signal.SIGCONT)
+        print(child.wait())
+        """;
+
+    assertThat(python("ann", "-c", script).lines()).containsExactly("True", "None", "0");
   }
 
   @Test
