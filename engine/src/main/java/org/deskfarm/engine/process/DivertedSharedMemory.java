@@ -5,14 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.deskfarm.engine.process.Tracee.OPEN;
+import static org.deskfarm.engine.process.Tracee.OPEN_AT;
 
-import java.io.File;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -22,18 +21,15 @@ import org.deskfarm.engine.process.Seccomp.Match;
 /**
  * Stands in for {@link OwnSharedMemory} where there are no namespaces. /dev/shm stays closed, and
  * the calls by which the C library keeps semaphores and shared memory there are sent to a folder of
- * the worker's own. The process that does so is confined as the worker is, so it is no part of the
- * confinement. See journal/diverting-shared-memory.md.
+ * the worker's own. See journal/diverting-shared-memory.md.
  */
-public final class DivertedSharedMemory {
+final class DivertedSharedMemory {
   private static final String PREFIX = "/dev/shm/";
   private static final Pattern ENTRY = Pattern.compile(PREFIX + "((?!\\.\\.?$)[^/]+)");
   private static final int LONGEST_PATH = PREFIX.length() + 255;
 
-  private static final int OPEN = 2;
   private static final int LINK = 86;
   private static final int UNLINK = 87;
-  private static final int OPEN_AT = 257;
   private static final int UNLINK_AT = 263;
   private static final int LINK_AT = 265;
   private static final int O_RDWR_OR_NOFOLLOW = 2 | 0x20000;
@@ -51,47 +47,28 @@ public final class DivertedSharedMemory {
   /** So much below its stack pointer is still a function's own. */
   private static final int RED_ZONE = 128;
 
-  private static final long PR_SET_PTRACER = 0x59616d61;
-  private static final long ANY_PROCESS = -1;
+  /** A character for each byte, as in the paths of calls. */
+  private final String folder;
 
-  private DivertedSharedMemory() {}
-
-  /**
-   * For this thread and all that it starts from now on, before this process adopts any orphans.
-   *
-   * @return false if /dev/shm is open, or this is not x86-64
-   */
-  static boolean divertIfClosed(Path folder) throws IOException {
-    if (!System.getProperty("os.arch").equals("amd64") || !isClosed()) {
-      return false;
-    }
-    // As an orphan it is spared when the worker kills its descendants.
-    List<String> command = new ArrayList<>(List.of("setsid", "--fork"));
-    command.addAll(HelperJvm.command(DivertedSharedMemory.class));
-    command.addAll(List.of(LinuxPlatform.thisThread(), Files.createDirectories(folder).toString()));
-    var tracer =
-        new ProcessBuilder(command).directory(new File("/")).redirectError(Redirect.DISCARD);
-    // Yama would otherwise let only an ancestor attach.
-    CLibrary.call(CLibrary.PRCTL, PR_SET_PTRACER, ANY_PROCESS);
-    try (var ready = new LinuxOutputPipe(tracer::redirectOutput)) {
-      if (ready.readingEnd(tracer.start().onExit().join().getInputStream()).read() < 0) {
-        throw new IOException("the system doesn't let a worker be traced");
-      }
-    } finally {
-      CLibrary.call(CLibrary.PRCTL, PR_SET_PTRACER, 0);
-    }
-    Seccomp.stopAt(CALLS);
-    return true;
+  DivertedSharedMemory(Path tracersFolder) {
+    folder = new String(placeIn(tracersFolder).toString().getBytes(UTF_8), ISO_8859_1);
   }
 
-  /** The tracing process. Takes the thread's id, and the folder. */
-  public static void main(String[] arguments) {
-    // A character for each byte, as in the paths of calls.
-    String folder = new String(arguments[1].getBytes(UTF_8), ISO_8859_1);
-    if (new Tracee(Integer.parseInt(arguments[0])).seize()) {
-      System.out.println();
-      new Tracer((tracee, registers) -> divert(tracee, registers, folder)).serve();
+  static Path placeIn(Path tracersFolder) {
+    return tracersFolder.resolve("shm");
+  }
+
+  /** For this thread and all that it starts from now on. False if /dev/shm is open. */
+  static boolean divertIfClosed(Path tracersFolder) throws IOException {
+    if (!isClosed()) {
+      return false;
     }
+    Files.createDirectories(placeIn(tracersFolder));
+    if (!TracingProcess.traceThisThread(tracersFolder)) {
+      throw new IOException("a worker can't be traced on this system");
+    }
+    Seccomp.stopAt(CALLS, /* wantsResult= */ false);
+    return true;
   }
 
   private static boolean isClosed() {
@@ -104,7 +81,8 @@ public final class DivertedSharedMemory {
     }
   }
 
-  private static void divert(Tracee tracee, long[] registers, String folder) {
+  /** In the tracer, with the registers of a call that is about to be made. */
+  void divert(Tracee tracee, long[] registers) {
     // In the newer calls a folder's descriptor comes before each path. A full path ignores it.
     List<Integer> paths =
         switch ((int) registers[Tracee.NUMBER]) {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -23,13 +24,21 @@ public final class Hermetic implements ScriptStarter {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("hermetic").factory());
 
+  private Platform.Denials denials = Optional::empty;
+
+  /** The first of its own folders is for scratch files. */
   public Hermetic(List<Path> own) {
     this.own = own;
   }
 
-  /** Binds this thread, and all that it starts, for good. */
-  public static void enter(List<Path> own) throws IOException {
-    enter(own, System.getenv(), "");
+  /** Binds this thread, and all that it starts, for good. The first folder is for scratch files. */
+  public static Platform.Denials enter(List<Path> own) throws IOException {
+    return enter(own, System.getenv(), "");
+  }
+
+  @Override
+  public Platform.Denials denials() {
+    return denials;
   }
 
   /** The name leads through a thread, and the script may look only into the one that is bound. */
@@ -43,7 +52,7 @@ public final class Hermetic implements ScriptStarter {
     return call(
         () -> {
           try {
-            enter(own, script.environment(), script.command().getFirst());
+            denials = enter(own, script.environment(), script.command().getFirst());
             return new ProcessFamily(script, folder);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -66,11 +75,12 @@ public final class Hermetic implements ScriptStarter {
     }
   }
 
-  private static void enter(List<Path> own, Map<String, String> environment, String program)
-      throws IOException {
-    Platform.CURRENT.makeThreadHermetic(
+  private static Platform.Denials enter(
+      List<Path> own, Map<String, String> environment, String program) throws IOException {
+    return Platform.CURRENT.makeThreadHermetic(
         Stream.concat(own.stream(), Software.places(environment, program).stream())
             .distinct()
-            .toList());
+            .toList(),
+        own.getFirst());
   }
 }

@@ -35,8 +35,8 @@ final class LinuxPlatform implements Platform {
   private final OrphanReaper undertaker = new OrphanReaper();
   private final LastingMemory lasting = new LastingMemory();
 
-  /** The folder that stands in for /dev/shm, if one does. */
-  private volatile List<Path> divertedTo = List.of();
+  /** Present if /dev/shm is diverted, and so every task is traced. */
+  private volatile Optional<Path> tracersFolder = Optional.empty();
 
   @Override
   public Optional<Launcher> confining(Enclosure enclosure) {
@@ -51,23 +51,33 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
-  public void makeThreadHermetic(List<Path> readable) throws IOException {
-    if (canBeHermetic()) {
-      Landlock.readOnlyFrom(Stream.concat(readable.stream(), divertedTo.stream()).toList());
+  public Denials makeThreadHermetic(List<Path> readable, Path scratch) throws IOException {
+    if (!canBeHermetic()) {
+      return Optional::empty;
     }
+    // A thread can have only one tracer. A worker that diverts serves one job, so it shares a note.
+    Path folder = tracersFolder.orElse(scratch);
+    boolean traced = tracersFolder.isPresent() || TracingProcess.traceThisThread(folder);
+    Landlock.readOnlyFrom(Stream.concat(readable.stream(), Stream.of(folder)).toList());
+    if (traced) {
+      Seccomp.stopAt(DeniedReads.CALLS, /* wantsResult= */ true);
+    }
+    return new DeniedReads(folder);
   }
 
   @Override
   public void provideSharedMemory(Path folder) throws IOException {
     if (DivertedSharedMemory.divertIfClosed(folder)) {
-      divertedTo = List.of(folder);
+      tracersFolder = Optional.of(folder);
     }
   }
 
   @Override
   public void freeSharedMemory() {
     lasting.free();
-    divertedTo.forEach(folder -> KernelFiles.list(folder).forEach(Folders::delete));
+    tracersFolder
+        .map(DivertedSharedMemory::placeIn)
+        .ifPresent(diverted -> KernelFiles.list(diverted).forEach(Folders::delete));
   }
 
   @Override

@@ -28,7 +28,9 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
-  public void makeThreadHermetic(List<Path> readable) {}
+  public Denials makeThreadHermetic(List<Path> readable, Path scratch) {
+    return Optional::empty;
+  }
 
   @Override
   public void provideSharedMemory(Path folder) {}

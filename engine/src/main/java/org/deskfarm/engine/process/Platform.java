@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /** What running other people's programs needs from the operating system. */
 public interface Platform {
@@ -40,7 +42,21 @@ public interface Platform {
    * For good, this thread and all that it starts read files only in these places, and make no TCP
    * connection. Does nothing on a system that can't see to that.
    */
-  void makeThreadHermetic(List<Path> readable) throws IOException;
+  Denials makeThreadHermetic(List<Path> readable, Path scratch) throws IOException;
+
+  /** The outside files that a hermetic thread, or what it started, has tried to read. */
+  interface Denials {
+    /** Empty if there are none, or if that can't be told. */
+    Optional<String> any() throws IOException;
+
+    /** Code that carried on without a table may have needed it only for other records. */
+    default void requireNone() throws IOException {
+      Optional<String> file = any();
+      if (file.isPresent()) {
+        throw new TaskException(Blame.PROGRAM, "it tried to read " + file.get());
+      }
+    }
+  }
 
   /**
    * If confinement has closed the system's place for semaphores and shared memory, this thread and

@@ -14,9 +14,10 @@ public final class ProcessTree {
 
   private ProcessTree() {}
 
-  /** Parents come before their children. */
+  /** Parents come before their children. This process's tracer, which ends with it, is left out. */
   public static List<ProcessHandle> descendants(ProcessHandle root) {
     List<ProcessHandle> found = new ArrayList<>(Platform.CURRENT.children(root));
+    found.removeIf(TracingProcess::is);
     for (int next = 0; next < found.size(); next++) {
       found.addAll(Platform.CURRENT.children(found.get(next)));
     }

@@ -2,6 +2,7 @@ package org.deskfarm.engine.process;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Starts a script with this process's rights, or with {@link Hermetic fewer}. */
 public interface ScriptStarter extends AutoCloseable {
@@ -14,6 +15,10 @@ public interface ScriptStarter extends AutoCloseable {
 
   default ProcessFamily start(ProcessBuilder script, Path folder) throws IOException {
     return new ProcessFamily(script, folder);
+  }
+
+  default Platform.Denials denials() {
+    return Optional::empty;
   }
 
   @Override

@@ -35,9 +35,9 @@ final class Seccomp {
   private Seccomp() {}
 
   /** For good, for this thread and all that it starts. With no tracer those calls would fail. */
-  static void stopAt(List<Match> matches) throws IOException {
+  static void stopAt(List<Match> matches, boolean wantsResult) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      long[] filter = filter(matches);
+      long[] filter = filter(matches, TRACE | (wantsResult ? 1 : 0));
       long code = arena.allocateFrom(JAVA_LONG, filter).address();
       long program = arena.allocateFrom(JAVA_LONG, filter.length, code).address();
       if (CLibrary.call(CLibrary.PRCTL, PR_SET_SECCOMP, MODE_FILTER, program) < 0) {
@@ -46,7 +46,7 @@ final class Seccomp {
     }
   }
 
-  private static long[] filter(List<Match> matches) {
+  private static long[] filter(List<Match> matches, int action) {
     LongStream.Builder code = LongStream.builder();
     code.add(instruction(LOAD, ARCHITECTURE_AT, 0, 0));
     code.add(instruction(IF_EQUAL, X86_64, 1, 0));
@@ -56,7 +56,7 @@ final class Seccomp {
       code.add(instruction(IF_EQUAL, match.number(), 0, 3));
       code.add(instruction(LOAD, ARGUMENTS_AT + Long.BYTES * match.argument(), 0, 0));
       code.add(instruction(match.bits() == 0 ? IF_AT_LEAST : IF_ANY_BIT, match.bits(), 0, 1));
-      code.add(instruction(RETURN, TRACE, 0, 0));
+      code.add(instruction(RETURN, action, 0, 0));
     }
     return code.add(instruction(RETURN, ALLOW, 0, 0)).build().toArray();
   }

@@ -13,6 +13,9 @@ import java.util.List;
 
 /** A thread of x86-64 Linux under ptrace. Only the thread that seized it may call this. */
 record Tracee(int thread) {
+  static final int OPEN = 2;
+  static final int OPEN_AT = 257;
+
   // Places among the registers.
   static final int RESULT = 10;
   static final int NUMBER = 15;
@@ -27,6 +30,7 @@ record Tracee(int thread) {
   private static final long GET_REGISTERS = 12;
   private static final long SET_REGISTERS = 13;
   private static final long CONTINUE_TO_CALL = 24;
+  private static final long GET_EVENT_MESSAGE = 0x4201;
   private static final long SEIZE = 0x4206;
   private static final long LISTEN = 0x4208;
 
@@ -50,6 +54,15 @@ record Tracee(int thread) {
   /** It stays stopped until it gets SIGCONT. */
   void leaveStopped() {
     request(LISTEN, 0, 0);
+  }
+
+  /** At a stop by {@link Seccomp}. */
+  boolean filterWantsResult() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment message = arena.allocate(JAVA_LONG);
+      request(GET_EVENT_MESSAGE, 0, message.address());
+      return message.get(JAVA_LONG, 0) != 0;
+    }
   }
 
   /** All zero if it has been killed. */

@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
  * notice. Unlike a wait for seccomp's own notifications, no signal can fail a stop for a tracer.
  */
 final class Tracer {
-  private static final long ALL_THREADS = 0x40000000;
+  private static final long OWN_TRACEES = 0x40000000 | 0x20000000;
   private static final int STOPPED = 0x7F;
   private static final int SIGTRAP = 5;
   private static final int SIGCHLD = 17;
@@ -33,6 +33,7 @@ final class Tracer {
   private static final int ERESTARTNOHAND = 514;
 
   private final BiConsumer<Tracee, long[]> editor;
+  private final BiConsumer<Tracee, long[]> observer;
 
   /** The registers as they were, of threads that have yet to enter a changed call. */
   private final Map<Tracee, long[]> beforeCall = new HashMap<>();
@@ -40,8 +41,12 @@ final class Tracer {
   /** The same of those that are in one. */
   private final Map<Tracee, long[]> inCall = new HashMap<>();
 
-  /** The editor may change the registers that it is given, for that call alone. */
-  Tracer(BiConsumer<Tracee, long[]> editor) {
+  /**
+   * The editor may change the registers that it is given, for that call alone. The observer gets
+   * them with the result, if the filter asked for that.
+   */
+  Tracer(BiConsumer<Tracee, long[]> editor, BiConsumer<Tracee, long[]> observer) {
+    this.observer = observer;
     this.editor = editor;
   }
 
@@ -49,7 +54,7 @@ final class Tracer {
   void serve() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment word = arena.allocate(JAVA_INT);
-      for (int id; (id = CLibrary.call(CLibrary.WAITPID, -1, word.address(), ALL_THREADS)) > 0; ) {
+      for (int id; (id = CLibrary.call(CLibrary.WAITPID, -1, word.address(), OWN_TRACEES)) > 0; ) {
         var tracee = new Tracee(id);
         int status = word.get(JAVA_INT, 0);
         if ((status & 0xFF) != STOPPED) {
@@ -86,7 +91,7 @@ final class Tracer {
     long[] original = tracee.registers();
     long[] edited = original.clone();
     editor.accept(tracee, edited);
-    if (Arrays.equals(original, edited)) {
+    if (Arrays.equals(original, edited) && !tracee.filterWantsResult()) {
       tracee.resume(0);
     } else {
       inCall.put(tracee, original);
@@ -132,6 +137,7 @@ final class Tracer {
       long result = tracee.registers()[RESULT];
       original[RESULT] = written > 0 ? written + Math.max(0, result) : result;
       tracee.setRegisters(original);
+      observer.accept(tracee, original);
     }
     tracee.resume(0);
   }

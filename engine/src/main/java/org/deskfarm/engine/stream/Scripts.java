@@ -80,13 +80,15 @@ final class Scripts {
     }
     Path folder = ShortNames.newFolder(scratch, "");
     try (ScriptStarter starter =
-            hermetic ? new Hermetic(List.of(shipped, scratch)) : ScriptStarter.PLAIN;
+            hermetic ? new Hermetic(List.of(scratch, shipped)) : ScriptStarter.PLAIN;
         Alias alias = starter.shortName(folder)) {
       Path workingFolder = Files.createDirectory(folder.resolve("work"));
       Path temporaryFolder = Files.createDirectory(alias.path().resolve("tmp"));
       try (var _ = OwnCopies.provide(shipped, workingFolder, context)) {
         ProcessBuilder builder = describe(command, variables, workingFolder, temporaryFolder);
-        return runProcess(subject, starter, builder, folder, feed, tolerance, output);
+        long fed = runProcess(subject, starter, builder, folder, feed, tolerance, output);
+        starter.denials().requireNone();
+        return fed;
       }
     } finally {
       Folders.delete(folder);

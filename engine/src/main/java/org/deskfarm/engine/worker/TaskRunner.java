@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.isolation.Isolator;
@@ -54,19 +55,23 @@ final class TaskRunner {
       // It can start programs. They mustn't signal the peer, and are ended here if that is killed.
       Platform.CURRENT.leaveProcessGroup();
     }
+    Platform.Denials denials = Optional::empty;
     if (workload.getHermetic() && Tenant.needsOwnWorker(workload.getTask())) {
       // No later task is bound: this thread ends, and one that it leaves behind ends the worker.
-      List<Path> own = new ArrayList<>(List.of(folder, Path.of(workload.getScratch())));
+      List<Path> own = new ArrayList<>(List.of(Path.of(workload.getScratch()), folder));
       workload.getExtentsList().forEach(extent -> own.add(Path.of(extent.getFile())));
-      Hermetic.enter(own);
+      denials = Hermetic.enter(own);
     }
-    return workload.getTask().getProgram().hasJava()
-        ? isolator.run(
-            workload.getTask(),
-            shipped,
-            context,
-            loader -> JavaTasks.run(workload, loader, context))
-        : StreamingTasks.run(workload, shipped, context, log);
+    TaskOutput output =
+        workload.getTask().getProgram().hasJava()
+            ? isolator.run(
+                workload.getTask(),
+                shipped,
+                context,
+                loader -> JavaTasks.run(workload, loader, context))
+            : StreamingTasks.run(workload, shipped, context, log);
+    denials.requireNone();
+    return output;
   }
 
   /** Whether a task has left something in this process that another could notice. */

@@ -120,7 +120,7 @@ public final class WorkerMain {
     if (!sharedMemoryProvided) {
       sharedMemoryProvided = true;
       try {
-        Platform.CURRENT.provideSharedMemory(folder.resolve("shm"));
+        Platform.CURRENT.provideSharedMemory(folder.resolve("traced"));
       } catch (IOException e) {
         System.err.println("Tasks have no /dev/shm on this PC: " + e.getMessage());
       }

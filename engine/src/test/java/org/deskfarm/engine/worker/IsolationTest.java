@@ -2,6 +2,7 @@ package org.deskfarm.engine.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -74,6 +75,18 @@ class IsolationTest {
         }
         public static class Reading extends Probe {
           Object probe() throws Exception { return Files.readString(Path.of(parameter("p"))); }
+        }
+        public static class Trying extends Reading {
+          Object probe() { try { return super.probe(); } catch (Exception e) { return "none"; } }
+        }
+        public static class Sharing extends Probe {
+          Object probe() throws Exception {
+            try (var file = new FileOutputStream(parameter("p"))) {
+              for (int each = 0; each < 150; each++) file.write(new byte[1_000_000]);
+              Thread.sleep(30_000);
+            }
+            return "held";
+          }
         }
         public static class Reflective extends Probe {
           Object probe() throws Exception {
@@ -248,6 +261,27 @@ class IsolationTest {
     assertThat(output(run("Reading", rates))).isEqualTo("4");
     assertThat(starts).hasValue(1);
     assertThat(runHermetic("Reading", rates).getFailure().getMessage()).contains("Denied", rates);
+  }
+
+  @Test
+  void aHermeticTaskThatCarriesOnWithoutATableIsNoticed(@TempDir Path outside) throws Exception {
+    ScriptFoldersTest.assumeHermetic();
+    assumeTrue(System.getProperty("os.arch").equals("amd64"));
+    String rates = Files.writeString(outside.resolve("rates"), "4").toString();
+
+    assertThat(runHermetic("Trying", rates).getFailure().getMessage()).contains(rates);
+  }
+
+  @Test
+  void aFileInSharedMemoryIsCappedAndFreed() throws Exception {
+    Path file = Path.of("/dev/shm", folder.getFileName().toString());
+    assumeTrue(file.getParent().toFile().getUsableSpace() > 500_000_000, "/dev/shm has room");
+    try {
+      assertThat(run("Sharing", file + "").getFailure().getMessage()).contains("out of memory");
+      assertThat(file).doesNotExist();
+    } finally {
+      Files.deleteIfExists(file);
+    }
   }
 
   @Test

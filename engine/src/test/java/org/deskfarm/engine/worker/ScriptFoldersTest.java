@@ -139,6 +139,23 @@ class ScriptFoldersTest {
   }
 
   @Test
+  void aHermeticScriptThatCarriesOnWithoutATableIsNoticed() throws Exception {
+    assumeHermetic();
+    assumeTrue(System.getProperty("os.arch").equals("amd64"));
+    Path rates = Files.writeString(folder.resolve("rates"), "4");
+    Path settings = Files.writeString(folder.resolve(".toolrc"), "4");
+    String read = "awk 'BEGIN { getline rate <\"%s\"; print 1 }'";
+
+    assertThat(run(hermetic(read.formatted(rates))).getFailure().getMessage()).contains(rates + "");
+    assertThat(
+            run(hermetic("cd " + folder + "; " + read.formatted("rates")))
+                .getFailure()
+                .getMessage())
+        .contains(rates + "");
+    assertThat(output(run(hermetic(read.formatted(settings))))).isEqualTo("1");
+  }
+
+  @Test
   void aHermeticScriptHasItsOwnFilesAndInstalledSoftware() throws Exception {
     shipment.add("big.db", database(17 << 20));
     Path installed = folder.resolve("tools");
