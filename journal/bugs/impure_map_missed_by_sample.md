@@ -13,7 +13,7 @@ them that is wrong. Only mapping every split tells them apart, and that is a ful
 
 | Other way | Why not |
 |---|---|
-| Record what every map opens, with seccomp's notifications | An `open` that waits for the watcher can fail with EINTR, which changes what a sound script does. A watcher inside the worker can deadlock with its safepoints. Read from the manual pages, not tried |
+| Record what every map opens on the first night | Every open of every night would stop for a tracer. It would find a table that is opened only for rare records, and never the clock |
 | Make every map hermetic | `awk`'s `getline` takes a denied file for an empty one, so the first run itself would differ from a full one |
 | Deny maps the clock, or shift it | It is read without a system call, interpreters need it, and a time namespace doesn't move the date |
 | Refuse Java jobs whose bytecode reads the clock | The reducer and any logging library may, and promise nothing |
@@ -29,7 +29,24 @@ wrong guess about what is software costs only time.
 
 **Narrowed a third time.** A model, as tester, showed a table that came from a server on a Unix socket. Linux 7.1's Landlock can deny those and still let a script reach its own, as `multiprocessing` must. The check now uses that.
 
-**Left,** where the sampled maps do nothing that a pure one doesn't: the clock; a table under `/etc`, `/opt` or `/usr`; a table that the sampled splits can do without; Windows, and Linux before 6.2 (6.7 for TCP, 7.1 for Unix sockets).
+**Narrowed a fourth time.** `awk` takes a denied table for an empty one, so a map passed the check whenever the table touched no sampled row. [The tracer](../diverting-shared-memory.md)
+now sees the denial itself (`DeniedReads`). On a confined cluster, with and without namespaces, such a map reused all its input under 0.3.0, and now reuses none.
+Pure maps in Bash, Perl, R, and Python with a pool or with pandas, pyarrow, polars and DuckDB, still reuse all. Hidden files and the system's state are left out,
+since libraries look there unasked: sssd's cache of accounts would otherwise end all reuse on such PCs. That was reasoned, not seen.
+
+**A shifted clock was tried, and doesn't close it.** Four Python maps ran over old, closed claims under libfaketime. "Yes" means that the lines differed.
+
+| The map prints | +1 day | +400 days | -20 years |
+|---|---|---|---|
+| A claim's age in days | Yes | Yes | Yes |
+| Its age in years | No | Yes | Yes |
+| Whether it is over 30 days old | No | No | Yes |
+| Its age, if it is still open | No | No | No |
+
+The sample already finds the first two on the night that their lines change. Only a shift far back gains the third, and nothing finds the fourth in a split with no open claim.
+It would also take a preloaded library on every PC, or a tracer that hides the vDSO and stops at every reading of the clock. So it was not built.
+
+**Left,** where the sampled maps do nothing that a pure one doesn't: the clock; a table under `/etc`, `/opt` or `/usr`; a table that they don't open, or a server that they can do without; Windows, and Linux before 6.2 (6.7 for TCP, 7.1 for Unix sockets).
 
 **Test.** `OrdinaryScriptsIT.aMapThatNeedsAnOutsideTableReusesNothing`, `IncrementalTest.aMapThatNeedsSomethingOutsideReusesNothingThoughItsSampleIsAlike`, the hermetic tests of `ScriptFoldersTest` and `IsolationTest`,
 `OrdinaryScriptsIT.aChangeOutsideThatTouchesOneSplitIsNotMissed` and `IncrementalTest.everySplitOfASmallInputIsChecked`. What is left is shown by

@@ -6,9 +6,8 @@
 
 **Cause.** The C library keeps semaphores in `/dev/shm`, under a path that no setting changes, and that folder was closed.
 
-**Fix.** It stays closed. For a job that [has asked for it](seccomp_interrupts_unlink.md), such a worker installs a seccomp filter, and one of its threads
-answers the calls that open, link or unlink an entry of `/dev/shm`. It carries them out in the worker's own folder. That thread is
-confined as the job is, so a fault in it gives the job nothing.
+**Fix.** It stays closed. The calls that open, link or unlink an entry of `/dev/shm` are [sent to the worker's own folder](../diverting-shared-memory.md).
+What does so is confined as the job is, so a fault in it gives the job nothing.
 
 | Other options, on paper | Why not |
 |---|---|
@@ -17,8 +16,7 @@ confined as the job is, so a fault in it gives the job nothing.
 | A preloaded library | A native build for each processor |
 | Replace Python's `SemLock` at its start | Only Python, and not under `-I` |
 
-**Test.** `DivertedSharedMemoryTest`, whose first three cases fail without the fix. Namespaces are turned off in the launcher. It has run
-neither on Ubuntu nor on AArch64.
+**Test.** `DivertedSharedMemoryTest`, whose first three cases fail without the fix. Namespaces are turned off in the launcher. It has not run
+on Ubuntu.
 
-**Cost.** For those jobs alone: every link, unlink and open for both reading and writing waits for that thread, and can fail with `EINTR`
-if a signal is caught just then. Shared memory is backed by the disk. Other files still can't be made in `/dev/shm`.
+**Cost.** Every link, unlink and open for both reading and writing stops for a moment. Shared memory is backed by the disk. Other files still can't be made in `/dev/shm`.

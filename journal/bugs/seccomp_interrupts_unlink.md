@@ -6,18 +6,9 @@
 
 **Cause.** Every job's unlinks waited for the worker's thread, and a caught signal fails a call that is waiting. We had known that, and wrongly thought it rare.
 
-**Fix.** A worker at first watches only opens, which interpreters repeat. At one in `/dev/shm` it ends with a status of its own, and the peer runs that job's tasks again in workers that divert.
-Waiting for the task to fail would have been simpler, but a pipeline can hide the failure and commit less.
+**Fix.** [A tracer](../diverting-shared-memory.md) takes the place of that thread.
 
-**Test.** `DivertedSharedMemoryTest.aScriptThatWantsNoneIsNeverInterruptedInAnUnlink` and `aScriptThatWouldPassOverARefusalNeverSeesOne`.
+**Test.** `DivertedSharedMemoryTest.aScriptThatWantsNoneIsNeverInterruptedInAnUnlink` and `norIsOneThatWantsSome`.
 
-**Cost.** A job that wants shared memory starts a second worker on each such PC, and loses what its first tasks had done.
-
-**Still open** for such a job, if it catches signals without `SA_RESTART`. The script sees the error, so it fails loudly unless it ignores errors. `norIsOneThatWantsSome` is expected to fail. The ways out were judged on paper:
-
-| Way | Why not |
-|---|---|
-| Divert only unlinks in `/dev/shm` | The kernel's filter can't read a path |
-| Have the kernel hold signals back | It does so only once the call has been received, which is in use |
-| Divert no unlinks | `sem_unlink` then fails, and with it every lock of `multiprocessing` |
-| Leave `/dev/shm` open | Jobs would reach each other's memory, and the owner's |
+**What failed.** The first fix watched only opens, until a job asked for shared memory, and then ran it again in a worker that diverted.
+That left such jobs exposed, and [failed other jobs' opens](seccomp_interrupts_open.md).

@@ -196,7 +196,9 @@ final class StreamIT {
     Samples.text(folder.resolve("lib/rate"), "4%\n");
     Samples.text(
         folder.resolve("src/run.sh"),
-        "echo $mapred_job_name $mapreduce_job_maps $(cat lib/rate) $(wc -l <stored) $(cut -f1)\n");
+        "#!/bin/sh\n"
+            + "echo $mapred_job_name $mapreduce_job_maps $(cat lib/rate) $(wc -l <stored) $(cut"
+            + " -f1)\n");
     farm.ok("put", "seeds", "/seeds");
 
     String line =

@@ -28,9 +28,9 @@ final class LastingMemory {
       return List.copyOf(entries);
     }
     // The peer's folder of pieces is mounted there from another device.
-    Optional<String> own = Inode.of(OwnSharedMemory.FOLDER).map(Inode::device);
+    Optional<String> own = Statx.of(OwnSharedMemory.FOLDER).map(Statx::device);
     return KernelFiles.list(OwnSharedMemory.FOLDER).stream()
-        .filter(entry -> Inode.of(entry).map(Inode::device).equals(own))
+        .filter(entry -> Statx.of(entry).map(Statx::device).equals(own))
         .toList();
   }
 

@@ -103,7 +103,7 @@ final class LinuxMemoryMeter implements MemoryMeter {
       try {
         Path name = Files.readSymbolicLink(link);
         if (name.isAbsolute() && isForWriting(link)) {
-          Inode.behind(link).ifPresent(file -> addOpenFile(process, name, file, holdings));
+          Statx.behind(link).ifPresent(file -> addOpenFile(process, name, file, holdings));
         }
       } catch (IOException closed) {
         // Then it holds nothing.
@@ -117,7 +117,7 @@ final class LinuxMemoryMeter implements MemoryMeter {
   }
 
   private void addOpenFile(
-      ProcessHandle process, Path name, Inode file, Map<Holding, Long> holdings) {
+      ProcessHandle process, Path name, Statx file, Map<Holding, Long> holdings) {
     boolean anonymous = name.toString().startsWith("/memfd:");
     if (!anonymous && !(isInMemory(file) && (isNew(file) || !file.hasName()))) {
       return;
@@ -136,12 +136,12 @@ final class LinuxMemoryMeter implements MemoryMeter {
     return Optional.of(file)
         .filter(path -> path.startsWith(folder))
         .map(path -> folder.resolve(path.getName(folder.getNameCount())))
-        .filter(entry -> Inode.of(entry).filter(this::isNew).isPresent());
+        .filter(entry -> Statx.of(entry).filter(this::isNew).isPresent());
   }
 
   /** False if it is gone, or on a disk. */
   private static boolean addTree(Path path, Map<Holding, Long> holdings) {
-    Inode file = Inode.of(path).filter(LinuxMemoryMeter::isInMemory).orElse(null);
+    Statx file = Statx.of(path).filter(LinuxMemoryMeter::isInMemory).orElse(null);
     if (file == null) {
       return false;
     }
@@ -152,11 +152,11 @@ final class LinuxMemoryMeter implements MemoryMeter {
     return true;
   }
 
-  private static boolean isInMemory(Inode file) {
+  private static boolean isInMemory(Statx file) {
     return Mounts.atStart().isInMemory(file.device());
   }
 
-  private boolean isNew(Inode file) {
+  private boolean isNew(Statx file) {
     return file.bornMillis() >= startMillis;
   }
 

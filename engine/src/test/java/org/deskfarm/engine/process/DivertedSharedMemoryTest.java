@@ -149,53 +149,36 @@ class DivertedSharedMemoryTest {
 
   @Test
   void aScriptThatWantsNoneIsNeverInterruptedInAnUnlink() throws Exception {
-    String script =
-        """
-        import os, signal
-        signal.signal(signal.SIGALRM, lambda *_: None)
-        signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
-        for _ in range(5000):
-            open("scenario", "w").close()
-            os.unlink("scenario")
-        signal.setitimer(signal.ITIMER_REAL, 0)
-        print("done")
-        """;
-
-    assertThat(python("ann", "-c", script)).isEqualTo("done");
+    repeatUnderATimer("", "open('scenario', 'w').close(); os.unlink('scenario')");
   }
 
   @Test
   void norIsOneThatWantsSome() throws Exception {
-    String script =
-        """
-        import multiprocessing, os, signal
-        multiprocessing.Lock()
-        signal.signal(signal.SIGALRM, lambda *_: None)
-        signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
-        for _ in range(5000):
-            open("scenario", "w").close()
-            os.unlink("scenario")
-        signal.setitimer(signal.ITIMER_REAL, 0)
-        print("done")
-        """;
-
-    assertThat(python("ann", "-c", script)).isEqualTo("done");
+    repeatUnderATimer(
+        "multiprocessing.Lock()", "open('scenario', 'w').close(); os.unlink('scenario')");
   }
 
   @Test
   void norIsAnOpenThatNobodyRepeats() throws Exception {
+    repeatUnderATimer(
+        "libc = ctypes.CDLL(None)",
+        "os.close(libc.open(b'scenario', os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600));"
+            + " os.close(libc.mkstemp(ctypes.create_string_buffer(b'pathXXXXXX')))");
+  }
+
+  private void repeatUnderATimer(String first, String step) throws Exception {
     String script =
         """
-        import ctypes, os, signal
-        libc = ctypes.CDLL(None)
+        import ctypes, multiprocessing, os, signal
+        %s
         signal.signal(signal.SIGALRM, lambda *_: None)
         signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
         for _ in range(5000):
-            os.close(libc.open(b"scenario", os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600))
-            os.close(libc.mkstemp(ctypes.create_string_buffer(b"pathXXXXXX")))
+            %s
         signal.setitimer(signal.ITIMER_REAL, 0)
         print("done")
-        """;
+        """
+            .formatted(first, step);
 
     assertThat(python("ann", "-c", script)).isEqualTo("done");
   }

@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.StreamingProgram;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Memory of any kind counts against a task's cap, counts once, and is freed. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
+@Tag("slow")
 class TaskMemoryTest {
   private static final String HOLD =
       """

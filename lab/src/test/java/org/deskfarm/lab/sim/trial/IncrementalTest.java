@@ -127,9 +127,8 @@ class IncrementalTest {
       slug = "impure_map_missed_by_sample",
       rank = Rank.WRONG_ANSWER,
       summary =
-          "Under `--incremental`, a map that reads the clock, or an outside table that its sampled"
-              + " splits can do without, commits stale lines if the change touches none of those"
-              + " splits.",
+          "Under `--incremental`, a map that reads the clock, or opens an outside table only for"
+              + " rare records, commits stale lines if the change touches no sampled split.",
       failsWith = "stale bytes")
   void aChangeInOneOfManySlowSplitsIsNoticed() {
     // Only a chunk's first record is fickle, so one chunk gives one changed split in 400.

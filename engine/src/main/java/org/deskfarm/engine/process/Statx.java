@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param bytes that it really takes, without its holes
  * @param bornMillis 0 if the file system doesn't say
  */
-record Inode(String device, long number, long bytes, long bornMillis, boolean hasName) {
+record Statx(String device, long number, long bytes, long bornMillis, boolean hasName) {
   private static final long AT_FDCWD = -100;
   private static final long NO_FOLLOW = 0x100;
 
@@ -31,15 +31,15 @@ record Inode(String device, long number, long bytes, long bornMillis, boolean ha
   private static final int DEVICE_AT = 136;
 
   /** Of a link itself. Empty if there is no such file. */
-  static Optional<Inode> of(Path path) {
+  static Optional<Statx> of(Path path) {
     return read(path, NO_FOLLOW);
   }
 
-  static Optional<Inode> behind(Path link) {
+  static Optional<Statx> behind(Path link) {
     return read(link, 0);
   }
 
-  private static Optional<Inode> read(Path path, long flags) {
+  private static Optional<Statx> read(Path path, long flags) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment facts = arena.allocate(STATX_BYTES, Long.BYTES);
       long name = arena.allocateFrom(path.toString()).address();
@@ -49,7 +49,7 @@ record Inode(String device, long number, long bytes, long bornMillis, boolean ha
         return Optional.empty();
       }
       return Optional.of(
-          new Inode(
+          new Statx(
               facts.get(JAVA_INT, DEVICE_AT) + ":" + facts.get(JAVA_INT, DEVICE_AT + Integer.BYTES),
               facts.get(JAVA_LONG, NUMBER_AT),
               512 * facts.get(JAVA_LONG, BLOCKS_AT),
