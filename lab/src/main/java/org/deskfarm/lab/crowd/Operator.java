@@ -14,7 +14,8 @@ import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
-import org.deskfarm.core.store.state.Grouping;
+import org.deskfarm.core.store.repair.Grouping;
+import org.deskfarm.core.store.state.ParityGroups;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddChunks;
@@ -119,8 +120,9 @@ final class Operator {
     int half = CHUNKS_PER_PUT / 2;
     for (int plan = 0; plan < 2; plan++) {
       long parity =
-          Grouping.startOfParity(
-              lease + 1 + plan, ungrouped.subList(plan * half, (plan + 1) * half), crowd.size);
+          ParityGroups.startOfParity(
+              lease + 1 + plan,
+              Grouping.plan(ungrouped.subList(plan * half, (plan + 1) * half), crowd.size));
       for (int number = 0; number < half; number++) {
         crowd.tell(
             new Note(Note.Kind.WRITE, random.nextInt(crowd.size), parity + number, CHUNK_BYTES));

@@ -20,6 +20,7 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.store.repair.ParityPlanner;
 import org.deskfarm.core.store.tags.TagDigests;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyLabel;
@@ -90,6 +91,10 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
     var entry = LogRecord.newBuilder().setStore(record).setUser(ANALYST.name());
     return accepted(coordinator.apply(entry.setTimeMillis(wallClock() - age.toMillis()).build()))
         .getStore();
+  }
+
+  StoreRecord.Builder nextParityPlan() {
+    return ParityPlanner.nextPlan(coordinator.catalogue());
   }
 
   Long2LongMap tagDigests() {

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.deskfarm.core.store.state.Grouping;
+import org.deskfarm.core.store.state.ParityGroups;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.object.ObjectWriter;
@@ -162,7 +162,6 @@ final class StoredHistory {
     int lease =
         seat.load(StoreRecord.newBuilder().setBeginPut(begin), age).getPutBegun().getLease();
     var add = AddChunks.newBuilder().setLease(lease);
-    List<Grouping.Waiting> ungrouped = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       long id = ObjectIds.first(lease) + i;
       PutChunk.Builder put = add.addChunksBuilder();
@@ -173,8 +172,6 @@ final class StoredHistory {
         holder.disk.add(id, sizes[i]);
         put.addCopies(holder.copy());
       }
-      ungrouped.add(
-          new Grouping.Waiting(id, sizes[i], holders.stream().map(pc -> pc.number).toList()));
       if (read) {
         countReach(id, holders);
       }
@@ -185,8 +182,10 @@ final class StoredHistory {
         StoreRecord.newBuilder()
             .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)),
         age);
-    // The commit has planned an object of parity for each chunk, under the next lease.
-    long firstParity = Grouping.startOfParity(lease + 1, ungrouped, site.pcs.size());
+    // The plan has an object of parity for each chunk, under the next lease.
+    StoreRecord.Builder plan = seat.nextParityPlan();
+    seat.load(plan, age);
+    long firstParity = ParityGroups.startOfParity(lease + 1, plan.getParityPlan().getGroupsList());
     for (int i = 0; i < count; i++) {
       long id = firstParity + i;
       NightPc holder = any(site.pcs);

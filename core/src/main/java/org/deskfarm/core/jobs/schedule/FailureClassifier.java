@@ -90,7 +90,6 @@ final class FailureClassifier {
             .setTask(attempt.task)
             .setPeer(peer)
             .setAlone(context.hasOneWorker(job))
-            .setNeedsSecondOpinion(true)
             .setExcused(excused)
             .setKeepMillis(KEEP_MILLIS)
             .setResult(result);

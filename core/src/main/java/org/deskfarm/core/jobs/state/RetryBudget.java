@@ -44,8 +44,7 @@ final class RetryBudget {
     TaskFailure.Blame blame = setback.getResult().getFailure().getBlame();
     Map<String, Integer> peers = of(Tasks.key(setback.getTask()));
     peers.merge(setback.getPeer(), weight(blame), Integer::sum);
-    boolean believed = blame == TaskFailure.Blame.INPUT && !setback.getNeedsSecondOpinion();
-    int most = believed || setback.getAlone() ? LIMIT : LIMIT / 2;
+    int most = setback.getAlone() ? LIMIT : LIMIT / 2;
     return peers.values().stream().mapToInt(weight -> Math.min(weight, most)).sum() >= LIMIT;
   }
 

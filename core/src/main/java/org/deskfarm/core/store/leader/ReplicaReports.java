@@ -18,6 +18,7 @@ import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.placement.Recorder;
+import org.deskfarm.core.store.repair.ParityPlanner;
 import org.deskfarm.core.store.repair.Reconciler;
 import org.deskfarm.core.store.repair.Repairer;
 import org.deskfarm.core.store.state.Catalogue;
@@ -47,6 +48,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   private final Map<Member, Reconciler> reconcilers = new HashMap<>();
   private final Deque<Discarded> discarded = new ArrayDeque<>();
   final Repairer repairer;
+  final ParityPlanner planner;
   final Tagger tagger;
   final UnnamedRepairer unnamedRepairer;
 
@@ -62,6 +64,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
     this.catalogue = catalogue;
     this.sessionManager = sessionManager;
     this.recorder = recorder;
+    planner = new ParityPlanner(catalogue, recorder);
     this.members = members;
     this.moreCopiesCount = moreCopiesCount;
     tagger = new Tagger(catalogue, sessionManager, members, recorder, placer);
@@ -135,6 +138,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   @Override
   public void changed(long object) {
     repairer.monitor.suspect(object);
+    planner.planSoon();
     tagger.sweep.copiesChanged(object);
   }
 

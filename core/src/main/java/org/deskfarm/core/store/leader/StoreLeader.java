@@ -202,9 +202,9 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       logTime();
       abortSilentPutsIfFull();
       replicaReports.repairer.regrouper.look();
-    } else if (replicaReports.repairer.regrouper.hasBatch()) {
-      logTime();
     }
+    replicaReports.planner.planSoon();
+    replicaReports.planner.replan(replicaReports.repairer.regrouper.takeBatch());
   }
 
   /** Fills in the peers, and the figures on objects and repair. */
@@ -463,7 +463,6 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
         TimePassed.newBuilder()
             .setMillis(unloggedMillis)
             .addAllAway(away)
-            .addAllSoundGroups(replicaReports.repairer.regrouper.takeBatch())
             .addAllRead(demands.takeUnloggedReads());
     unloggedMillis = 0;
     // One of them may be back before the record is applied.

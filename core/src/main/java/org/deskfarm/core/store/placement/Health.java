@@ -1,7 +1,5 @@
 package org.deskfarm.core.store.placement;
 
-import static org.deskfarm.format.Replication.COPIES;
-
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +7,16 @@ import org.jspecify.annotations.Nullable;
  * How close an object other than parity is to being out of reach, and so what it needs.
  *
  * @param copies those that are present or away
+ * @param fewest with fewer, it has lost a copy. This and the next are as its group's plan has them
  */
 public record Health(
-    ObjectPurpose kind, Demand demand, int present, int copies, int wanted, Cover cover) {
+    ObjectPurpose kind,
+    Demand demand,
+    int present,
+    int copies,
+    int fewest,
+    int wanted,
+    Cover cover) {
   /** How well parity could stand in for a chunk now. */
   public enum Cover {
     NONE,
@@ -35,7 +40,7 @@ public record Health(
   /** Null if it needs nothing, or if nothing can be done until a holder returns. */
   public @Nullable Need need(boolean jobsDue) {
     if (present == 0) {
-      if (cover != Cover.NONE && copies < COPIES) {
+      if (cover != Cover.NONE && copies < fewest) {
         return Need.LAST_COPY;
       }
       return cover == Cover.BARE && demand.byDay() ? Need.THIN_COVER : null;
@@ -43,7 +48,7 @@ public record Health(
     if (present == 1 && (cover == Cover.NONE || copies == 1)) {
       return kind == ObjectPurpose.MAP_OUTPUT ? Need.LAST_MAP_OUTPUT : Need.LAST_COPY;
     }
-    if (copies < COPIES) {
+    if (copies < fewest) {
       return Need.LOST_COPY;
     }
     if (demand.byDay() && nearlyOutOfReach()) {
@@ -58,7 +63,7 @@ public record Health(
     }
     // Map output goes with its job, and until then a reduce may be reading any copy in place.
     // One copy that came back is kept, so that the same absence needs no repair a second time.
-    return kind != ObjectPurpose.MAP_OUTPUT && present > Math.max(wanted, COPIES + 1)
+    return kind != ObjectPurpose.MAP_OUTPUT && present > Math.max(wanted, fewest + 1)
         ? Need.SURPLUS
         : null;
   }
@@ -66,6 +71,6 @@ public record Health(
   private boolean nearlyOutOfReach() {
     return present == 1
         ? cover != Cover.AMPLE
-        : present == 2 && copies > COPIES && cover == Cover.NONE && demand == Demand.RESULT;
+        : present == 2 && copies > fewest && cover == Cover.NONE && demand == Demand.RESULT;
   }
 }

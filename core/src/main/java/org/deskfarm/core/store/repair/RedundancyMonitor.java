@@ -239,7 +239,9 @@ public final class RedundancyMonitor {
       // With so little to fall back on, it can't wait to see whether a holder comes straight back.
       present = counted(holders, members::here);
     }
-    Need need = new Health(kind, demand, present, holders.size(), wanted, cover).need(jobsDue);
+    int fewest = catalogue.holdings.fewestCopies(id);
+    Need need =
+        new Health(kind, demand, present, holders.size(), fewest, wanted, cover).need(jobsDue);
 
     if (need == null && present > 0 && trials.pending(id)) {
       return Need.LAST_MAP_OUTPUT;

@@ -7,9 +7,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -198,6 +196,7 @@ public final class Catalogue implements JobStorage {
       case LEFT -> peers.left(record.getLeft()).forEach(holdings::discount);
       case COPIES -> holdings.apply(record.getCopies());
       case TRIM -> holdings.apply(record.getTrim());
+      case PARITY_PLAN -> holdings.groups.apply(record.getParityPlan());
       case TIME_PASSED -> timePassed(record.getTimePassed());
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
     }
@@ -377,12 +376,8 @@ public final class Catalogue implements JobStorage {
     if (known != null && known.info.getDisk() != info.getDisk()) {
       holdings.lose(known);
     }
-    boolean tooFew = peers.members() < RedundancyPolicy.FEWEST_PEERS_FOR_PARITY;
     // The record may have been logged before a drain was applied.
     peers.join(known != null ? info.toBuilder().setDraining(!known.stays()).build() : info);
-    if (tooFew && peers.members() == RedundancyPolicy.FEWEST_PEERS_FOR_PARITY) {
-      holdings.groups.groupLoneChunks();
-    }
   }
 
   private void timePassed(TimePassed passed) {
@@ -398,9 +393,5 @@ public final class Catalogue implements JobStorage {
     trash.expire();
     code.expire();
     puts.expire();
-    Set<Long> read = Set.copyOf(passed.getSoundGroupsList());
-    Predicate<ParityGroup> sound = group -> read.contains(group.key());
-    holdings.groups.regroup(sound);
-    holdings.groups.widen(sound);
   }
 }

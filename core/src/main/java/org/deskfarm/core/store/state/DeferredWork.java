@@ -4,19 +4,19 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.deskfarm.format.wire.DeferredFact;
 import org.deskfarm.format.wire.StoreFact;
 
 /**
  * What a large commit leaves to later records, so that no one of them stops a seat for long:
- * planning the parity of its chunks, and releasing a job's objects. It is replicated state. Until
- * its turn a chunk has its three copies, as it has until the parity is built anyway.
+ * marking its chunks as committed, and releasing a job's objects. It is replicated state. Until its
+ * turn a chunk has its three copies, as it has until the parity is built anyway.
  */
 public final class DeferredWork {
-  /**
-   * About 40 ms of work. It decides which chunks share parity, so it is part of the log's format.
-   */
+  /** Also the most chunks that are planned together. */
   public static final int BATCH = 8_192;
 
   private final ObjectTable table;
@@ -64,18 +64,25 @@ public final class DeferredWork {
     }
   }
 
-  /** One batch is done at once. More are of equal size, so that none is too small for parity. */
-  private void add(LongList objects, DeferredFact.Builder batch) {
-    int count = Math.ceilDiv(objects.size(), BATCH);
-    for (long i = 0; i < count; i++) {
-      batch.clearObjects();
-      objects
-          .subList((int) (i * objects.size() / count), (int) ((i + 1) * objects.size() / count))
-          .forEach((long id) -> batch.addObjects(id));
-      if (count == 1) {
-        run(batch.build());
+  /** They are of equal size, so that none is too small for parity. */
+  static List<LongList> batchesOf(LongList objects) {
+    long count = Math.ceilDiv(objects.size(), BATCH);
+    return LongStream.range(0, count)
+        .mapToObj(
+            i ->
+                objects.subList(
+                    (int) (i * objects.size() / count), (int) ((i + 1) * objects.size() / count)))
+        .toList();
+  }
+
+  /** One batch is done at once. */
+  private void add(LongList objects, DeferredFact.Builder work) {
+    for (LongList part : batchesOf(objects)) {
+      DeferredFact batch = work.clearObjects().addAllObjects(part).build();
+      if (objects.size() <= BATCH) {
+        run(batch);
       } else {
-        batches.add(batch.build());
+        batches.add(batch);
       }
     }
   }

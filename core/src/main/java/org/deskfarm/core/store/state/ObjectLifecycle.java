@@ -51,7 +51,7 @@ public final class ObjectLifecycle {
     this.leases = leases;
     this.table = table;
     this.peers = peers;
-    groups = new ParityGroups(table, peers, leases, this::changed, this::discard);
+    groups = new ParityGroups(table, leases, this::changed, this::discard);
     deferred = new DeferredWork(table, groups, this::release);
   }
 
@@ -228,7 +228,11 @@ public final class ObjectLifecycle {
 
   /** With fewer copies than this, an object is under-replicated. */
   public int fewestCopies(long id) {
-    return table.kind(id) == ObjectPurpose.PARITY ? 1 : COPIES;
+    if (table.kind(id) == ObjectPurpose.PARITY) {
+      return 1;
+    }
+    ParityGroup group = table.group(id);
+    return group == null ? COPIES : group.fewestCopies;
   }
 
   /** With this many copies, an object is fully protected. */

@@ -18,24 +18,30 @@ public final class ParityGroup {
   /** The length of each parity object's payload: that of the longest chunk. */
   public final long length;
 
-  /** The copies of each chunk that its parity was sized for. */
-  private final int plannedCopies;
+  /** With fewer copies than this, a chunk is under-replicated. */
+  final int fewestCopies;
 
-  /** How many copies each chunk should have. It is derived, and no record depends on it. */
+  /** How many copies each chunk should have. */
   final int copies;
 
   /** The width that the cluster allowed, if a larger one would have made it wider; else 0. */
-  final int widthLimit;
+  public final int widthLimit;
 
   ParityGroup(GroupFact fact, ObjectTable table) {
     data = fact.getDataList().stream().mapToLong(Long::longValue).toArray();
     firstParity = fact.getFirstParity();
     parityCount = fact.getParityCount();
     length = fact.getLength();
-    plannedCopies = fact.getCopies();
-    double parityShare = (double) parityCount * length / data().map(table::size).sum();
-    copies = Math.max(plannedCopies, RedundancyPolicy.copiesBeside(parityShare));
+    boolean logged = fact.getWantedCopies() > 0;
+    copies = logged ? fact.getWantedCopies() : copiesOfEarlierRelease(fact, table);
+    fewestCopies = logged ? fact.getFewestCopies() : 3;
     widthLimit = fact.getWidthLimit();
+  }
+
+  /** Those kept a fourth copy wherever the parity came to no more than 1.75 copies. */
+  private static int copiesOfEarlierRelease(GroupFact fact, ObjectTable table) {
+    long bytes = fact.getDataList().stream().mapToLong(table::size).sum();
+    return fact.getParityCount() * fact.getLength() <= 1.75 * bytes ? 4 : fact.getSizedForCopies();
   }
 
   /** Unique, and the same on every seat. */
@@ -81,7 +87,8 @@ public final class ParityGroup {
         .setFirstParity(firstParity)
         .setParityCount(parityCount)
         .setLength(length)
-        .setCopies(plannedCopies)
+        .setWantedCopies(copies)
+        .setFewestCopies(fewestCopies)
         .setWidthLimit(widthLimit);
   }
 }

@@ -1,31 +1,33 @@
 package org.deskfarm.core.store.state;
 
-import static org.deskfarm.format.Replication.COPIES;
+import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.GroupFact;
+import org.deskfarm.format.wire.ObjectList;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.ParityPlan;
 import org.deskfarm.format.wire.StoreFact;
+import org.jspecify.annotations.Nullable;
 
-/** Which chunks share parity: how groups are planned, planned again and dissolved. */
+/** Which chunks share parity: the groups that the leader has planned, and what awaits a plan. */
 public final class ParityGroups {
-  public static final int PLANNED_AT_ONCE = 64;
 
   private final ObjectTable table;
-  private final Peers peers;
   private final Leases leases;
   private final LongConsumer changed;
   private final LongConsumer discard;
@@ -40,16 +42,19 @@ public final class ParityGroups {
   /** Groups that a larger cluster would have made wider. */
   private final NavigableMap<Long, ParityGroup> narrow = new TreeMap<>();
 
-  ParityGroups(
-      ObjectTable table, Peers peers, Leases leases, LongConsumer changed, LongConsumer discard) {
+  /** Committed chunks, in batches of one put or one job's output. */
+  private final Deque<LongList> unplanned = new ArrayDeque<>();
+
+  private boolean tooFewPeers;
+
+  ParityGroups(ObjectTable table, Leases leases, LongConsumer changed, LongConsumer discard) {
     this.table = table;
-    this.peers = peers;
     this.leases = leases;
     this.changed = changed;
     this.discard = discard;
   }
 
-  /** Takes the chunks of one put or one job's output as committed, and plans their parity. */
+  /** Takes the chunks of one put or one job's output as committed, and has them await a plan. */
   void protect(LongList chunks, ObjectPurpose kind) {
     var fresh = new LongArrayList();
     for (long id : chunks.toLongArray()) {
@@ -58,28 +63,45 @@ public final class ParityGroups {
         fresh.add(id);
       }
     }
-    group(fresh);
+    awaitPlan(fresh);
   }
 
-  /**
-   * Gives the survivors of broken and doubted groups new parity, and frees any dead chunks. A group
-   * whose survivors are short of copies waits, since it may be what can still rebuild them.
-   */
-  void regroup(Predicate<ParityGroup> sound) {
-    replan(mendable().filter(sound).toList());
+  public boolean anyUnplanned() {
+    return !unplanned.isEmpty();
   }
 
-  /**
-   * Regroups what the cluster has outgrown. Chunks have only their copies until the new parity is
-   * built, so it takes a few groups at a time, and none that a job reads or that has holders away.
-   */
-  void widen(Predicate<ParityGroup> sound) {
-    replan(outgrown().stream().filter(sound).toList());
+  /** The chunks of the oldest batch that still need a group; null if no batch is waiting. */
+  public @Nullable LongList nextUnplanned() {
+    LongList batch = unplanned.peek();
+    return batch == null
+        ? null
+        : LongArrayList.toList(
+            batch.longStream().filter(id -> isHeld(id) && table.group(id) == null));
   }
 
-  /** What {@link #regroup} and {@link #widen} would take now, if it were found sound. */
-  public List<ParityGroup> dueForPlanning() {
-    return Stream.concat(outgrown().stream(), mendable()).toList();
+  /** As the last plan had it. */
+  public boolean tooFewPeers() {
+    return tooFewPeers;
+  }
+
+  void apply(ParityPlan plan) {
+    if (!plan.getGroupsList().stream()
+        .flatMap(group -> group.getDataList().stream())
+        .allMatch(this::isHeld)) {
+      return;
+    }
+    if (plan.getSettlesBatch()) {
+      unplanned.poll();
+    }
+    plan.getDissolvedList().forEach(key -> dissolve(requireNonNull(groups.get(key))));
+    if (plan.getGroupsCount() > 0) {
+      form(plan.getGroupsList());
+    }
+    boolean grown = tooFewPeers && !plan.getTooFewPeers();
+    tooFewPeers = plan.getTooFewPeers();
+    if (grown) {
+      requeueLoneChunks();
+    }
   }
 
   public boolean isBroken(ParityGroup group) {
@@ -94,24 +116,16 @@ public final class ParityGroups {
     }
   }
 
-  private Stream<ParityGroup> mendable() {
-    return Stream.concat(broken.values().stream(), doubted.values().stream())
-        .distinct()
-        .filter(group -> survivors(group).allMatch(this::safeWithoutParity));
+  /** The groups that are broken or doubted, and so need new parity. */
+  public Stream<ParityGroup> impaired() {
+    return Stream.concat(broken.values().stream(), doubted.values().stream()).distinct();
   }
 
-  private List<ParityGroup> outgrown() {
-    int width = RedundancyPolicy.width(peers.members());
-    List<ParityGroup> outgrown =
-        narrow.values().stream()
-            .filter(group -> group.widthLimit < width && group.data().allMatch(this::atRest))
-            .limit(PLANNED_AT_ONCE)
-            .toList();
-    return outgrown.isEmpty() || newestParityIsBuilt() ? outgrown : List.of();
+  public Stream<ParityGroup> narrow() {
+    return narrow.values().stream();
   }
 
-  /** Plans parity for what was committed while the cluster was too small to have any. */
-  void groupLoneChunks() {
+  private void requeueLoneChunks() {
     var byLease = new TreeMap<Integer, LongList>();
     IntStream.range(0, table.rows())
         .mapToLong(table::idAt)
@@ -119,7 +133,7 @@ public final class ParityGroups {
         .filter(id -> table.kind(id) == ObjectPurpose.PUT || table.kind(id) == ObjectPurpose.OUTPUT)
         .forEach(
             id -> byLease.computeIfAbsent(ObjectIds.lease(id), _ -> new LongArrayList()).add(id));
-    byLease.values().forEach(this::group);
+    byLease.values().forEach(this::awaitPlan);
   }
 
   public Collection<ParityGroup> newestFirst() {
@@ -140,6 +154,13 @@ public final class ParityGroups {
       var fact = group.toFact().setDoubted(doubted.containsKey(group.key()));
       out.add(StoreFact.newBuilder().setGroup(fact));
     }
+    unplanned.forEach(
+        batch ->
+            out.add(
+                StoreFact.newBuilder().setUnplanned(ObjectList.newBuilder().addAllObjects(batch))));
+    if (tooFewPeers) {
+      out.add(StoreFact.newBuilder().setTooFewPeers(true));
+    }
   }
 
   void load(Snapshot.Reader in) {
@@ -154,78 +175,65 @@ public final class ParityGroups {
         broken.put(group.key(), group);
       }
     }
+    while (in.at(StoreFact.KindCase.UNPLANNED)) {
+      unplanned.add(new LongArrayList(in.next().getUnplanned().getObjectsList()));
+    }
+    tooFewPeers = in.at(StoreFact.KindCase.TOO_FEW_PEERS) && in.next().getTooFewPeers();
+  }
+
+  private void awaitPlan(LongList chunks) {
+    if (chunks.size() > 1) {
+      unplanned.addAll(DeferredWork.batchesOf(chunks));
+    }
+    chunks.forEach(changed);
   }
 
   /**
    * Parity enters with no copies, and repair builds it as it would rebuild parity that was lost.
    */
-  private void group(LongList chunks) {
-    chunks.forEach(changed);
-    if (chunks.size() < 2 || peers.members() < RedundancyPolicy.FEWEST_PEERS_FOR_PARITY) {
-      return;
-    }
-    int width = RedundancyPolicy.width(peers.members());
-    boolean cramped = chunks.size() > width && !RedundancyPolicy.office(peers.members());
+  private void form(List<GroupFact> planned) {
     int lease = leases.open();
     leases.close(lease);
-    var planned = new ArrayList<ParityGroup>();
-    List<LongList> split = Grouping.split(table, chunks, width);
-    long next = Grouping.startOfParity(lease, split);
-    for (LongList data : split) {
-      var sizes = data.longStream().map(table::size).summaryStatistics();
-      long paritySize = ObjectWriter.paritySize(sizes.getMax());
-      int count = RedundancyPolicy.parityCount(data.size(), sizes.getSum(), paritySize);
-      var group =
-          new ParityGroup(
-              GroupFact.newBuilder()
-                  .addAllData(data)
-                  .setFirstParity(next)
-                  .setParityCount(count)
-                  .setLength(sizes.getMax())
-                  .setCopies(RedundancyPolicy.plannedCopies(data.size()))
-                  .setWidthLimit(cramped ? width : 0)
-                  .build(),
-              table);
-      for (int i = 0; i < count; i++) {
-        table.insert(
-            ObjectRef.newBuilder().setId(next++).setSize(paritySize).build(), ObjectPurpose.PARITY);
+    long next = startOfParity(lease, planned);
+    List<ParityGroup> formed = new ArrayList<>();
+    for (GroupFact fact : planned) {
+      var group = new ParityGroup(fact.toBuilder().setFirstParity(next).build(), table);
+      var parity = ObjectRef.newBuilder().setSize(ObjectWriter.paritySize(group.length));
+      for (int i = 0; i < group.parityCount(); i++) {
+        table.insert(parity.setId(next++).build(), ObjectPurpose.PARITY);
       }
       enter(group);
-      planned.add(group);
+      formed.add(group);
+      group.data().forEach(changed);
     }
     // One group's parity all reads the same few disks, so the groups take turns.
-    for (int turn = 0; turn < width * 3 / 2; turn++) {
-      for (ParityGroup group : planned) {
-        group.parity().skip(turn).limit(1).forEach(changed);
+    int turns = formed.stream().mapToInt(ParityGroup::parityCount).max().orElse(0);
+    for (int turn = 0; turn < turns; turn++) {
+      for (ParityGroup group : formed) {
+        if (turn < group.parityCount()) {
+          changed.accept(group.id(group.width() + turn));
+        }
       }
     }
   }
 
-  private void replan(List<ParityGroup> old) {
-    var survivorsByPlan = new TreeMap<Integer, LongList>();
-    for (ParityGroup group : old) {
-      int plan = ObjectIds.lease(group.key());
-      survivors(group)
-          .forEach(survivorsByPlan.computeIfAbsent(plan, _ -> new LongArrayList())::add);
-      dissolve(group);
-    }
-    survivorsByPlan.values().forEach(this::group);
+  /**
+   * Two logs that agree on it agree on each group's chunks, their order and its parity's count, and
+   * so on the bytes.
+   */
+  public static long startOfParity(int lease, List<GroupFact> planned) {
+    return ObjectIds.startOfParity(
+        lease,
+        planned.stream()
+            .flatMapToLong(
+                group ->
+                    LongStream.concat(
+                        group.getDataList().stream().mapToLong(Long::longValue),
+                        LongStream.of(group.getParityCount()))));
   }
 
-  private LongStream survivors(ParityGroup group) {
-    return group.data().filter(id -> table.holds(id) > 0);
-  }
-
-  private boolean atRest(long id) {
-    return table.holds(id) > 0
-        && !table.pinned(id)
-        && table.holders(id).stream().filter(peer -> !peer.away).count() >= COPIES;
-  }
-
-  private boolean newestParityIsBuilt() {
-    return groups.descendingMap().values().stream()
-        .limit(PLANNED_AT_ONCE)
-        .allMatch(group -> group.parity().allMatch(id -> table.copies(id) > 0));
+  private boolean isHeld(long id) {
+    return table.contains(id) && table.holds(id) > 0;
   }
 
   private void enter(ParityGroup group) {
@@ -243,9 +251,5 @@ public final class ParityGroups {
     narrow.remove(group.key());
     group.all().forEach(id -> table.setGroup(id, null));
     group.all().filter(id -> table.holds(id) == 0).forEach(discard);
-  }
-
-  private boolean safeWithoutParity(long id) {
-    return table.copies(id) >= COPIES && table.holders(id).stream().anyMatch(peer -> !peer.away);
   }
 }

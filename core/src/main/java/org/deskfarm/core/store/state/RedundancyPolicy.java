@@ -22,7 +22,7 @@ public final class RedundancyPolicy {
   static final int CODE_COPIES = 6;
 
   /** With fewer, extra copies serve as well as parity would. */
-  static final int FEWEST_PEERS_FOR_PARITY = 7;
+  public static final int FEWEST_PEERS_FOR_PARITY = 7;
 
   private static final int NARROW = 8;
   static final int MIDDLING = 12;
@@ -40,12 +40,12 @@ public final class RedundancyPolicy {
   }
 
   /** Whether a cluster has a peer for each block of the widest group. */
-  static boolean office(int peers) {
+  public static boolean office(int peers) {
     return peers >= 2 * WIDE;
   }
 
   /** The most chunks in a group. */
-  static int width(int peers) {
+  public static int width(int peers) {
     if (office(peers)) {
       return WIDE;
     }
@@ -53,19 +53,19 @@ public final class RedundancyPolicy {
   }
 
   /** Two on each of two floors, unless parity of this many copies' worth leaves no room. */
-  static int copiesBeside(double parity) {
+  public static int copiesBeside(double parity) {
     return 2 * COPIES_PER_FLOOR + parity <= DISK_LIMIT - RESCUE_ROOM
         ? 2 * COPIES_PER_FLOOR
         : COPIES;
   }
 
   /** The copies that {@link #parityCount} leaves room for. */
-  static int plannedCopies(int width) {
+  public static int plannedCopies(int width) {
     return width >= NEARLY_WIDE ? COPIES : COPIES + 1;
   }
 
   /** Parity is as long as the longest chunk, so a group of uneven chunks gets fewer blocks. */
-  static int parityCount(int width, long totalBytes, long paritySize) {
+  public static int parityCount(int width, long totalBytes, long paritySize) {
     int wanted = width >= NEARLY_WIDE ? width : width * 3 / 2;
     double room = DISK_LIMIT - plannedCopies(width) - RESCUE_ROOM;
     return Math.clamp((long) (room * totalBytes / paritySize), 1, wanted);

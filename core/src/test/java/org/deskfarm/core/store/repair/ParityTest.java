@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.core.store.placement.ReedSolomon;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.parity.Galois;
@@ -22,6 +23,8 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.StoreRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -268,6 +271,7 @@ class ParityTest {
       List<Long> chunks =
           office.publish(
               "/out", 4, i -> office.peers.subList(i == apart ? 3 : 0, i == apart ? 6 : 3));
+      office.run(100);
       groups.add(requireNonNull(office.catalogue.objects.group(chunks.getFirst())));
     }
     long[] order = groups.getFirst().data().toArray();
@@ -276,13 +280,64 @@ class ParityTest {
   }
 
   @Test
+  void theNextLeaderPlansWhatTheLastHadOnlyCommitted() {
+    var office = new FakeOffice(12, 5);
+    long chunk = office.publish("/out", 4).getFirst();
+    assertThat(
+            requireNonNull(
+                    Catalogue.restore(office.catalogue.snapshot()).holdings.groups.nextUnplanned())
+                .size())
+        .isEqualTo(4);
+
+    office.failOver();
+    office.run(60_000);
+
+    assertThat(office.catalogue.objects.group(chunk)).isNotNull();
+    assertThat(office.fsck().getUnprotected()).isZero();
+  }
+
+  @Test
+  void aPlanThatAPurgeOvertakesHasNoEffect() {
+    var office = new FakeOffice(12, 5);
+    office.publish("/out", 4);
+    Catalogue catalogue = Catalogue.restore(office.catalogue.snapshot());
+    StoreRecord plan = ParityPlanner.nextPlan(catalogue).build();
+    var purge = Remove.newBuilder().setPath("/out").setRecursive(true).setPurge(true);
+    catalogue.apply(StoreRecord.newBuilder().setRemove(purge).build(), FakeOffice.ANN, 1);
+
+    catalogue.apply(plan, FakeOffice.ANN, 1);
+
+    assertThat(catalogue.objects.count()).isZero();
+  }
+
+  @Test
+  void aGroupHasTheCopiesAndParityThatItsPlanSays() {
+    var office = new FakeOffice(12, 5);
+    long chunk = office.publish("/out", 4).getFirst();
+    Catalogue catalogue = Catalogue.restore(office.catalogue.snapshot());
+    StoreRecord.Builder plan = ParityPlanner.nextPlan(catalogue);
+    plan.getParityPlanBuilder()
+        .getGroupsBuilder(0)
+        .setParityCount(2)
+        .setWantedCopies(6)
+        .setFewestCopies(5);
+
+    catalogue.apply(plan.build(), FakeOffice.ANN, 1);
+
+    Catalogue restored = Catalogue.restore(catalogue.snapshot());
+    assertThat(restored.objects.count()).isEqualTo(4 + 2);
+    assertThat(restored.holdings.wantedCopies(chunk)).isEqualTo(6);
+    assertThat(restored.holdings.fewestCopies(chunk)).isEqualTo(5);
+  }
+
+  @Test
   void otherChunksUnderTheSameLeasesGetOtherParityIds() {
     List<Long> keys = new ArrayList<>();
     for (int chunks : new int[] {4, 5}) {
       var office = new FakeOffice(12, 5);
-      keys.add(
-          requireNonNull(office.catalogue.objects.group(office.put("/claims", chunks).getFirst()))
-              .key());
+      long chunk = office.put("/claims", chunks).getFirst();
+      office.run(100);
+      keys.add(requireNonNull(office.catalogue.objects.group(chunk)).key());
     }
     assertThat(ObjectIds.lease(keys.getFirst())).isEqualTo(ObjectIds.lease(keys.getLast()));
     assertThat(keys).doesNotHaveDuplicates();

@@ -45,7 +45,7 @@ class RepairQueueTest {
       int copies,
       Health.Cover cover,
       @Nullable Need need) {
-    assertThat(new Health(kind, demand, present, copies, 4, cover).need(true)).isEqualTo(need);
+    assertThat(new Health(kind, demand, present, copies, 3, 4, cover).need(true)).isEqualTo(need);
   }
 
   @Test

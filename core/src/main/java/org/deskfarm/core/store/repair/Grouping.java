@@ -1,14 +1,16 @@
-package org.deskfarm.core.store.state;
+package org.deskfarm.core.store.repair;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.deskfarm.format.ObjectIds;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.RedundancyPolicy;
+import org.deskfarm.format.Replication;
+import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.wire.GroupFact;
 
 /** Sorts chunks into parity groups. */
 public final class Grouping {
@@ -20,44 +22,57 @@ public final class Grouping {
 
   private Grouping() {}
 
-  /** For a model that deals out parity itself: where that of these chunks will start. */
-  public static long startOfParity(int lease, List<Waiting> chunks, int peers) {
-    return startOfParity(lease, split(new ArrayList<>(chunks), RedundancyPolicy.width(peers)));
-  }
-
-  /**
-   * Two logs that agree on it agree on each group's chunks and their order, and so on the bytes.
-   */
-  static long startOfParity(int lease, List<LongList> groups) {
-    return ObjectIds.startOfParity(
-        lease,
-        groups.stream()
-            .flatMapToLong(group -> LongStream.concat(group.longStream(), LongStream.of(0))));
-  }
-
   /**
    * Groups of nearly equal width. A group's chunks are alike in size, so that little parity is
    * spent on padding, and share few holders, so that few of them are away at once.
    */
-  static List<LongList> split(ObjectTable table, LongList chunks, int width) {
+  public static List<GroupFact> plan(ObjectTable table, LongList chunks, int peers) {
     var waiting = new ArrayList<Waiting>(chunks.size());
     for (long id : chunks) {
       List<Integer> holders = table.holders(id).stream().map(peer -> peer.number).toList();
       waiting.add(new Waiting(id, table.size(id), holders));
     }
-    return split(waiting, width);
+    return plan(waiting, peers);
   }
 
-  private static List<LongList> split(List<Waiting> waiting, int width) {
+  public static List<GroupFact> plan(List<Waiting> chunks, int peers) {
+    if (chunks.size() < 2 || peers < RedundancyPolicy.FEWEST_PEERS_FOR_PARITY) {
+      return List.of();
+    }
+    int width = RedundancyPolicy.width(peers);
+    int limit = chunks.size() > width && !RedundancyPolicy.office(peers) ? width : 0;
+    return split(new ArrayList<>(chunks), width).stream()
+        .map(data -> sized(data).setWidthLimit(limit).build())
+        .toList();
+  }
+
+  private static GroupFact.Builder sized(List<Waiting> data) {
+    var sizes = data.stream().mapToLong(Waiting::size).summaryStatistics();
+    int count =
+        RedundancyPolicy.parityCount(
+            data.size(), sizes.getSum(), ObjectWriter.paritySize(sizes.getMax()));
+    double parityShare = (double) count * sizes.getMax() / sizes.getSum();
+    return GroupFact.newBuilder()
+        .addAllData(data.stream().map(Waiting::id).toList())
+        .setParityCount(count)
+        .setLength(sizes.getMax())
+        .setWantedCopies(
+            Math.max(
+                RedundancyPolicy.plannedCopies(data.size()),
+                RedundancyPolicy.copiesBeside(parityShare)))
+        .setFewestCopies(Replication.COPIES);
+  }
+
+  private static List<List<Waiting>> split(List<Waiting> waiting, int width) {
     waiting.sort(Comparator.comparingLong(Waiting::size));
-    var groups = new ArrayList<LongList>();
+    var groups = new ArrayList<List<Waiting>>();
     for (int left = Math.ceilDiv(waiting.size(), width); left > 0; left--) {
-      var group = new LongArrayList();
+      var group = new ArrayList<Waiting>();
       var shares = new Int2IntOpenHashMap();
       long longest = waiting.getLast().size;
       for (int places = Math.ceilDiv(waiting.size(), left); places > 0; places--) {
         Waiting chunk = waiting.remove(leastShared(waiting, shares, longest));
-        group.add(chunk.id);
+        group.add(chunk);
         chunk.holders.forEach(peer -> shares.addTo(peer, 1));
       }
       groups.add(group);
