@@ -1,4 +1,4 @@
-# Readers that pass no data had finished maps run again (open on two floors)
+# Readers that pass no data had finished maps run again
 
 **Found by** a model, as fixer, while it checked [an earlier fix](floor_that_passes_no_data_stops_job.md) against the fourth promise. Shown in the simulator only.
 
@@ -20,7 +20,10 @@ The wait of 2 s has no test of its own. With every PC of eight ill, a PC got the
 
 **Cost.** If most PCs of an office with one floor do pass no data, a job can wait ten minutes longer.
 
-**Still open.** On two floors, an ill reader on each is believed. Their reports are the same as those of a whole ill floor and one sound reader, so it would take a third reader, and another minute in the commoner case.
-That was not built, as it costs only time. The [last resort](ill_floor_of_three_stops_job.md) can also believe an ill reader. `CutOffFloorTest.norDoTheyIfEachFloorHasOne` is expected to fail.
+**On two floors,** an ill reader on each was still believed, since their reports are those of a whole ill floor and one sound reader. Now readers only raise the question.
+Repair has up to five other PCs copy the run (`TrialCopies`), and the holders are doubted only if none can. A copy that succeeds also gives the readers one more holder.
+The trial starts after 30 s of standing still, so it adds no wait. Doubted holders get no tasks, since the rerun had gone to those very PCs. `CutOffFloorTest.norDoTheyIfEachFloorHasOne` failed without this.
+
+**What failed.** With the trial in place we deleted the rules on which readers to believe. On six PCs of which three are ill, every PC that could try a copy is ill, so sound holders were doubted. The rules went back in, and both must now agree.
 
 **A wrong guess.** A job that took over 300 s was put down to two ill PCs passing its reduce back and forth. It was slow because they and a PC that had crashed held one run, and a new leader waits two minutes for that PC.

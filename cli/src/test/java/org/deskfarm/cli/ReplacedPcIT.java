@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import org.deskfarm.client.Cluster;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.wire.Presence;
+import org.deskfarm.net.Authority;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +34,28 @@ final class ReplacedPcIT {
 
       office.awaitPresent(4);
       assertThat(office.listed("state")).containsEntry("d", "present");
+    }
+  }
+
+  @Test
+  void aDrainThatIsCalledOffGivesThePcDataAndTasksAgain() throws Exception {
+    try (Farm farm = Farm.start(folder, 4);
+        Cluster cluster = farm.connect()) {
+      cluster.access(farm.profile().resolveSibling(Authority.FILE)).drain("3");
+      farm.ok("peer", "drain", "3", "--cancel");
+      assertThat(farm.refused("peer", "drain", "3", "--cancel")).contains("is being drained");
+
+      Farm.eventually(
+          "every PC is present with its slots",
+          () ->
+              cluster.status().getPeersList().stream()
+                  .allMatch(
+                      peer ->
+                          peer.getPresence() == Presence.PRESENT && peer.getInfo().getSlots() > 0));
+      farm.awaitQuorumWithout(Set.of(2));
+      farm.peer(2).crash();
+      farm.ok("gen", "claims", "claims", "--size", "1MB");
+      farm.ok("put", "claims", "/claims");
     }
   }
 }

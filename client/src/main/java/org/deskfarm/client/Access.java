@@ -123,9 +123,13 @@ public final class Access {
 
   /** Starts to copy the peer's data elsewhere. */
   public void drain(String peer) throws IOException, InterruptedException {
-    // That may be refused, and a drain can't be undone.
+    // That is refused if the drain could not end.
     stillNeeded(peer);
     ask(AccessRequest.newBuilder().setDrain(peer));
+  }
+
+  public void cancelDrain(String peer) throws IOException, InterruptedException {
+    ask(AccessRequest.newBuilder().setCancelDrain(peer));
   }
 
   /** Stops a peer from computing, and has its work for running jobs done again. */

@@ -146,8 +146,16 @@ public final class PeerCommand extends AccessCommand {
   @Command(
       name = "drain",
       description = "Copy a peer's data elsewhere, revoke it, and say when it is safe to wipe.")
-  void drain(@Parameters(paramLabel = "NAME") String name)
+  void drain(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--cancel", description = "Call off a drain that has not ended.")
+          boolean cancel)
       throws IOException, InterruptedException {
+    if (cancel) {
+      withAccess(access -> access.cancelDrain(name));
+      terminal().result(name + " is no longer being drained.");
+      return;
+    }
     withAccess(
         access -> {
           access.drain(name);

@@ -146,6 +146,12 @@ public final class Authorizer {
       case SWITCH_RELEASE -> switchRelease(request.getSwitchRelease(), call, logged);
       case SHOW_POLICY -> read(call, reply -> reply.setPolicy(policy.current()));
       case DRAIN -> remove(List.of(request.getDrain()), call, logged);
+      case CANCEL_DRAIN ->
+          logged.accept(
+              reply -> {
+                call.answer(reply.toBuilder());
+                expel(List.of(request.getCancelDrain()), reply);
+              });
       case REVOKE -> {
         Revoke revoke = request.getRevoke();
         remove(revoke.getPeer() ? List.of(revoke.getName()) : List.of(), call, logged);

@@ -129,6 +129,7 @@ public final class Changes {
       case SWITCH_RELEASE -> "switch to release " + change.getSwitchRelease().getRelease();
       case CHANGE_POLICY -> describe(change.getChangePolicy());
       case DRAIN -> "drain peer " + change.getDrain();
+      case CANCEL_DRAIN -> "cancel the drain of peer " + change.getCancelDrain();
       default -> "";
     };
   }

@@ -77,7 +77,10 @@ public final class PrincipalRegistry {
   /** {@code now} is the leader's own clock, so one that once ran ahead expires nothing later. */
   public Reply.Builder apply(AccessRequest change, String caller, long now) {
     var reply = Reply.newBuilder();
-    if (!change.hasAppoint() && !change.hasDrain() && issuer.getKey().isEmpty()) {
+    if (!change.hasAppoint()
+        && !change.hasDrain()
+        && !change.hasCancelDrain()
+        && issuer.getKey().isEmpty()) {
       return reply.setAccess(AccessReply.newBuilder().setNoIssuer(true));
     }
     boolean afterLoss =
@@ -94,6 +97,7 @@ public final class PrincipalRegistry {
       case REVOKE_PEERS -> revokePeers(change.getRevokePeers(), when, reply);
       case GRANT_PRIORITY -> grant(change.getGrantPriority());
       case DRAIN -> drain(change.getDrain());
+      case CANCEL_DRAIN -> catalogue.departures().cancelDrain(change.getCancelDrain());
       case READMITTED -> readmit(change.getReadmitted());
       default -> throw new Refused(INVALID, "this version doesn't know that change");
     }

@@ -41,6 +41,12 @@ public final class Headroom {
     return member.freeBytes() - size * (1 + member.acquiring) > kept;
   }
 
+  /** What its disk can hold, and still have this room. */
+  public static long usableBytes(Member member) {
+    return Math.round(
+        (1 - LOW_WATERMARK) * (double) (member.session.disk().getUsedBytes() + member.freeBytes()));
+  }
+
   /** What the peer should give up: enough to bring it halfway between the watermarks, or 0. */
   public long shortfall(Member member) {
     double low = low(member);

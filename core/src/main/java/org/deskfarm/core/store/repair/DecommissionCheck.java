@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.placement.Headroom;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
@@ -19,6 +21,7 @@ import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reliance;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,7 @@ public final class DecommissionCheck {
       return Reliance.getDefaultInstance();
     }
     long wanting = 0;
+    boolean moreToCopy = false;
     for (long id : table.objectsOf(peer)) {
       if (table.kind(id) == ObjectPurpose.PARITY) {
         wanting += servesARebuild(id) ? 1 : 0;
@@ -102,7 +106,11 @@ public final class DecommissionCheck {
           readers.failed.clear();
         }
         wanting += readers.sound.size() < COPIES ? 1 : 0;
+        moreToCopy |= staying.size() < COPIES;
       }
+    }
+    if (moreToCopy) {
+      requireRoomWithout(peer);
     }
     if (wanting == 0 && mayHaveUnlisted(peer)) {
       wanting = withFewerCopies(COPIES, handover);
@@ -155,6 +163,35 @@ public final class DecommissionCheck {
       handover.tags = new TagHandover(table, members, relay, leaving, copies);
     }
     return handover.tags.ask();
+  }
+
+  /**
+   * Extra copies and parity make way, so only three copies of the data must fit, on three different
+   * disks. A peer that is away is taken to lend as much as the others do.
+   */
+  private void requireRoomWithout(PeerRecord leaver) {
+    List<PeerRecord> staying =
+        catalogue.peers.all().stream()
+            .filter(peer -> peer.stays() && !peer.lost && !peer.equals(leaver))
+            .toList();
+    long data = table.dataBytes();
+    double roomOfEach =
+        members.reconciled(staying).stream()
+            .mapToLong(member -> Math.min(data, Headroom.usableBytes(member)))
+            .average()
+            .orElse(Double.POSITIVE_INFINITY);
+    double lacking = (double) (COPIES * data) - staying.size() * roomOfEach;
+    if (lacking > 0 && staying.size() >= COPIES) {
+      throw new Refused(
+          Reason.FULL,
+          "without %s, the PCs that stay lack about %d MB for three copies of everything; join a PC, lend more disk or empty the trash%s"
+              .formatted(
+                  leaver.name(),
+                  (long) Math.ceil(lacking / 1e6),
+                  leaver.info.getDraining()
+                      ? ", or call the drain off with `peer drain --cancel`"
+                      : ""));
+    }
   }
 
   /** Their disks may be gone, so they are no reason to shut out a copy that can be read. */

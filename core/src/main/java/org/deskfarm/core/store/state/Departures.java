@@ -50,6 +50,14 @@ public final class Departures {
     peer.info = peer.info.toBuilder().setDraining(true).build();
   }
 
+  public void cancelDrain(String name) {
+    PeerRecord peer = catalogue.peers.named(name);
+    if (peer == null || !peer.info.getDraining()) {
+      throw new Refused(NOT_FOUND, "no peer named " + name + " is being drained");
+    }
+    peer.info = peer.info.toBuilder().clearDraining().build();
+  }
+
   /** Counts the peers' copies as lost, so that repair begins at once. */
   public void dismiss(List<String> names, boolean force) {
     List<PeerRecord> leaving =

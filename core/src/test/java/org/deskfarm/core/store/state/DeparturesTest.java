@@ -44,6 +44,20 @@ class DeparturesTest {
   }
 
   @Test
+  void aDrainIsRefusedIfThoseThatStayCannotHoldThreeCopies() {
+    var office = new FakeOffice(6, 1);
+    office.peers.forEach(peer -> peer.diskBytes = 20 * FakeOffice.CHUNK_BYTES);
+    office.run(1_000);
+    office.put("/claims", 26);
+    office.run(60_000);
+
+    drain(office, office.peer("0"));
+    assertThatThrownBy(() -> stillNeeded(office, office.peer("1")))
+        .hasMessageContaining("lack about 42 MB");
+    assertThat(stillNeeded(office, office.peer("0"))).isZero();
+  }
+
+  @Test
   void aDrainDoesNotWaitForAbsentHoldersNorCountOnThem() {
     var office = new FakeOffice(12, 1);
     long id = office.putProtected("/claims", 1).getFirst();

@@ -1,0 +1,12 @@
+# A job failed if only its reducer needed a rare interpreter
+
+**How it showed.** One of 24 PCs could run the reducer, and was running one. The other reduce failed on 20 PCs, which ended the job.
+
+**Cause.** A PC that had finished a map counted as able to run the job, so its failure to host a reduce was held against the task.
+
+**Fix.** Ability is kept apart for maps and reduces. That alone would not do, since no reduce has finished yet. So a host's failure is also excused while a present PC is running such a task, or has yet to try one.
+Trying ends after 100 PCs, or a job that none of 4,000 can host would take an hour to fail.
+
+**Test.** `StuckJobsTest.theOnePcThatCanHostItsReducesRunsThemThoughAllCanMap` failed in 5 seeds of 5 without it.
+
+**Limit.** A lone reduce whose interpreter is on under about one PC in 30 may not find it within those tries.
