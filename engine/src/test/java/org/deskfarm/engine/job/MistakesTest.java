@@ -34,11 +34,13 @@ import org.deskfarm.api.Text;
 import org.deskfarm.api.TextField;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.ClassPath;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each easy mistake in a job gets the right answer, or a failure that names it. */
+@Tag("slow")
 class MistakesTest {
   private static final Column A = Column.named("a");
   private static final Column B = Column.named("b");

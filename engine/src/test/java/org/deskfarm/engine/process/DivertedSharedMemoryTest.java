@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Scripts on a PC that confines them, and allows no namespaces. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
+@Tag("slow")
 class DivertedSharedMemoryTest {
   @TempDir Path folder;
   private Path scratch;

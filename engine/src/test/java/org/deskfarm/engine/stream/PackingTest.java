@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Workload;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A script can't tell how splits were packed into tasks, however untidy or curious it is. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(180)
+@Tag("slow")
 class PackingTest {
   private static final List<String> HABITS =
       List.of(

@@ -18,6 +18,7 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.format.wire.Program;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
+@Tag("slow")
 class ScriptRunTest {
   private static final int MEMORY = 256 << 20;
 

@@ -23,9 +23,11 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.lab.pc.ObjectDisk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Nothing gets its name until three PCs have each of its tags. */
+@Tag("slow")
 class ConfirmationsTest {
   @EverySeed
   void aHolderThatLeftBeforeTheCommitIsEnough(long seed) {

@@ -8,8 +8,10 @@ import java.util.stream.Stream;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
+import org.junit.jupiter.api.Tag;
 
 /** How a job uses two floors, when its shuffle is as large as its input. */
+@Tag("slow")
 class FloorsTest {
   private static final int CHUNKS = 96;
   private static final long SLOW_TRUNK = 40_000_000;

@@ -20,9 +20,11 @@ import org.deskfarm.format.wire.Winner;
 import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Rules of reuse whose breach gives a right answer all the same, or needs a rare coincidence. */
+@Tag("slow")
 class IncrementalTest {
   private static final String STATE = StateChecks.PATHS.getFirst();
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.format.wire.SubmitJob;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * The fourth promise: a finished map runs again only if an unfinished reduce has lost its output.
  */
+@Tag("slow")
 class NeedlessRerunsTest {
   @Test
   void aNapOfAllThreeHoldersRerunsNothing() {

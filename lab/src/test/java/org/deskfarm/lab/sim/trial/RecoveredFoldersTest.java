@@ -28,9 +28,11 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TagBatch;
 import org.deskfarm.lab.pc.ObjectDisk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A put or an output comes back from its tags whole, or waits. */
+@Tag("slow")
 class RecoveredFoldersTest {
   @EverySeed
   void anOutputWaitsWholeForHoldersThatReturnLater(long seed) {

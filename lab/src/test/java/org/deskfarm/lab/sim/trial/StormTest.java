@@ -12,9 +12,11 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Winner;
 import org.deskfarm.lab.pc.ModelFetch;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Scripted storms in a large office. Seeds from {@link Trial#FIRST_CROWD} on play random ones. */
+@Tag("slow")
 class StormTest {
   private final Scene scene = new Scene(1, new Office.Plan(120, 1, 1, 0), 40);
 

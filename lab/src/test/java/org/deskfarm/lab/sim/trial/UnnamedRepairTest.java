@@ -13,9 +13,11 @@ import java.util.function.Consumer;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A file that the catalogue has lost, and that waits a long time to be brought back. */
+@Tag("slow")
 class UnnamedRepairTest {
   private static final long BETWEEN_FAULTS_MILLIS = 45_000;
 
