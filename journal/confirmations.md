@@ -46,7 +46,6 @@ On 100 peers, an exodus took 1.06 times calm and sleepers 1.28, in one run.
 - An output may commit with one holder of a part present, where it had three. Repair copies it meanwhile, as it would have a moment after the commit.
 - If step 4 reaches nobody, as when the leader falls just then, the next sweep does it. Until then a recovery names the commit as uncertain. And if the seats are put back, unnoticed, to a backup made between steps 1 and 3, it stays an unfinished put. An empty put is then lost.
 - If a recovery finds an uncertain commit in one run, and the acknowledged one only in a later run, the first has `/recovered` and the second `/recovered-2`.
-- The leader assembles a put's files twice.
 
 ## Before that
 

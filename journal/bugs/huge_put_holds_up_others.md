@@ -1,12 +1,13 @@
-# The commit of a million files holds up other requests (open: no time)
+# The commit of a million files held up other requests
 
 **Found by** a model, in [the journal](../suspicions-tried.md).
 
-**How it shows.** The last part of the commit takes 5.5 s of each seat's thread, with the JVM's quick compiler alone. Other requests wait, and none is lost. A busy leader keeps its place for 15 s.
+**How it showed.** The last part of the commit took 5.5 s of each seat's thread, with the JVM's quick compiler alone. Other requests waited.
 
-**Cause.** The earlier parts are only kept. The last one builds the whole folder, so that it appears in one step.
+**Cause.** The earlier parts were only kept. The last one built the whole folder, so that it appeared in one step. [Tagging before the commit](../confirmations.md) would have had the leader do that twice.
 
-**What a fix needs.** Each part would build its share of a folder that has no name yet. Snapshots would have to hold that folder, the seats would have to weigh it, and a resumed put to drop it. The last step would still have to count each chunk's copies.
-That changes the replicated state for a gain in speed alone, so it was not tried.
+**Fix.** Each part adds its share to a folder that has no name yet (`PutTree`). Snapshots still hold only the parts, from which the folder can be built again. A bad name is now refused with its part.
 
-**Test.** `LongCommitTest`, expected to fail.
+**Test.** `LongCommitTest`.
+
+**What remains.** The last step still visits each file and chunk, to date it and count its copies. A seat that restarts in the middle builds the earlier parts in one step.

@@ -10,8 +10,6 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.CommitPut;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** A seat does one thing at a time, so no step of a put should grow with the put. */
@@ -19,11 +17,6 @@ class LongCommitTest {
   private static final int FILES_PER_PART = 1_000;
 
   @Test
-  @KnownBug(
-      slug = "huge_put_holds_up_others",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "The commit of a put of a million files holds up every other request for seconds.",
-      failsWith = "the work of the last step")
   void theLastPartOfALargePutIsNoMoreWorkThanThatOfASmallOne() {
     long small = bytesAllocatedByLastPart(2);
 

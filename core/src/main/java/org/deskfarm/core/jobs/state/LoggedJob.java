@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.TaskMemory;
-import org.deskfarm.core.store.state.Draft;
+import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.InputAgreement;
@@ -317,7 +317,7 @@ public final class LoggedJob {
     return files;
   }
 
-  public Draft draft(List<NamedFile> files, Preparation preparation) {
+  public CommitDraft draft(List<NamedFile> files, Preparation preparation) {
     return storage.draft(spec.getOutput(), history.user(), files, preparation);
   }
 

@@ -13,7 +13,6 @@ import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.NamePattern;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Put;
-import org.deskfarm.core.store.state.PutNames;
 import org.deskfarm.core.store.state.Salvages;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.wire.AddChunks;
@@ -59,7 +58,7 @@ final class Decisions {
         CommitPut commit = asked.getCommitPut();
         Put put = catalogue.puts.find(commit.getLease());
         yield put == null
-            || !put.parts.isEmpty()
+            || !put.parts().isEmpty()
             || !Spellings.isPlain(put.path())
             || weigh(put, commit) > LIGHT_BYTES;
       }
@@ -165,17 +164,7 @@ final class Decisions {
   }
 
   private static long weigh(Put put, CommitPut commit) {
-    long own = Footprint.ofMessage(commit.getSerializedSize());
-    if (commit.getPart()) {
-      return own;
-    }
-    var names = new PutNames();
-    put.partsOf(commit).forEach(names::add);
-    BeginPut.Builder counts = names.expectation();
-    long chunks = put.chunks.size();
-    return own
-        + Footprint.ofPut(counts.getFiles(), counts.getNameBytes(), chunks)
-        - chunks * Footprint.ARRIVED_CHUNK;
+    return Footprint.ofMessage(commit.getSerializedSize()) + put.growthBy(commit);
   }
 
   private String spelling(String typed) {

@@ -354,7 +354,8 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public Draft draft(String path, String owner, List<NamedFile> files, Preparation preparation) {
+  public CommitDraft draft(
+      String path, String owner, List<NamedFile> files, Preparation preparation) {
     return outputs.draft(path, owner, files, preparation);
   }
 

@@ -32,7 +32,7 @@ public final class Inode {
   /** The job whose output a folder is, and whether its files have changed since. */
   record Origin(long job, boolean altered) {}
 
-  public final String owner;
+  public String owner;
 
   /** When it was made or, for a folder, last moved. */
   public long createdMillis;
@@ -141,12 +141,23 @@ public final class Inode {
   }
 
   /** For a node that has no name yet. Its tags will stay those of one commit when it gets one. */
-  Inode preparedAs(long number) {
-    files().forEach(file -> file.preparation = number);
-    if (isFolder() && number != 0) {
-      birth = ObjectIds.hash(ObjectIds.hash(number) + createdMillis);
-    }
+  Inode draftedAs(String owner, long date, long number) {
+    forEachNode(
+        node -> {
+          node.owner = owner;
+          node.createdMillis = date;
+          node.preparation = node.isFolder() ? 0 : number;
+        });
+    birth = isFolder() && number != 0 ? ObjectIds.hash(ObjectIds.hash(number) + date) : 0;
     return this;
+  }
+
+  /** This one and all under it, far more quickly than a stream would. */
+  void forEachNode(Consumer<Inode> action) {
+    action.accept(this);
+    if (isFolder()) {
+      children.values().forEach(child -> child.forEachNode(action));
+    }
   }
 
   /** Tells this folder from all others, wherever it is moved. */

@@ -119,7 +119,7 @@ public interface JobStorage {
   void publish(String path, String owner, List<NamedFile> files, Preparation preparation);
 
   /** For the leader: what {@link #publish} would name. Changes nothing. */
-  Draft draft(String path, String owner, List<NamedFile> files, Preparation preparation);
+  CommitDraft draft(String path, String owner, List<NamedFile> files, Preparation preparation);
 
   /**
    * The jobs that a snapshot of 0.3.0 has as committed, though clients were told that they failed.

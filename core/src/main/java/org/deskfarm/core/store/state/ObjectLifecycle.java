@@ -84,7 +84,8 @@ public final class ObjectLifecycle {
 
   /** Numbers a put or an output that has just been given this name. */
   void published(String path, Inode node, Preparation preparation) {
-    eras.countCommit(node.files());
+    long number = eras.count();
+    node.forEachNode(each -> each.birth = each.isFolder() ? each.birth : number);
     if (watcher != null && preparation.getNumber() != 0) {
       watcher.published(path);
     }

@@ -58,7 +58,7 @@ final class Outputs {
     names.reservations.add(planned);
   }
 
-  Draft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
+  CommitDraft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     Reservation reservation = names.reservations.at(path);
     // Release 0.1.0 noted only the path.
     boolean legacy = reservation.getJob() == 0;
@@ -70,7 +70,7 @@ final class Outputs {
           Paths.names(file.getPath()), Inode.file(owner, date, file.getManifest()), owner, date);
     }
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
-    return new Draft(path, folder.preparedAs(preparation.getNumber()));
+    return new CommitDraft(path, folder.draftedAs(owner, date, preparation.getNumber()));
   }
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {

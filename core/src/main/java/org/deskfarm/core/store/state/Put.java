@@ -1,18 +1,14 @@
 package org.deskfarm.core.store.state;
 
-import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.Stream;
-import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
-import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.TextOptions;
@@ -33,8 +29,18 @@ public final class Put {
   /** Without their copies, which the object table follows. Each has one hold. */
   public final TreeSet<PutChunk> chunks = new TreeSet<>(BY_POSITION);
 
-  /** The parts of its commit so far, serialised, which takes a third of the memory. */
-  public final List<ByteString> parts = new ArrayList<>();
+  /** The parts of its commit so far, serialised. */
+  private final List<ByteString> parts = new ArrayList<>();
+
+  private PutNames names = new PutNames();
+
+  /**
+   * What the chunks and the parts make, with {@link #lastInTree} if that is set. It only saves
+   * work: it is in no snapshot, and is built again whenever it doesn't fit.
+   */
+  private @Nullable PutTree tree;
+
+  private @Nullable CommitPut lastInTree;
 
   int lease;
   long heard;
@@ -62,18 +68,61 @@ public final class Put {
   long footprint() {
     return (long) chunks.size() * Footprint.ARRIVED_CHUNK
         + Footprint.ofMessage(request.getSerializedSize())
-        + Footprint.ofName(parts.stream().mapToLong(ByteString::size).sum());
+        + Footprint.ofName(parts.stream().mapToLong(ByteString::size).sum())
+        + names.footprint(0);
   }
 
-  /** The earlier parts of a commit, and then itself. Each is parsed only when it is needed. */
-  public Stream<CommitPut> partsOf(CommitPut last) {
-    return Stream.concat(parts.stream().map(Put::parse), Stream.of(last));
+  public List<ByteString> parts() {
+    return Collections.unmodifiableList(parts);
   }
 
-  CommitPut whole(CommitPut last) {
-    var whole = CommitPut.newBuilder();
-    partsOf(last).forEach(part -> whole.clearReading().mergeFrom(part));
-    return whole.build();
+  /** How much more of a seat's memory its files take once it has this part. */
+  public long growthBy(CommitPut part) {
+    PutNames all = names.copy();
+    all.add(part);
+    long named = part.getPart() ? 0 : chunks.size();
+    return all.footprint(named) - names.footprint(0) - named * Footprint.ARRIVED_CHUNK;
+  }
+
+  /** Changes nothing if it is refused. */
+  void addPart(CommitPut part) {
+    grow(part);
+    loadPart(part.toByteString());
+  }
+
+  void loadPart(ByteString part) {
+    parts.add(part);
+    names.add(parse(part));
+  }
+
+  /** What a commit with this last part makes. */
+  PutTree finish(CommitPut last) {
+    PutTree whole = tree != null && last.equals(lastInTree) ? tree : grow(last);
+    lastInTree = last;
+    return whole;
+  }
+
+  void chunksChanged() {
+    tree = null;
+  }
+
+  void forgetParts() {
+    parts.clear();
+    names = new PutNames();
+    tree = null;
+  }
+
+  private PutTree grow(CommitPut part) {
+    PutTree grown = lastInTree == null ? tree : null;
+    tree = null;
+    lastInTree = null;
+    if (grown == null) {
+      grown = new PutTree(request, chunks);
+      parts.stream().map(Put::parse).forEach(grown::add);
+    }
+    grown.add(part);
+    tree = grown;
+    return grown;
   }
 
   private static CommitPut parse(ByteString part) {
@@ -87,98 +136,5 @@ public final class Put {
   /** The chunk that has arrived for the same position, if any. */
   @Nullable PutChunk at(PutChunk position) {
     return chunks.contains(position) ? chunks.floor(position) : null;
-  }
-
-  /** The file or folder that the put makes. Refuses bad names, and chunks that don't tile. */
-  Inode assemble(CommitPut commit, String owner, long date) {
-    List<PutFile> files = commit.getFilesList();
-    if (files.size() + commit.getEmptyFoldersCount() > Paths.FILES_PER_PUT) {
-      throw new Refused(INVALID, "one put can't hold more than " + Paths.FILES_PER_PUT + " files");
-    }
-    if (!chunks.isEmpty() && chunks.last().getFile() >= files.size()) {
-      throw new Refused(INVALID, "the put of " + path() + " has chunks that belong to no file");
-    }
-    if (files.size() == 1
-        && files.getFirst().getName().isEmpty()
-        && commit.getEmptyFoldersCount() == 0) {
-      return file(0, commit, owner, date);
-    }
-    Inode folder = Inode.folder(owner, date);
-    for (int i = 0; i < files.size(); i++) {
-      attach(folder, files.get(i).getName(), file(i, commit, owner, date));
-    }
-    for (String name : commit.getEmptyFoldersList()) {
-      if (!name.isEmpty()) {
-        attach(folder, name, Inode.folder(owner, date));
-      }
-    }
-    return folder;
-  }
-
-  private Inode file(int number, CommitPut commit, String owner, long date) {
-    PutFile file = commit.getFiles(number);
-    int source = file.hasColumnsOf() ? file.getColumnsOf() : number;
-    if (source < 0 || source > number) {
-      throw new Refused(INVALID, "the put of " + path() + " takes columns from no earlier file");
-    }
-    Manifest.Builder manifest = manifest(number, file, commit);
-    return Inode.file(
-            owner, date, manifest.setColumns(commit.getFiles(source).getColumns()).build())
-        .countColumns(file.hasColumns());
-  }
-
-  private void attach(Inode folder, String name, Inode node) {
-    String path = Paths.tidy(Paths.join(path(), name));
-    if (!folder.vacant(Paths.names(name))) {
-      throw new Refused(INVALID, path + " clashes with another name in the same put");
-    }
-    folder.attach(Paths.names(name), node, node.owner, node.createdMillis);
-  }
-
-  /** Whether it is of an unpacked copy that the client gave up. */
-  static boolean isAbandoned(PutChunk chunk, CommitPut commit) {
-    return chunk.getUnpacked() && commit.getFiles(chunk.getFile()).getUnpackedSize() == 0;
-  }
-
-  private Manifest.Builder manifest(int number, PutFile named, CommitPut commit) {
-    PutFile file =
-        commit.hasReading() ? named.toBuilder().setReading(reading(named, commit)).build() : named;
-    Manifest.Builder manifest =
-        manifest(file, file.getSize(), start(number, false), start(number, true));
-    if (file.getUnpackedSize() != 0) {
-      manifest.setUnpacked(
-          manifest(file, file.getUnpackedSize(), start(number, true), start(number + 1, false)));
-    }
-    manifest.setTailOffset(Math.max(0, file.getTailOffset()));
-    return manifest.setIndivisible(file.getIndivisible());
-  }
-
-  private Manifest.Builder manifest(PutFile file, long size, PutChunk from, PutChunk to) {
-    var manifest = Manifest.newBuilder().setKey(request.getKey()).setSize(size);
-    long end = 0;
-    for (PutChunk arrived : chunks.subSet(from, to)) {
-      if (arrived.getChunk().getOffset() != end) {
-        throw untiled(file, end);
-      }
-      end += arrived.getChunk().getLength();
-      manifest.addChunks(arrived.getChunk());
-    }
-    if (end != size) {
-      throw untiled(file, end);
-    }
-    if (file.hasReading()) {
-      manifest.setReading(file.getReading());
-    }
-    return file.hasSummary() ? manifest.setSummary(file.getSummary()) : manifest;
-  }
-
-  private Refused untiled(PutFile file, long offset) {
-    return new Refused(
-        INVALID,
-        "the chunks of " + Paths.join(path(), file.getName()) + " don't fit it at byte " + offset);
-  }
-
-  private static PutChunk start(int file, boolean unpacked) {
-    return PutChunk.newBuilder().setFile(file).setUnpacked(unpacked).build();
   }
 }

@@ -44,4 +44,17 @@ public final class PutNames {
   public BeginPut.Builder expectation() {
     return BeginPut.newBuilder().setFiles(nodes).setNameBytes(bytes).setCommitBytes(wholeBytes);
   }
+
+  long footprint(long chunks) {
+    return Footprint.ofPut(nodes, bytes, chunks);
+  }
+
+  PutNames copy() {
+    var copy = new PutNames();
+    copy.nodes = nodes;
+    copy.bytes = bytes;
+    copy.wholeBytes = wholeBytes;
+    copy.last = last;
+    return copy;
+  }
 }

@@ -87,7 +87,7 @@ public final class Puts {
     byLease.remove(put.lease);
     leases.close(put.lease);
     put.lease = leases.open();
-    put.parts.clear();
+    put.forgetParts();
     put.heard = clock.elapsed;
     byLease.put(put.lease, put);
     for (PutChunk chunk : List.copyOf(put.chunks)) {
@@ -139,28 +139,28 @@ public final class Puts {
         drop(put, earlier);
       }
       put.chunks.add(chunk.toBuilder().clearCopies().build());
+      put.chunksChanged();
     }
   }
 
   /** For the leader: what this last part of a commit would name. Changes nothing. */
-  public Draft draft(CommitPut request, Identity user, Preparation preparation) {
+  public CommitDraft draft(CommitPut request, Identity user, Preparation preparation) {
     Put put = awaiting(request, user);
-    return new Draft(put.path(), assemble(put, put.whole(request), user, preparation));
+    return new CommitDraft(put.path(), assemble(put, put.finish(request), user, preparation));
   }
 
   private Put awaiting(CommitPut request, Identity user) {
     Put put = live(request.getLease(), user);
-    if (request.getEarlierParts() != put.parts.size()) {
+    if (request.getEarlierParts() != put.parts().size()) {
       throw new Refused(INVALID, "the names of the put of " + put.path() + " came out of turn");
     }
     return put;
   }
 
   /** Refuses whatever the commit would. */
-  private Inode assemble(Put put, CommitPut whole, Identity user, Preparation preparation) {
+  private Inode assemble(Put put, PutTree whole, Identity user, Preparation preparation) {
     checkVacant(put.request, user);
-    Inode node =
-        put.assemble(whole, names.ownerAt(put.path(), put.owner), clock.dateOf(preparation));
+    Inode node = whole.top();
     Inode old = names.find(put.path());
     if (old != null && old.isFolder() != node.isFolder()) {
       throw new Refused(
@@ -174,7 +174,7 @@ public final class Puts {
     }
     long lacking =
         put.chunks.stream()
-            .filter(chunk -> !Put.isAbandoned(chunk, whole) && table.copies(Put.id(chunk)) < COPIES)
+            .filter(chunk -> !whole.isAbandoned(chunk) && table.copies(Put.id(chunk)) < COPIES)
             .count();
     if (lacking > 0) {
       throw new Refused(
@@ -185,22 +185,20 @@ public final class Puts {
               + put.path()
               + " have fewer than three copies; put again with --resume");
     }
-    return node.preparedAs(preparation.getNumber());
+    return node.draftedAs(
+        names.ownerAt(put.path(), put.owner), clock.dateOf(preparation), preparation.getNumber());
   }
 
   void commit(CommitPut request, Identity user, Preparation preparation) {
     Put put = awaiting(request, user);
     if (request.getPart()) {
+      put.addPart(request);
       put.heard = clock.elapsed;
-      put.parts.add(request.toByteString());
       return;
     }
-    CommitPut whole = put.whole(request);
+    PutTree whole = put.finish(request);
     Inode node = assemble(put, whole, user, preparation);
-    put.chunks.stream()
-        .filter(chunk -> Put.isAbandoned(chunk, whole))
-        .toList()
-        .forEach(chunk -> drop(put, chunk));
+    put.chunks.stream().filter(whole::isAbandoned).toList().forEach(chunk -> drop(put, chunk));
     byLease.remove(put.lease);
     leases.close(put.lease);
     if (put.request.getCode()) {
@@ -271,7 +269,7 @@ public final class Puts {
           PutFact.newBuilder().setLease(put.lease).setOwner(put.owner).setRequest(put.request);
       out.add(StoreFact.newBuilder().setPut(fact.setHeard(put.heard).setBeaten(put.beaten)));
       put.chunks.forEach(chunk -> out.add(StoreFact.newBuilder().setPutChunk(chunk)));
-      put.parts.forEach(part -> out.add(StoreFact.newBuilder().setPutPart(part)));
+      put.parts().forEach(part -> out.add(StoreFact.newBuilder().setPutPart(part)));
     }
   }
 
@@ -286,7 +284,7 @@ public final class Puts {
         put.chunks.add(in.next().getPutChunk());
       }
       while (in.at(StoreFact.KindCase.PUT_PART)) {
-        put.parts.add(in.next().getPutPart());
+        put.loadPart(in.next().getPutPart());
       }
       byLease.put(put.lease, put);
     }
@@ -379,6 +377,7 @@ public final class Puts {
 
   private void drop(Put put, PutChunk chunk) {
     put.chunks.remove(chunk);
+    put.chunksChanged();
     holdings.release(Put.id(chunk));
   }
 
@@ -386,7 +385,7 @@ public final class Puts {
     leases.close(put.lease);
     put.chunks.forEach(chunk -> holdings.release(Put.id(chunk)));
     put.chunks.clear();
-    put.parts.clear();
+    put.forgetParts();
   }
 
   private void forget(Put put) {

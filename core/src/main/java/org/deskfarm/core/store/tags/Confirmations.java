@@ -23,7 +23,7 @@ import org.deskfarm.core.store.placement.Recorder;
 import org.deskfarm.core.store.placement.TagHolders;
 import org.deskfarm.core.store.repair.TagCourier;
 import org.deskfarm.core.store.state.Catalogue;
-import org.deskfarm.core.store.state.Draft;
+import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.Inode;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.ObjectIds;
@@ -49,7 +49,7 @@ public final class Confirmations {
     private final long since = loop.now();
     private final Consumer<Wait> then;
     private Preparation preparation = Preparation.getDefaultInstance();
-    private @Nullable Function<Preparation, Draft> unnumbered;
+    private @Nullable Function<Preparation, CommitDraft> unnumbered;
     private @Nullable TagDelivery delivery;
     private @Nullable Refused refused;
     private boolean over;
@@ -119,7 +119,7 @@ public final class Confirmations {
   }
 
   /** Tags what a commit would publish. {@code draft} may throw {@link Refused}. */
-  public Wait prepare(Function<Preparation, Draft> draft, Consumer<Wait> then) {
+  public Wait prepare(Function<Preparation, CommitDraft> draft, Consumer<Wait> then) {
     var wait = new Wait(then);
     wait.unnumbered = draft;
     return wait;
@@ -233,7 +233,7 @@ public final class Confirmations {
     }
   }
 
-  private void number(Wait wait, Function<Preparation, Draft> draft) {
+  private void number(Wait wait, Function<Preparation, CommitDraft> draft) {
     wait.unnumbered = null;
     recorder.ask(
         StoreRecord.newBuilder().setPrepare(true),

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
-import org.deskfarm.core.store.state.Draft;
+import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.Inode;
 import org.deskfarm.core.store.state.Namespace;
 import org.deskfarm.core.store.state.Paths;
@@ -77,7 +77,7 @@ final class NamedFiles {
   }
 
   /** As they would be named if the commit were made now. */
-  static Deque<Named> of(Draft draft, Namespace names) {
+  static Deque<Named> of(CommitDraft draft, Namespace names) {
     Inode node = draft.node();
     var folder = new Folder(null, "", names.get(Paths.ROOT));
     for (String name : Paths.names(Paths.parent(draft.path()))) {
@@ -100,7 +100,7 @@ final class NamedFiles {
 
   /** Those of a commit that has just been made. */
   static Deque<Named> at(String path, Namespace names) {
-    return of(new Draft(path, names.get(path)), names);
+    return of(new CommitDraft(path, names.get(path)), names);
   }
 
   /** What is left of these files' commits. The ring of a part would pass for the whole. */

@@ -5,4 +5,4 @@ package org.deskfarm.core.store.state;
  *
  * @param node its owner will also own any folder that has to be made on the way
  */
-public record Draft(String path, Inode node) {}
+public record CommitDraft(String path, Inode node) {}
