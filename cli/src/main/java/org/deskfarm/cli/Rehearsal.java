@@ -57,6 +57,7 @@ public final class Rehearsal {
       command(profile, "run", jar, "--class=" + LINE_JOB, "--input=/in", "--output=/out");
       command(profile, "get", "/out", folder.resolve("out").toString());
       command(profile, "ls");
+      command(profile, "describe", "/in");
       command(profile, "status", "--json");
     }
     return 0;

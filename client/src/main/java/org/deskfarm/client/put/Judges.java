@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the schemas of one put's files, beside their upload. Any thread may hand it a file. */
 final class Judges implements AutoCloseable {
+  private static final int MOST_BATCHES = 2;
+
+  /** Opening a file costs as much as judging so many bytes. */
+  private static final int WORK_PER_FILE = 10_000;
+
   private final Crew crew = new Crew(Crew.MOST_TASKS);
   private final PutSource source;
   private final String path;
@@ -37,6 +42,11 @@ final class Judges implements AutoCloseable {
   private final ByteString[] columns;
 
   private final Map<ByteString, ByteString> distinct = new ConcurrentHashMap<>();
+
+  // Guarded by this.
+  private final Map<Integer, byte[]> waiting = new HashMap<>();
+  private int waitingBytes;
+
   private volatile @Nullable IOException refusal;
 
   Judges(PutSource source, String path, PutOptions options) {
@@ -48,10 +58,10 @@ final class Judges implements AutoCloseable {
   }
 
   /** Judges a small file from its first bytes, or Parquet from its footer. False of any other. */
-  boolean judgeAtOnce(int file, byte[] start) throws IOException {
+  boolean judgeWhole(int file, byte[] start) throws IOException {
     if (start.length < Upload.POOLED_BYTES) {
       if (start.length > 0) {
-        judge(file, Source.ofBytes(nameOf(file), start));
+        judgeLater(gather(file, start));
       }
       return true;
     } else if (FileKind.of(start, start.length) != FileKind.PARQUET) {
@@ -60,6 +70,34 @@ final class Judges implements AutoCloseable {
       judge(file, Source.ofFile(local.path()));
     }
     return true;
+  }
+
+  /** Returns the small files that wait, once there are enough to be worth a thread. */
+  private synchronized Map<Integer, byte[]> gather(int file, byte[] whole) {
+    waiting.put(file, whole);
+    waitingBytes += whole.length + WORK_PER_FILE;
+    return waitingBytes < Upload.POOLED_BYTES ? Map.of() : takeWaiting();
+  }
+
+  private synchronized Map<Integer, byte[]> takeWaiting() {
+    Map<Integer, byte[]> batch = Map.copyOf(waiting);
+    waiting.clear();
+    waitingBytes = 0;
+    return batch;
+  }
+
+  private void judgeLater(Map<Integer, byte[]> batch) throws IOException {
+    if (!batch.isEmpty()) {
+      start(Crew.MOST_TASKS / MOST_BATCHES, () -> judge(batch));
+    }
+  }
+
+  private void start(int cost, Crew.Task task) throws IOException {
+    try {
+      crew.start(cost, task);
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException("interrupted");
+    }
   }
 
   /** Judges a file on another thread, as its chunks are added to the result. */
@@ -72,18 +110,20 @@ final class Judges implements AutoCloseable {
             text,
             plainText ? text : null,
             plainText || size == 0 ? Long.MAX_VALUE : size);
-    try {
-      crew.start(
-          1,
-          () -> {
-            try (text) {
-              judge(file, bytes);
-            }
-          });
-    } catch (InterruptedException e) {
-      throw new InterruptedIOException("interrupted");
-    }
+    start(
+        1,
+        () -> {
+          try (text) {
+            judge(file, bytes);
+          }
+        });
     return text;
+  }
+
+  private void judge(Map<Integer, byte[]> batch) throws IOException {
+    for (var file : batch.entrySet()) {
+      judge(file.getKey(), Source.ofBytes(nameOf(file.getKey()), file.getValue()));
+    }
   }
 
   private void judge(int file, Source whole) throws IOException {
@@ -109,6 +149,11 @@ final class Judges implements AutoCloseable {
     requireNoRefusal();
     columns[file] = distinct.computeIfAbsent(schema.storedColumns(), stored -> stored);
     summaries[file] = schema.summary();
+  }
+
+  /** After a reader's last file. */
+  void judgeWaiting() throws IOException {
+    judgeLater(takeWaiting());
   }
 
   /** So that a long put ends at its first value of the wrong type. */

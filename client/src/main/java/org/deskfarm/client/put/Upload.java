@@ -154,6 +154,7 @@ public final class Upload {
         file = nextFile.getAndIncrement()) {
       files[file] = reader.read(file);
     }
+    judges.judgeWaiting();
     reader.sendPack();
   }
 
@@ -175,7 +176,7 @@ public final class Upload {
       try (var in = new SummedStream(file.open())) {
         byte[] start = in.readNBytes(POOLED_BYTES);
         var all = new SequenceInputStream(new ByteArrayInputStream(start), in);
-        boolean judged = options.code() || judges.judgeAtOnce(number, start);
+        boolean judged = options.code() || judges.judgeWhole(number, start);
         put =
             cuts.isEmpty()
                 ? readWhole(number, start, all, needsWhole, judged)

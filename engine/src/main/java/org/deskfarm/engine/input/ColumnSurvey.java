@@ -207,6 +207,7 @@ final class ColumnSurvey {
     if (!hasFullPrecision && value.scale > MOST_AMOUNT_DECIMALS) {
       hasFullPrecision = value.decimal().precision() >= DOUBLE_DIGITS;
     }
+    value.expectsReal = hasFullPrecision && leastScale < scale;
   }
 
   private void widen(int place, long digits) {

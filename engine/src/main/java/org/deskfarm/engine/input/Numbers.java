@@ -6,7 +6,9 @@ import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
@@ -26,6 +28,11 @@ final class Numbers {
   private static final long[] TENS = new long[MOST_DIGITS + 1];
   private static final int GROUP = 3;
   private static final int NO_BYTE = 0x100;
+
+  private static final List<byte[]> SIGNS_BEFORE =
+      Stream.of("$", "£", "€").map(sign -> sign.getBytes(UTF_8)).toList();
+  private static final List<byte[]> SIGNS_AFTER =
+      Stream.of(" €", "\u00a0€", "€").map(sign -> sign.getBytes(UTF_8)).toList();
 
   /** Padded digits, whose zeros may matter; an area code; and a telephone number. */
   private static final Pattern MAYBE_ID =
@@ -168,7 +175,7 @@ final class Numbers {
 
   /** Any figure that could be added up, roughly, in whatever encoding; or else NaN. */
   double amount(Text text) {
-    long digits = scan(text);
+    long digits = scanAmount(text);
     if (digits != NOT_PLAIN) {
       return (double) digits / TENS[scale];
     }
@@ -180,6 +187,43 @@ final class Numbers {
       value = spelled == null ? Double.NaN : spelled.doubleValue();
     }
     return Double.isFinite(value) ? value : Double.NaN;
+  }
+
+  /**
+   * As {@link #scan}, also with a currency sign or brackets, or with thousands that decimals show
+   * to be such. These are the commonest of what {@link SpelledNumber} reads twenty times as slowly.
+   */
+  long scanAmount(Text text) {
+    byte[] bytes = text.bytes();
+    int start = text.offset();
+    int end = start + text.length();
+    boolean bracketed = end - start > 2 && bytes[start] == '(' && bytes[end - 1] == ')';
+    boolean negative = bracketed || (start < end && bytes[start] == '-');
+    start += negative ? 1 : 0;
+    end -= bracketed ? 1 : 0;
+    if (start < end && !isDigit(bytes[start])) {
+      start += lengthOfAny(SIGNS_BEFORE, bytes, start, end, false);
+    } else if (start < end && !isDigit(bytes[end - 1])) {
+      end -= lengthOfAny(SIGNS_AFTER, bytes, start, end, true);
+    }
+    long digits = scan(bytes, start, end, groupMark);
+    if (digits == NOT_PLAIN && groupMark == NO_BYTE) {
+      digits = scan(bytes, start, end, ',');
+      digits = scale > 0 ? digits : NOT_PLAIN;
+    }
+    return negative ? -digits : digits;
+  }
+
+  private static int lengthOfAny(
+      List<byte[]> signs, byte[] bytes, int start, int end, boolean atEnd) {
+    for (byte[] sign : signs) {
+      int from = atEnd ? end - sign.length : start;
+      if (sign.length < end - start
+          && Arrays.equals(bytes, from, from + sign.length, sign, 0, sign.length)) {
+        return sign.length;
+      }
+    }
+    return 0;
   }
 
   /** Quick, and false of words, ids, dates and times. */
@@ -202,10 +246,14 @@ final class Numbers {
 
   /** Returns the digits as one signed number and sets {@link #scale}; or else {@code NOT_PLAIN}. */
   long scan(Text text) {
-    byte[] bytes = text.bytes();
-    int end = text.offset() + text.length();
-    boolean negative = !text.isEmpty() && bytes[text.offset()] == '-';
+    boolean negative = !text.isEmpty() && text.byteAt(0) == '-';
     int start = text.offset() + (negative ? 1 : 0);
+    long digits = scan(text.bytes(), start, text.offset() + text.length(), groupMark);
+    // NOT_PLAIN is its own negative.
+    return negative ? -digits : digits;
+  }
+
+  private long scan(byte[] bytes, int start, int end, int groupMark) {
     long digits = 0;
     int count = 0;
     int markAt = end;
@@ -231,7 +279,7 @@ final class Numbers {
       return NOT_PLAIN;
     }
     scale = Math.max(0, end - markAt - 1);
-    return negative ? -digits : digits;
+    return digits;
   }
 
   /** A number as programs write doubles, with many digits or an exponent; or else NaN. */

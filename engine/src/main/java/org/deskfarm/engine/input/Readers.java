@@ -27,7 +27,7 @@ public final class Readers {
   /** Only these can be judged here. Other maps may read the rest of a file that was cut. */
   private final InputAgreement wholeFilesOfLines = new InputAgreement(RecordKind.LINES);
 
-  private final Map<TextOptions, Dates> dates = new HashMap<>();
+  private final Map<String, Dates> dates = new HashMap<>();
 
   /** For reading outside a task. */
   public Readers(RecordKind records, TextOptions jobOptions) {
@@ -112,7 +112,8 @@ public final class Readers {
 
   /** Shared among files, for the dates that it remembers. */
   Dates dates(TextOptions options) {
-    return dates.computeIfAbsent(options, Dates::new);
+    return dates.computeIfAbsent(
+        options.getFirstYear() + " " + options.getDateFormat(), _ -> new Dates(options));
   }
 
   /** Notes the delimiter that was guessed for a part of an output, which the others must share. */

@@ -71,6 +71,9 @@ public final class TypedValue {
   int scale;
   @Nullable BigDecimal large;
 
+  /** Its column is known to hold doubles, so no more digits need be counted. */
+  boolean expectsReal;
+
   private double real;
   private long micros;
   private boolean truth;
@@ -170,6 +173,8 @@ public final class TypedValue {
   ColumnType judge(Text field) {
     if (strip(field).isEmpty()) {
       return ColumnType.NO_VALUES;
+    } else if (readTruth("true", "false")) {
+      return ColumnType.BOOLEAN;
     }
     // No text but a row of digits is both a number and a date, so the likelier is tried first.
     boolean momentFirst = dated || (wasMoment && numbers.scan(bare) == NOT_PLAIN);
@@ -178,7 +183,7 @@ public final class TypedValue {
       type = tryAs(!momentFirst, field);
       wasMoment = !momentFirst;
     }
-    return type == ColumnType.VARCHAR && readTruth("true", "false") ? ColumnType.BOOLEAN : type;
+    return type;
   }
 
   private ColumnType tryAs(boolean moment, Text field) {
@@ -234,8 +239,15 @@ public final class TypedValue {
         && Character.isDigit(bare.byteAt(first + 1))) {
       return ColumnType.VARCHAR;
     }
+    real = expectsReal && bare.length() > LONGEST_WORD ? numbers.fullPrecision(bare) : Double.NaN;
+    if (Double.isFinite(real)) {
+      return ColumnType.DOUBLE;
+    }
     large = null;
-    digits = numbers.scan(bare);
+    digits =
+        bare.length() > 1 && bare.byteAt(0) == '(' && bare.byteAt(1) == '0'
+            ? NOT_PLAIN
+            : numbers.scanAmount(bare);
     scale = numbers.scale();
     if (digits != NOT_PLAIN && !numbers.isDoubtful(scale, false)) {
       return scale == 0 ? ColumnType.BIGINT : ColumnType.DECIMAL;
@@ -312,9 +324,16 @@ public final class TypedValue {
   }
 
   private boolean readTruth(String yes, String no) {
-    String written = string(bare);
-    truth = written.equalsIgnoreCase(yes);
-    return truth || written.equalsIgnoreCase(no);
+    truth = isWord(yes);
+    return truth || isWord(no);
+  }
+
+  private boolean isWord(String lowerCase) {
+    boolean same = bare.length() == lowerCase.length();
+    for (int at = 0; same && at < bare.length(); at++) {
+      same = Character.toLowerCase(bare.byteAt(at)) == lowerCase.charAt(at);
+    }
+    return same;
   }
 
   private Text strip(Text field) {
