@@ -11,6 +11,8 @@
     <module>testing</module>
     <module>api</module>
     <module>format</module>
+    <module>query</module>
+    <module>sql</module>
     <module>core</module>
     <module>engine</module>
     <module>net</module>

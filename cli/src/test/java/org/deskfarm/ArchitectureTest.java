@@ -24,6 +24,8 @@ class ArchitectureTest {
       List.of(
           "api",
           "format",
+          "query",
+          "sql",
           "core",
           "engine",
           "net",
@@ -78,14 +80,16 @@ class ArchitectureTest {
     "api,      ''",
     "format,   ''",
     "examples, api",
-    "core,     format",
-    "engine,   api format",
+    "query,    format",
+    "sql,      format query",
+    "core,     format query",
+    "engine,   api format query sql",
     "net,      format core",
     "transfer, format core net",
-    "client,   api format core engine net transfer",
+    "client,   api format query sql core engine net transfer",
     "peer,     api format core engine net transfer",
-    "lab,      api format core engine net transfer client peer",
-    "cli,      api format core engine net transfer client peer lab examples"
+    "lab,      api format query sql core engine net transfer client peer",
+    "cli,      api format query sql core engine net transfer client peer lab examples"
   })
   void dependenciesPointOneWay(String module, String allowed) {
     List<String> usable = Arrays.asList((module + " " + allowed).split(" "));
@@ -138,6 +142,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheSqlModuleSeesDuckDb() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(packageOf("sql"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.duckdb..")
+        .check(PRODUCT);
+  }
+
+  @Test
   void noTwoClassesShareAName() {
     assertThat(PRODUCT)
         .filteredOn(type -> type.isTopLevelClass() && !type.getPackageName().endsWith(".wire"))
@@ -150,7 +165,7 @@ class ArchitectureTest {
   void coreOwnsNoThreadSocketFileClockOrDice() {
     noClasses()
         .that()
-        .resideInAPackage(packageOf("core"))
+        .resideInAnyPackage(packageOf("core"), packageOf("query"))
         .should()
         .accessTargetWhere(
             describe(

@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.deskfarm</groupId>
+    <artifactId>deskfarm</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>deskfarm-query</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-format</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-testing</artifactId>
+    </dependency>
+  </dependencies>
+</project>

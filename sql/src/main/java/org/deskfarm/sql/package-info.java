@@ -1,0 +1,4 @@
+/**
+ * All that loads DuckDB. Clients plan with it and workers run fragments in it, but no seat does.
+ */
+package org.deskfarm.sql;
