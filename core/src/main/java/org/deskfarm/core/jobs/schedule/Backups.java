@@ -59,7 +59,8 @@ final class Backups {
       Predicate<TaskName> doubled) {
     stragglers.clear();
     orphans.clear();
-    findOrphans(attempts, doubled);
+    Predicate<Attempt> needed = each -> each.replaces == 0 || lost.contains(each.task);
+    findOrphans(attempts, needed, doubled);
     // Reduces that wait for a map use nothing, and must leave the budget to it.
     stragglers.addAll(
         speculator.review(
@@ -67,7 +68,7 @@ final class Backups {
             attempts.stream().filter(excused.negate().and(each -> doubled.test(each.task))).count()
                 / 2,
             each ->
-                (each.replaces == 0 || lost.contains(each.task))
+                needed.test(each)
                     && !each.task.getSample()
                     && !each.reported
                     && !doubled.test(each.task),
@@ -76,12 +77,13 @@ final class Backups {
             context.now()));
   }
 
-  private void findOrphans(Collection<Attempt> attempts, Predicate<TaskName> doubled) {
+  private void findOrphans(
+      Collection<Attempt> attempts, Predicate<Attempt> needed, Predicate<TaskName> doubled) {
     long now = context.now();
     Predicate<Attempt> stopped = each -> !each.reported && each.worker.session.quiet(now);
     Map<TaskName, Attempt> found = new LinkedHashMap<>();
     attempts.stream()
-        .filter(stopped)
+        .filter(stopped.and(needed))
         .filter(each -> doubled.test(each.task))
         .forEach(each -> found.put(each.task, each));
     if (!found.isEmpty()) {

@@ -59,6 +59,28 @@ class LostRunsTest {
   }
 
   @EverySeed
+  void aRerunWhoseHostsFallAsleepIsNotOrderedAgainOnceAHolderIsBack(long seed) {
+    reachTheReduce(seed, Code.Kind.STEADY, 20_000);
+    List<Runnable> alarms = holders.stream().map(pc -> pc.sleep(false)).toList();
+    loseWhatWasGathered();
+    awaitRerun();
+    scene.office.runFor(2_000);
+    int attempts = scene.office.attempts.size();
+    alarms.forEach(Runnable::run);
+    scene.office.runFor(1_000);
+    scene
+        .running()
+        .filter(this::reruns)
+        .map(attempt -> attempt.pc)
+        .filter(pc -> !pc.equals(scene.office.leader()))
+        .toList()
+        .forEach(pc -> pc.sleep(false));
+    scene.office.runFor(10_000);
+
+    assertThat(scene.office.attempts.stream().skip(attempts)).noneMatch(this::reruns);
+  }
+
+  @EverySeed
   void holdersThatGoInTwosAreReplacedInBetween(long seed) {
     reachTheReduce(seed, Code.Kind.STEADY, 20_000);
     holders.getFirst().crash();
