@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What goes wrong with half of the seats or more, at one instant. */
 class MajoritiesTest {
@@ -39,6 +43,39 @@ class MajoritiesTest {
         .isPresent();
   }
 
+  /** The floors' desktops, in the order in which they join. Only floor 1 has several switches. */
+  @ParameterizedTest
+  @CsvSource({
+    "11111222333, 1",
+    "23123123111, 1",
+    "11111111122222222223, 1",
+    "11111111122222222223, 2"
+  })
+  void ofThreeFloorsAnyMayGoDark(String floors, String dark) {
+    var office = new Office(1, 1);
+    for (String floor : floors.split("", floors.length())) {
+      String name = "" + office.size();
+      var info =
+          PeerInfo.newBuilder()
+              .setMachine(name)
+              .setSwitchName(floor.equals("1") ? name : "only")
+              .setMayHoldSeat(true);
+      info.getContactBuilder().setName(name).setHost("pc" + name).setPort(1).setFloor(floor);
+      office.pcs.add(new Pc(office, info.build(), office.newDisk(false)));
+      office.pcs.getLast().start();
+      office.timeline.runFor(1_000);
+    }
+    office.timeline.runFor(200_000);
+    Client client = office.client();
+    client.change();
+
+    office.pcs.stream()
+        .filter(pc -> pc.info.getContact().getFloor().equals(dark))
+        .forEach(Pc::cutPower);
+
+    assertThat(client.await(true, 10_000)).isPresent();
+  }
+
   @Test
   void anOfficeThatADarkFloorStoppedGoesOnWhenItReturns() {
     var office = new Office(1, 16);
@@ -52,19 +89,14 @@ class MajoritiesTest {
     assertThat(office.client().change()).isEqualTo(count + 1);
   }
 
-  @Test
-  @KnownBug(
-      slug = "four_lost_during_seat_move_stop_office",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Nine seats outlast the loss of four, but not in the moment that one of them moves. The"
-              + " office then stops until one of the four returns.",
-      failsWith = "an answer from five of the nine")
-  void fourOfNineMayLosePowerWhileASeatMoves() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 8, 10})
+  void fourOfNineMayLosePowerWhileASeatMoves(int millisIntoTheMove) {
     var office = new Office(1, 16);
     Pc moving = office.followers().getFirst();
     moving.info = moving.info.toBuilder().setQuarantined(true).build();
-    assertThat(office.timeline.runUntil(() -> office.seats().size() == 8, 60_000)).isTrue();
+    assertThat(office.timeline.runUntil(() -> office.seats().size() != 9, 60_000)).isTrue();
+    office.timeline.runFor(millisIntoTheMove);
 
     Stream.concat(Stream.of(office.leader()), office.followers().stream().limit(3))
         .toList()

@@ -123,6 +123,28 @@ final class Trials {
   }
 
   /**
+   * The longest wait for a commit while 30% fall asleep within the span, in an office of this size.
+   */
+  static long sleepersStallMillis(long seed, int size, long spanMillis, boolean saturated) {
+    var office = new Office(seed, 40);
+    office.claimedSize = size;
+    if (saturated) {
+      office.saturate();
+    }
+    office.timeline.runFor(5_000);
+    RandomGenerator random = new SplittableRandom(seed);
+    office.pcs.stream()
+        .filter(_ -> random.nextDouble() < 0.3)
+        .forEach(
+            pc -> office.timeline.after(random.nextLong(spanMillis), () -> pc.freezeFor(90_000)));
+    long start = office.timeline.millis();
+    Client client = office.client().keepBusy(200);
+    office.timeline.runFor(spanMillis + 12_000);
+    office.assertOneHistory();
+    return longestGap(client, start, office.timeline.millis());
+  }
+
+  /**
    * Half a minute of every fault that the seats promise to survive, on a bad network. Then all is
    * mended, and the cluster must work. Returns a digest of the run.
    */

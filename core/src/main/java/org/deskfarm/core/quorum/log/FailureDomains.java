@@ -6,10 +6,14 @@ import org.deskfarm.format.wire.PeerInfo;
 public final class FailureDomains {
   private FailureDomains() {}
 
-  /** A shared machine outweighs any number of shared switches, and those of floors. */
+  /**
+   * Among a group's members, a shared machine outweighs all shared floors, and a floor all
+   * switches. Or a floor with many switches would draw most of the seats.
+   */
   public static int overlap(PeerInfo one, PeerInfo other) {
+    boolean sameFloor = one.getContact().getFloor().equals(other.getContact().getFloor());
     return (one.getMachine().equals(other.getMachine()) ? 100 : 0)
-        + (one.getSwitchName().equals(other.getSwitchName()) ? 10 : 0)
-        + (one.getContact().getFloor().equals(other.getContact().getFloor()) ? 1 : 0);
+        + (sameFloor ? 10 : 0)
+        + (sameFloor && one.getSwitchName().equals(other.getSwitchName()) ? 1 : 0);
   }
 }

@@ -79,7 +79,7 @@ final class KeeperPlan {
       if (!other.getContact().getName().equals(peer.getContact().getName())) {
         crowding +=
             FailureDomains.overlap(peer, other)
-                + (peer.getMayHoldSeat() == other.getMayHoldSeat() ? 1 : 0);
+                + (peer.getMayHoldSeat() == other.getMayHoldSeat() ? 10 : 0);
       }
     }
     return crowding;

@@ -98,9 +98,7 @@ final class SeatPlan {
     } else if (!vacant.isEmpty() && !ready.isEmpty() && vacatesFirst()) {
       nextVoters.remove(leastHopeful(vacant));
     } else if (working.size() < wanted && !ready.isEmpty()) {
-      promoted =
-          Collections.min(
-              ready, Comparator.comparingInt(standby -> crowding(standby.getName(), working)));
+      promoted = leastCrowded(ready, working);
     } else if (!vacant.isEmpty()) {
       vacateWithoutStandby(vacant).ifPresent(nextVoters::remove);
     } else if (live() > wanted + STANDBYS) {
@@ -113,10 +111,10 @@ final class SeatPlan {
       Member worst = mostCrowded(voters);
       List<Member> rest = voters.stream().filter(voter -> !voter.equals(worst)).toList();
       int toBeat = crowding(worst.getName(), rest);
-      if (ready.stream().anyMatch(standby -> crowding(standby.getName(), rest) < toBeat)) {
-        // The next step promotes the best standby, which is this one again if the others have gone.
-        nextVoters.remove(worst);
-        nextStandbys.add(worst);
+      Member best = leastCrowded(ready, rest);
+      if (crowding(best.getName(), rest) < toBeat) {
+        // Ten working voters can lose four, as nine can, but eight can't. The next step drops one.
+        promoted = best;
       } else if (outsiders().anyMatch(name -> crowding(name, voters) < toBeat)) {
         nextStandbys.remove(ready.getFirst());
       }
@@ -246,6 +244,11 @@ final class SeatPlan {
 
   private Member leastHopeful(List<Member> vacant) {
     return Collections.max(vacant, Comparator.comparing(this::healthOf));
+  }
+
+  private Member leastCrowded(List<Member> choices, List<Member> beside) {
+    return Collections.min(
+        choices, Comparator.comparingInt(each -> crowding(each.getName(), beside)));
   }
 
   private Member mostCrowded(List<Member> members) {
