@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.deskfarm.core.env.Lateness;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Timing;
@@ -65,6 +66,9 @@ public final class SessionManager {
   /** Transfers that fail this soon after their peer was called silent tell nothing new. */
   private static final long SILENT_CALL_ECHO_MILLIS = 2_000;
 
+  private static final int LATENESS_MARGIN = 6;
+  private static final long LONGEST_PATIENCE_MILLIS = 6_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(SessionManager.class);
 
   private final Loop loop;
@@ -73,7 +77,7 @@ public final class SessionManager {
   private final Map<String, Session> present = new LinkedHashMap<>();
   private final Map<Link, Session> byLink = new HashMap<>();
   private final Set<Session> unflushed = new LinkedHashSet<>();
-  private final Lateness lateness = new Lateness();
+  private final Lateness lateness = new Lateness(LATENESS_MARGIN, LONGEST_PATIENCE_MILLIS);
 
   /** They left while there was no leader, so transfers may still be waiting on them. */
   private final Queue<String> missing = new ArrayDeque<>();

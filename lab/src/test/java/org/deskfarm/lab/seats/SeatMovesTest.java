@@ -165,6 +165,37 @@ class SeatMovesTest {
   }
 
   @Test
+  void aLargeOfficeKeepsItsMajorityThoughFiveSeatsFallAsleepWithinASecond() {
+    var office = new Office(1, 24);
+    office.claimedSize = 1_000;
+    office.timeline.runFor(5_000);
+
+    for (Pc seat : office.followers().subList(0, 5)) {
+      seat.freezeFor(90_000);
+      office.timeline.runFor(250);
+    }
+
+    assertThat(office.client().await(true, 10_000)).isPresent();
+  }
+
+  @Test
+  void seatsThatKeepPausingSoonStopMoving() {
+    var office = new Office(1, 24);
+    office.claimedSize = 1_000;
+    int moves = 0;
+
+    for (int pause = 0; pause < 40; pause++) {
+      office.timeline.runFor(1_000);
+      Pc slow = office.followers().get(pause % 8);
+      slow.freezeFor(900);
+      office.timeline.runFor(2_000);
+      moves += office.seats().contains(slow) ? 0 : 1;
+    }
+
+    assertThat(moves).isLessThanOrEqualTo(1);
+  }
+
+  @Test
   void seatsSpreadToAFloorThatIsSwitchedOnLater() {
     var office = new Office(1, 1);
     for (int number = 1; number < 16; number++) {

@@ -21,6 +21,14 @@ final class SeatsBenchmark {
             seeds,
             seed -> Trials.failoverMillis(seed, fault, saturated));
       }
+      report(
+          load + ", 30% asleep in 3.5 s",
+          seeds,
+          seed -> Trials.sleepersStallMillis(seed, 100, 3_500, saturated));
+      report(
+          load + ", 30% asleep in 10 s",
+          seeds,
+          seed -> Trials.sleepersStallMillis(seed, 1_000, 10_000, saturated));
       for (int peers : List.of(12, 24)) {
         report(
             load + ", storm on " + peers,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.deskfarm.core.env.Lateness;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.client.Directory;
@@ -32,6 +33,18 @@ final class FollowerProgress {
 
   private static final long SILENT_MILLIS = 700;
 
+  /**
+   * While all echo promptly, this much silence is enough. It leaves time for a busy member's pulse.
+   * Seats that fall asleep faster than they are replaced take the majority
+   * (journal/leader-changes.md).
+   */
+  private static final long LEAST_SILENT_MILLIS = 450;
+
+  private static final int LATENESS_MARGIN = 2;
+
+  /** An echo that is later than this is a sleeper's, and says nothing of the load. */
+  private static final long LATEST_ECHO_MILLIS = 3_000;
+
   /** Loading a large snapshot keeps a new member from answering. */
   private static final long LOADING_MILLIS = 2_000;
 
@@ -54,6 +67,7 @@ final class FollowerProgress {
   private final Loop loop;
   private final Consensus consensus;
   private final Directory directory;
+  private final Lateness lateness = new Lateness(LATENESS_MARGIN, LATEST_ECHO_MILLIS);
   private final Map<Member, Seen> members = new LinkedHashMap<>();
 
   FollowerProgress(Loop loop, Consensus consensus, Directory directory) {
@@ -91,6 +105,13 @@ final class FollowerProgress {
     seen.echoedBeat = Math.max(seen.echoedBeat, echo.getBeat());
     seen.standing = standing;
     return back;
+  }
+
+  /** Also for a member that has been replaced, since that may have been too hasty. */
+  void echoTook(long millis) {
+    if (millis < LATEST_ECHO_MILLIS) {
+      lateness.note(millis, loop.now());
+    }
   }
 
   void broken(Link link) {
@@ -158,6 +179,16 @@ final class FollowerProgress {
     return seen != null && seen.link != null && seen.standing == SeatEcho.Standing.RETIRING;
   }
 
+  private long patienceMillis(Seen seen, long allowance) {
+    if (seen.link == null) {
+      return allowance + SILENT_MILLIS;
+    }
+    return seen.everReady
+        ? Math.clamp(
+            lateness.patienceMillis(loop.now()), LEAST_SILENT_MILLIS, allowance + SILENT_MILLIS)
+        : allowance + LOADING_MILLIS;
+  }
+
   Health health(Member member) {
     Seen seen = requireNonNull(members.get(member));
     long now = loop.now();
@@ -172,9 +203,7 @@ final class FollowerProgress {
         || seen.standing == SeatEcho.Standing.RETIRING) {
       return Health.GONE;
     } else if (seen.standing == SeatEcho.Standing.DORMANT
-        || !aliveWithin(
-            seen,
-            allowance + (seen.everReady || seen.link == null ? SILENT_MILLIS : LOADING_MILLIS))) {
+        || !aliveWithin(seen, patienceMillis(seen, allowance))) {
       return Health.SILENT;
     } else if (seen.standing == SeatEcho.Standing.LAPSED) {
       return Health.LAPSED;

@@ -275,6 +275,7 @@ final class MembershipManager {
       readmissions.asked(link, member, message);
     }
     long delay = beats.delayOf(message.getEcho().getBeat());
+    followers.echoTook(delay);
     reachability.echoed(member, message.getEcho(), delay);
     audit.echoed(member, message.getEcho());
     starvation.echoed(member, message.getEcho());

@@ -1,26 +1,32 @@
-package org.deskfarm.core.roster;
+package org.deskfarm.core.env;
 
 /**
  * How late the heartbeats of live peers have been lately. Under load some always are, so a peer
  * must be several times later than that before it counts as gone.
  */
-final class Lateness {
-  private static final int MARGIN = 6;
-  private static final long LONGEST_PATIENCE_MILLIS = 6_000;
+public final class Lateness {
+
   private static final double HALF_LIFE_MILLIS = 30_000;
 
+  private final int margin;
+  private final long longestPatienceMillis;
   private double worstMillis;
   private long worstAt;
 
-  void note(long lateMillis, long now) {
+  public Lateness(int margin, long longestPatienceMillis) {
+    this.margin = margin;
+    this.longestPatienceMillis = longestPatienceMillis;
+  }
+
+  public void note(long lateMillis, long now) {
     if (lateMillis > 0 && lateMillis > recent(now)) {
-      worstMillis = (double) Math.min(lateMillis, 2 * LONGEST_PATIENCE_MILLIS / MARGIN);
+      worstMillis = (double) Math.min(lateMillis, 2 * longestPatienceMillis / margin);
       worstAt = now;
     }
   }
 
-  long patienceMillis(long now) {
-    return Math.min((long) (MARGIN * recent(now)), LONGEST_PATIENCE_MILLIS);
+  public long patienceMillis(long now) {
+    return Math.min((long) (margin * recent(now)), longestPatienceMillis);
   }
 
   private double recent(long now) {
