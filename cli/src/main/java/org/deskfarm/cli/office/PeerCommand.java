@@ -53,10 +53,19 @@ public final class PeerCommand extends AccessCommand {
               names = "--unconfined",
               description = "Its jobs can read its key, so it holds no seat. For Windows.")
           boolean unconfined,
+      @Option(
+              names = "--witness",
+              description =
+                  "It only holds a seat, in a third place, so that either floor may go dark.")
+          boolean witness,
       @Mixin PeerOptions options)
       throws IOException, InterruptedException {
     // None is a safe guess: a seat holds every file's key, and a cluster needs several seats.
-    require(desktop != (laptop || unconfined), "say --desktop, or else --laptop or --unconfined");
+    boolean seated = desktop || witness;
+    require(seated != (laptop || unconfined), "say --desktop, or else --laptop or --unconfined");
+    if (witness) {
+      options.beWitness(this);
+    }
     Profile guest =
         Tokens.decode(
             token.equals("-") ? WindowsText.decode(System.in.readNBytes(LONGEST_TOKEN)) : token);
@@ -71,7 +80,7 @@ public final class PeerCommand extends AccessCommand {
     try (var enrolment = new Enrolment(guest, timeoutOr(Duration.ofSeconds(30)))) {
       Policy policy = enrolment.policy();
       options.place(this, policy, guest.peers());
-      admitted = enrolment.enrol(options.name(), Keys.keptIn(options.folder.joiningKey()), desktop);
+      admitted = enrolment.enrol(options.name(), Keys.keptIn(options.folder.joiningKey()), seated);
       options.write(guest.peers(), admitted.mayHoldSeat(), !unconfined, false);
       PolicyFile.write(folder, policy);
     } catch (Refused refused) {
@@ -91,7 +100,7 @@ public final class PeerCommand extends AccessCommand {
         .message(
             "Joined as %s, which %s a seat. Start it with `deskfarm peer run` or its service."
                 .formatted(options.name(), admitted.mayHoldSeat() ? "may hold" : "never holds"));
-    if (desktop && !admitted.mayHoldSeat()) {
+    if (seated && !admitted.mayHoldSeat()) {
       terminal().message("A seat takes a token from `admin invite --seats`.");
     }
     terminal().message(options.warning());

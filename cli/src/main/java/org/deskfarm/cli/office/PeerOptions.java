@@ -1,5 +1,7 @@
 package org.deskfarm.cli.office;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -58,10 +60,9 @@ final class PeerOptions {
 
   @Option(
       names = "--disk",
-      required = true,
       paramLabel = "SIZE",
-      description = "The most that it may store, such as 200GB.")
-  private Size disk = new Size(0);
+      description = "The most that it may store, such as 200GB. Only a witness may leave it out.")
+  private @Nullable Size disk;
 
   @Option(names = "--name", paramLabel = "NAME", description = "Default: the PC's host name.")
   private @Nullable String name;
@@ -86,10 +87,22 @@ final class PeerOptions {
       names = "--slots",
       paramLabel = "N",
       description = "Tasks at once. Default: its cores but one.")
-  private int slots = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
+  private @Nullable Integer slots;
 
   @Option(names = "--no-owner", description = "Nobody works at it, so it never stands aside.")
   private boolean noOwner;
+
+  /** It only votes, so it needs no disk and has no slots, and it is a floor of its own. */
+  void beWitness(Subcommand command) {
+    command.require(
+        (disk == null || disk.bytes() == 0) && (slots == null || slots == 0),
+        "a witness takes no --disk and no --slots");
+    floor = floor.isBlank() ? "witness" : floor;
+    switchName = switchName.isBlank() ? floor : switchName;
+    disk = new Size(0);
+    slots = 0;
+    noOwner = true;
+  }
 
   /** Takes the floor and the switch that weren't given from the office's table. */
   void place(Subcommand command, Policy policy, List<Contact> peers) throws IOException {
@@ -110,11 +123,12 @@ final class PeerOptions {
 
   /** Finds what would stop the peer from starting, while nothing has yet been changed. */
   void check(Subcommand command) throws IOException {
+    command.require(disk != null, "give --disk SIZE, the most that this PC may store");
     command.require(
         Identity.NAME.matcher(name()).matches(), "--name is 1 to 64 letters, digits and . _ @ -");
     command.require(host.matches("[^@,\\s]*"), "--host is not a host name or an address");
     command.require(port >= 1 && port <= 0xFFFF, "--port goes from 1 to 65535");
-    command.require(slots >= 0 && slots <= 1024, "--slots goes from 0 to 1024");
+    command.require(slots() >= 0 && slots() <= 1024, "--slots goes from 0 to 1024");
     folder.claim();
     try (var socket = new ServerSocket()) {
       socket.bind(new InetSocketAddress(listenHost, port));
@@ -126,6 +140,10 @@ final class PeerOptions {
 
   String name() throws IOException {
     return name != null ? name : hostName();
+  }
+
+  private int slots() {
+    return slots != null ? slots : Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
   }
 
   Contact contact() throws IOException {
@@ -146,9 +164,9 @@ final class PeerOptions {
             listenHost,
             switchName,
             name(),
-            slots,
+            slots(),
             mayHoldSeat,
-            disk.bytes(),
+            requireNonNull(disk).bytes(),
             DISK_RESERVE_BYTES,
             PORT_BITS_PER_SECOND,
             TRUNK_BITS_PER_SECOND,

@@ -6,6 +6,9 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
@@ -54,6 +57,14 @@ final class StatusText {
           names(status.getRetiringSeatsList()) + ": leaving, or the disk is full or failing");
     }
     table.row("standbys", names(status.getStandbysList()));
+    vitalFloor(status)
+        .ifPresent(
+            floor ->
+                table.row(
+                    "vital floor",
+                    floor
+                        + " has most of the seats, so the office stops without it; see `peer join"
+                        + " --witness`"));
     table.row(
         "jobs",
         status.getRunningJobs()
@@ -151,6 +162,23 @@ final class StatusText {
   static List<String> missingSeats(ClusterStatus status) {
     List<String> present = present(status).stream().map(StatusText::name).toList();
     return status.getSeatsList().stream().filter(seat -> !present.contains(seat)).toList();
+  }
+
+  /** In an office of several floors, the one without which the seats have no majority. */
+  static Optional<String> vitalFloor(ClusterStatus status) {
+    Map<String, Integer> seats = new TreeMap<>();
+    for (PeerStatus peer : status.getPeersList()) {
+      if (peer.getPresence() != Presence.LOST) {
+        seats.merge(
+            peer.getInfo().getContact().getFloor(),
+            status.getSeatsList().contains(name(peer)) ? 1 : 0,
+            Integer::sum);
+      }
+    }
+    return seats.keySet().stream()
+        .filter(
+            floor -> seats.size() > 1 && 2 * seats.getOrDefault(floor, 0) > status.getSeatsCount())
+        .findFirst();
   }
 
   static String name(PeerStatus peer) {
