@@ -66,8 +66,6 @@ final class EndlessChurnIT {
       }
       farm.launchAll();
       JobStatus done = job.finish();
-      System.out.println(
-          "DEPARTURES " + departures + " " + done.getFigures().getFinishedMapsRerun());
       assertThat(done.getFigures().getFinishedMapsRerun()).isLessThanOrEqualTo(done.getMapsDone());
     }
   }

@@ -4,6 +4,7 @@ import {byId, bytes, count, element, naturally, write} from './text.js';
 
 const LABELLED_UP_TO = 64;
 const WORDS = {working: 'running tasks', free: 'free', busy: 'busy', away: 'away', lost: 'lost',
+  uncallable: 'can\'t be called',
   quarantined: 'quarantined', draining: 'draining', removed: 'removed'};
 
 const tiles = new Map();

@@ -17,6 +17,7 @@ import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.StoreLeader;
+import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
@@ -97,6 +98,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   @Override
   public boolean isRevoked(String peer) {
     return authorizer.isOut(peer);
+  }
+
+  @Override
+  public boolean isUncallable(String peer) {
+    return store.departure(peer) == Departure.TOOK_NO_CALLS;
   }
 
   @Override

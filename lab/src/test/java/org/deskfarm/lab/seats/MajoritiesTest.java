@@ -30,8 +30,8 @@ class MajoritiesTest {
       slug = "dark_floor_stops_office",
       rank = Rank.HANG_OR_CRASH,
       summary =
-          "An office on two floors stops, reads included, while the floor that has most of the"
-              + " seats is without power.",
+          "An office on two floors with no witness stops, reads included, while the floor that has"
+              + " most of the seats is without power.",
       failsWith = "an answer from the other floor")
   void soMayTheOther() {
     var office = new Office(1, 16);

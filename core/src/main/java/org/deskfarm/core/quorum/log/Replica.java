@@ -162,6 +162,11 @@ public interface Replica {
     /** Whether it is revoked, or about to be, so that its vote can't be counted on. */
     boolean isRevoked(String peer);
 
+    /** Whether it takes no new connections, so that a candidate couldn't ask for its vote. */
+    default boolean isUncallable(String peer) {
+      return false;
+    }
+
     void depose();
   }
 }

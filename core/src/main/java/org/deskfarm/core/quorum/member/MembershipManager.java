@@ -399,7 +399,8 @@ final class MembershipManager {
     Map<Member, Health> health = new LinkedHashMap<>();
     health.put(self, Health.READY);
     for (Member member : others()) {
-      health.put(member, isRevoked(member, leadership) ? Health.GONE : followers.health(member));
+      boolean unfit = isRevoked(member, leadership) || leadership.isUncallable(member.getName());
+      health.put(member, unfit ? Health.GONE : followers.health(member));
     }
     return new SeatPlan(
         self,

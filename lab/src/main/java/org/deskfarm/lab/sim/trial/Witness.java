@@ -98,6 +98,11 @@ final class Witness implements Replica {
       }
 
       @Override
+      public boolean isUncallable(String peer) {
+        return leader.isUncallable(peer);
+      }
+
+      @Override
       public void depose() {
         office.trace.note(seat, "stops leading");
         leader.depose();
