@@ -108,7 +108,7 @@ public final class Night {
     if (state != null) {
       history.loadNextDay(seat, state);
     }
-    history.tag(seat);
+    history.fillDisks(seat);
     seat.lead();
     open();
     Roofline roofline =

@@ -20,6 +20,7 @@ final class NightPc extends ModelPc {
   final int number;
   final int floor;
   final int switchNumber;
+  final Copy copy;
   final Resource cores;
   final Resource drive;
   final Resource portIn;
@@ -43,6 +44,7 @@ final class NightPc extends ModelPc {
     this.number = number;
     floor = Hardware.floorOf(number);
     switchNumber = Hardware.switchOf(number);
+    copy = Copy.newBuilder().setPeer(name()).setDisk(disk.id).build();
     cores = new Resource(hardware.processor().cores());
     drive = new Resource((double) hardware.diskBytesPerSecond());
     portIn = new Resource(hardware.portBytesPerSecond());
@@ -72,10 +74,6 @@ final class NightPc extends ModelPc {
       case WIPE -> cutPower();
       case SLEEP, CUT -> comeBack = sleep(false);
     }
-  }
-
-  Copy copy() {
-    return Copy.newBuilder().setPeer(name()).setDisk(disk.id).build();
   }
 
   @Override

@@ -2,6 +2,9 @@ package org.deskfarm.lab.night;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -72,6 +75,9 @@ final class StoredHistory {
   private final RandomGenerator random;
   private final List<List<NightPc>> alike = new ArrayList<>();
 
+  /** By PC, each object's id and size. Filling one disk at a time spares a cache miss for each. */
+  private final List<LongList> unwritten = new ArrayList<>();
+
   /** The job starts at {@code startMillis} of the evening. */
   StoredHistory(Site site, Evening evening, long startMillis) {
     this.site = site;
@@ -86,6 +92,7 @@ final class StoredHistory {
       var kind = new Kind(pc.floor, present.get(number), later.get(number));
       alike.add(kinds.computeIfAbsent(kind, _ -> new ArrayList<>()));
       alike.getLast().add(pc);
+      unwritten.add(new LongArrayList());
     }
   }
 
@@ -129,16 +136,24 @@ final class StoredHistory {
     seat.restore(StateFile.write(seat.snapshot(), stored.build()));
   }
 
-  /** Gives each copy the tag that it has had for long. */
-  void tag(NightSeat seat) {
+  /** Puts all that was loaded on the disks, with the tags that it has had for long. */
+  void fillDisks(NightSeat seat) {
     Long2LongMap digests = seat.tagDigests();
     for (NightPc pc : site.pcs) {
-      for (long object : pc.disk.objects()) {
+      for (LongIterator each = unwritten.set(pc.number, LongList.of()).iterator();
+          each.hasNext(); ) {
+        long object = each.nextLong();
+        pc.disk.add(object, each.nextLong());
         if (digests.containsKey(object)) {
           pc.disk.tags.putDigest(object, digests.get(object));
         }
       }
     }
+  }
+
+  private void write(NightPc holder, long object, long size) {
+    unwritten.get(holder.number).add(object);
+    unwritten.get(holder.number).add(size);
   }
 
   private void put(NightSeat seat, String path, int count, boolean read) {
@@ -169,8 +184,8 @@ final class StoredHistory {
       chunk.setLine(1 + i).getObjectBuilder().setId(id).setSize(sizes[i]);
       List<NightPc> holders = holdersOf.apply(i);
       for (NightPc holder : holders) {
-        holder.disk.add(id, sizes[i]);
-        put.addCopies(holder.copy());
+        write(holder, id, sizes[i]);
+        put.addCopies(holder.copy);
       }
       if (read) {
         countReach(id, holders);
@@ -189,8 +204,8 @@ final class StoredHistory {
     for (int i = 0; i < count; i++) {
       long id = firstParity + i;
       NightPc holder = any(site.pcs);
-      holder.disk.add(id, ObjectWriter.paritySize(sizes[i]));
-      var built = CopiesChanged.newBuilder().setHolder(holder.copy()).addGained(id);
+      write(holder, id, ObjectWriter.paritySize(sizes[i]));
+      var built = CopiesChanged.newBuilder().setHolder(holder.copy).addGained(id);
       seat.load(StoreRecord.newBuilder().setCopies(built), age);
     }
     return lease;
@@ -199,11 +214,14 @@ final class StoredHistory {
   private List<NightPc> drawHolders() {
     List<NightPc> holders = new ArrayList<>();
     for (int model : any(evening.holders())) {
-      Stream.generate(() -> any(alike.get(model)))
-          .limit(DRAWS)
-          .filter(pc -> !holders.contains(pc))
-          .findFirst()
-          .ifPresent(holders::add);
+      for (int draw = 0, before = holders.size();
+          draw < DRAWS && holders.size() == before;
+          draw++) {
+        NightPc pc = any(alike.get(model));
+        if (!holders.contains(pc)) {
+          holders.add(pc);
+        }
+      }
     }
     while (holders.size() < Replication.COPIES) {
       NightPc extra = any(site.pcs);
