@@ -30,8 +30,11 @@ final class Suspects {
     }
   }
 
-  synchronized List<String> names() {
-    return failedAt.sequencedKeySet().reversed().stream().takeWhile(this::contains).toList();
+  synchronized List<String> latest(int most) {
+    return failedAt.sequencedKeySet().reversed().stream()
+        .takeWhile(this::contains)
+        .limit(most)
+        .toList();
   }
 
   boolean contains(String peer) {

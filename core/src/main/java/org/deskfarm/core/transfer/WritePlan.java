@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Copy;
@@ -27,6 +26,9 @@ public final class WritePlan {
 
   /** So many tries may give up on a target for being slow. Later ones wait for it. */
   private static final int HASTY_TRIES = 3;
+
+  /** In a storm there are hundreds, and it is the leader that has named most of them. */
+  private static final int MOST_SUSPECTS = 32;
 
   private final PeerChooser peers;
   private final ObjectRef object;
@@ -66,13 +68,12 @@ public final class WritePlan {
   public synchronized List<Place> questions(List<String> holders) {
     var question = wish.toBuilder().addAllHolders(holders).addAllAvoid(failures.keySet());
     Place certain = question.build();
-    Stream.concat(doubted.stream(), peers.suspects.names().stream())
-        .distinct()
-        .filter(peer -> !failures.containsKey(peer) && !holders.contains(peer))
-        .forEach(question::addAvoid);
-    return question.getAvoidCount() == certain.getAvoidCount()
-        ? List.of(certain)
-        : List.of(question.build(), certain);
+    doubted.stream().filter(peer -> !failures.containsKey(peer)).forEach(question::addAvoid);
+    peers.suspects.latest(MOST_SUSPECTS).stream()
+        .filter(peer -> !question.getAvoidList().contains(peer) && !holders.contains(peer))
+        .forEach(question::addSuspects);
+    Place wary = question.build();
+    return wary.equals(certain) ? List.of(certain) : List.of(wary, certain);
   }
 
   public synchronized boolean hasMetFailure() {

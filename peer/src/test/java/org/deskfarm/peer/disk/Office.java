@@ -150,6 +150,7 @@ final class Office implements Requests, Closeable {
             .distinct()
             .filter(peer -> !place.getHoldersList().contains(peer.getName()))
             .filter(peer -> !place.getAvoidList().contains(peer.getName()))
+            .filter(peer -> !place.getSuspectsList().contains(peer.getName()))
             .limit(wanted)
             .toList();
     if (targets.size() < wanted) {

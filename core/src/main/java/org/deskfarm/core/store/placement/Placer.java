@@ -8,6 +8,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -132,8 +133,9 @@ public final class Placer {
   private List<Member> targets(Place request, List<PeerRecord> holders) {
     Member.Load load =
         request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
-    Set<String> avoid = Set.copyOf(request.getAvoidList());
+    Set<String> avoid = new HashSet<>(request.getAvoidList());
     Set<String> failing = failingFloors(avoid);
+    avoid.addAll(request.getSuspectsList());
     var spread = new Spread(holders);
     var targets = new ArrayList<Member>();
     boolean largeRun = load == Member.Load.MAP_OUTPUT && request.getSize() >= LARGE_RUN_BYTES;

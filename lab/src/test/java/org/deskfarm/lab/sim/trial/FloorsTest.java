@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** How a job uses two floors, when its shuffle is as large as its input. */
 @Tag("slow")
@@ -27,6 +29,27 @@ class FloorsTest {
     assertThat(maps).allSatisfy(map -> assertRunsLieOnTheirFloors(scene, job, map));
     assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
     assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(2);
+  }
+
+  @Test
+  void sleepersDoNotTurnWritersAwayFromTheirFloor() {
+    var scene = new Scene(1, new Office.Plan(50, 2, 1, 20_000_000_000L), 100);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 2_000, 8).setMaps(100).setPureMap(true));
+    scene.awaitAttempt(attempt -> attempt.task.hasMap() && !attempt.name.getSample());
+    List<Contact> seats = scene.office.history.seating().getSeatsList();
+
+    scene.office.pcs.subList(25, 50).stream()
+        .filter(pc -> !seats.contains(pc.info.getContact()))
+        .limit(10)
+        .forEach(pc -> pc.sleep(false));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+
+    assertThat(scene.winners(job, false).stream().flatMap(map -> Books.objects(map).stream()))
+        .allSatisfy(
+            run ->
+                assertThat(
+                        scene.office.contents.holders(run).stream().map(pc -> floor(pc)).distinct())
+                    .hasSize(1));
   }
 
   @EverySeed
