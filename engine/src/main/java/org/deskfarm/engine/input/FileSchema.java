@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import org.apache.commons.io.function.IOSupplier;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.FileSummary;
@@ -23,11 +24,18 @@ public record FileSchema(ColumnList columns, FileSummary summary, @Nullable Stri
 
   /** Reads all of a source. The verdict holds only if that is a whole file. */
   public static FileSchema judge(Source source, TextOptions options) throws IOException {
+    return unlessMalformed(
+        () -> {
+          Source.Parquet parquet = source.parquet();
+          return parquet != null
+              ? ParquetSchema.of(source.path(), parquet.bytes())
+              : TextJudge.judge(source, options);
+        });
+  }
+
+  static FileSchema unlessMalformed(IOSupplier<FileSchema> judging) throws IOException {
     try {
-      Source.Parquet parquet = source.parquet();
-      return parquet != null
-          ? ParquetSchema.of(source.path(), parquet.bytes())
-          : TextJudge.judge(source, options);
+      return judging.get();
     } catch (TaskException e) {
       if (e.failure().getBlame() != Blame.INPUT) {
         throw e;

@@ -236,9 +236,8 @@ public final class Source {
             || stored.getDecimalComma() == mark.equals(","))) {
       return stored;
     }
-    FileVerdict found =
-        whole == null ? null : FileSchema.judge(beingJudged(whole), options).summary().getVerdict();
-    return found == null || found.getDelimiter() == 0 ? null : found;
+    stored = whole == null ? null : TextJudge.verdict(beingJudged(whole), options);
+    return stored;
   }
 
   /** Null unless the file is Parquet. */

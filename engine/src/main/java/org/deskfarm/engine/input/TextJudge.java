@@ -46,7 +46,7 @@ final class TextJudge {
   private @Nullable String problem;
   private long rows;
 
-  private TextJudge(RowReader reader) {
+  private TextJudge(RowReader reader, boolean findsTypes) {
     this.reader = reader;
     width = reader.fieldCount();
     if (width > MOST_COLUMNS) {
@@ -63,7 +63,7 @@ final class TextJudge {
         declared[reader.placeOf(column)] = type;
       }
     }
-    surveys = new ColumnSurvey[width];
+    surveys = new ColumnSurvey[findsTypes ? width : 0];
     Arrays.setAll(surveys, place -> new ColumnSurvey(reader.typedValue(place), declared[place]));
     totals = new TotalSearch(reader);
     rowNames =
@@ -77,13 +77,25 @@ final class TextJudge {
   }
 
   static FileSchema judge(Source source, TextOptions options) throws IOException {
+    return judge(source, options, true);
+  }
+
+  /** Null if the file is malformed. The caller's own reader will say where. */
+  static @Nullable FileVerdict verdict(Source source, TextOptions options) throws IOException {
+    FileVerdict found =
+        FileSchema.unlessMalformed(() -> judge(source, options, false)).summary().getVerdict();
+    return found.getDelimiter() == 0 ? null : found;
+  }
+
+  private static FileSchema judge(Source source, TextOptions options, boolean findsTypes)
+      throws IOException {
     try (var reader = new RowReader(source.beingJudged(), options)) {
       reader.window.mostRecordBytes =
           Math.clamp(
               Runtime.getRuntime().maxMemory() / HEAP_PER_RECORD_BYTE,
               1_000_000,
               Window.MAX_RECORD_BYTES);
-      var judge = new TextJudge(reader);
+      var judge = new TextJudge(reader, findsTypes);
       long textLeft = LARGEST_RATIO * (Math.min(source.size(), 1L << 50) + (1 << 20));
       for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
         if (table != null) {
@@ -103,7 +115,7 @@ final class TextJudge {
 
   private void addRow() {
     try {
-      for (int place = 0; place < width; place++) {
+      for (int place = 0; place < surveys.length; place++) {
         if (!surveys[place].isSettled()) {
           add(place, reader.rawField(place));
         }
@@ -123,7 +135,7 @@ final class TextJudge {
 
   private void add(TableRows table) {
     int count = table.table.rows();
-    for (int place = 0; place < width; place++) {
+    for (int place = 0; place < surveys.length; place++) {
       if (!surveys[place].isSettled()
           && !addStored(surveys[place], table.table.column(place), count)) {
         addFields(table, place);
@@ -191,7 +203,7 @@ final class TextJudge {
     FileSummary.Builder summary = FileSummary.newBuilder().setVerdict(verdict);
     var columns = ColumnList.newBuilder();
     if (problem == null) {
-      for (int place = 0; place < width; place++) {
+      for (int place = 0; place < surveys.length; place++) {
         columns.addColumns(surveys[place].column().setName(reader.columnNames().get(place)));
       }
       var ranges = Arrays.stream(surveys).map(ColumnSurvey::range).toList();

@@ -77,6 +77,10 @@ class TotalsTest {
       file.append(row == 999 ? 900_000_000 : Amounts.CLAIMS.draw(random, 0)).append('\n');
     }
     assertThat(count(file.toString(), 50_000, Records.DEFAULTS)).isEqualTo(20_000);
+    assertThatThrownBy(
+            () -> Records.rows(List.of(Records.unjudged(file.toString())), Records.DEFAULTS))
+        .as("with no verdict")
+        .hasMessageContaining("line 1001");
   }
 
   @ParameterizedTest
