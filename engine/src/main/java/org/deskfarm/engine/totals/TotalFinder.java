@@ -69,7 +69,7 @@ public final class TotalFinder {
   /** The columns that may hold figures. */
   private int[] summed;
 
-  /** That of the latest row with figures. */
+  /** That of the latest row with a figure other than zero. */
   private @Nullable SumMatch latest;
 
   private long gaps;
@@ -162,7 +162,7 @@ public final class TotalFinder {
     boolean any = false;
     for (int column : summed) {
       figures[column] = given[column];
-      any |= !Double.isNaN(given[column]);
+      any |= Math.abs(given[column]) > 0;
     }
     SumMatch best = null;
     int bestLevels = 0;
@@ -225,7 +225,7 @@ public final class TotalFinder {
     }
     var label = RowLabel.of(row, figures, previous, earlier == null ? null : earlier.label());
     double before = levels > 1 && earlier != null ? earlier.score() : start.score;
-    if (levels == 1 && label.bits() <= 0) {
+    if (label.bits() <= 0) {
       before = Math.min(before, MOST_FOR_PLAIN_ROW);
     }
     // Rows that go 1, 2, 3, 1, 2, 3 are one coincidence, not many.

@@ -46,6 +46,7 @@ class TotalsTest {
         "a,b|x,4|y,9|a,b|x,5|y,7|*Total,12",
         "a,b|x,40|y,90|z,20|*Total,50",
         "a,b|x,40|y,90|z,20|*TOTAL,3",
+        "a,b|x,0|y,75|*Total,75|x,0|y,0|Total,0",
         "a,b|Fire,10|Home,20|Motor,30",
         "a,b|1,10|2,20|3,30",
         "a,b|Shell,120|Esso,95|BP,210|Total,5",
