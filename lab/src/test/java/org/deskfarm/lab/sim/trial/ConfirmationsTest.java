@@ -219,6 +219,25 @@ class ConfirmationsTest {
         .allMatch(id -> office.contents.copies(id) == 3 && office.contents.tags(id) >= 3);
   }
 
+  @EverySeed
+  void aJobCommitsNoPartWhoseHoldersHaveAllLeft(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    office.pcs.forEach(pc -> pc.disk.failsTags = true);
+    long job = scene.submit(scene.generator(2_000, PCS + 1));
+    scene.awaitWinners(job, false, PCS + 1);
+    office.runFor(1_000);
+    long part = Books.objects(scene.winners(job, false).getFirst()).getFirst();
+    office.contents.holders(part).forEach(Pc::leave);
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+
+    office.await("it commits", 60_000, () -> office.ledger.outcome(job) != null);
+
+    assertThat(office.ledger.names.chunks("/output0"))
+        .doesNotContain(part)
+        .allMatch(id -> office.contents.holders(id).stream().anyMatch(Pc::up));
+  }
+
   @Test
   void aStandInKeepsATagOnlyUntilThreeHoldersHaveIt() {
     var scene = new Scene(1, PCS);
