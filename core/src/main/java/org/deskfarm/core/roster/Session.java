@@ -3,7 +3,6 @@ package org.deskfarm.core.roster;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Link;
-import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Dial;
 import org.deskfarm.format.wire.DiskState;
@@ -88,9 +87,9 @@ public final class Session {
     return silent(now) || complaints.suspected(now);
   }
 
-  /** Whether it has missed two heartbeats. */
+  /** Whether it has missed two heartbeats, or more in a large or busy office. */
   public boolean silent(long now) {
-    return now - dueAt > sessionManager.leniency * 2 * Timing.BUSY_BEAT_MILLIS;
+    return now - dueAt > sessionManager.silenceLimit.millis();
   }
 
   /** How late its next heartbeat is; negative if that isn't due yet. */

@@ -84,6 +84,7 @@ public final class SessionManager {
 
   private final Arrivals arrivals;
   private final DialBacks dialBacks;
+  final SilenceLimit silenceLimit;
   private final long openedAt;
   private Function<String, @Nullable PeerRecord> logged = _ -> null;
   private long attentiveSince;
@@ -91,7 +92,7 @@ public final class SessionManager {
   private Predicate<String> barred = _ -> false;
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
   private int warningsLeft;
-  double leniency = 1;
+  private double leniency = 1;
   Policy policy = Policy.getDefaultInstance();
   final Map<String, Long> trunkAllowances = new HashMap<>();
 
@@ -102,6 +103,7 @@ public final class SessionManager {
     arrivals = new Arrivals(loop, log);
     dialBacks = new DialBacks(loop, log::seating, present::get, this::takesNoCalls);
     openedAt = loop.now();
+    silenceLimit = new SilenceLimit(openedAt);
     attentiveSince = openedAt;
     awakeAt = openedAt;
   }
@@ -230,6 +232,7 @@ public final class SessionManager {
     busyBeatMillis = Timing.busyBeatMillis(log.seating().getSize());
     long patience =
         Math.max((long) (leniency * Timing.PATIENCE_MILLIS), lateness.patienceMillis(now));
+    silenceLimit.review(log.seating().getSize(), now);
     dialBacks.tick();
     int silentCalls = 0;
     warningsLeft = WARNINGS_PER_TICK;
@@ -306,7 +309,9 @@ public final class SessionManager {
     // keep sleepers present, for as long as the leader was busy.
     noteAwake(loop.now());
     if (session.nextReport > 0) {
-      lateness.note(loop.now() - Math.max(session.dueAt, attentiveSince), loop.now());
+      long late = loop.now() - Math.max(session.dueAt, attentiveSince);
+      lateness.note(late, loop.now());
+      silenceLimit.beatWasLate(late);
     }
     session.nextReport++;
     session.nextSilentCallAt = Long.MIN_VALUE;

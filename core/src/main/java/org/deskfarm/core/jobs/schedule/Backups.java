@@ -2,12 +2,11 @@ package org.deskfarm.core.jobs.schedule;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -33,8 +32,8 @@ final class Backups {
   private final Speculator speculator;
   private final List<Attempt> stragglers = new ArrayList<>();
 
-  /** The tasks whose backups are on suspected peers too, until they have been given another. */
-  private final Set<TaskName> orphans = new HashSet<>();
+  /** By task, an attempt whose rivals are all on suspected peers, and so count as no backups. */
+  private final Map<TaskName, Attempt> unbacked = new HashMap<>();
 
   Backups(
       LoggedJob job,
@@ -58,50 +57,53 @@ final class Backups {
       Predicate<Attempt> excused,
       Predicate<TaskName> doubled) {
     stragglers.clear();
-    orphans.clear();
     Predicate<Attempt> needed = each -> each.replaces == 0 || lost.contains(each.task);
-    findOrphans(attempts, needed, doubled);
+    findUnbacked(attempts, doubled);
     // Reduces that wait for a map use nothing, and must leave the budget to it.
     stragglers.addAll(
         speculator.review(
             attempts,
-            attempts.stream().filter(excused.negate().and(each -> doubled.test(each.task))).count()
+            attempts.stream()
+                    .filter(
+                        excused
+                            .negate()
+                            .and(each -> doubled.test(each.task) && !unbacked(each.task)))
+                    .count()
                 / 2,
             each ->
                 needed.test(each)
                     && !each.task.getSample()
                     && !each.reported
-                    && !doubled.test(each.task),
+                    && (!doubled.test(each.task) || each.equals(unbacked.get(each.task))),
             excused,
             context.eligible.of(job).size(),
             context.now()));
   }
 
-  private void findOrphans(
-      Collection<Attempt> attempts, Predicate<Attempt> needed, Predicate<TaskName> doubled) {
+  private void findUnbacked(Collection<Attempt> attempts, Predicate<TaskName> doubled) {
     long now = context.now();
-    Predicate<Attempt> stopped = each -> !each.reported && each.worker.session.quiet(now);
-    Map<TaskName, Attempt> found = new LinkedHashMap<>();
+    unbacked.clear();
     attempts.stream()
-        .filter(stopped.and(needed))
         .filter(each -> doubled.test(each.task))
-        .forEach(each -> found.put(each.task, each));
-    if (!found.isEmpty()) {
-      attempts.stream()
-          .filter(stopped.negate())
-          .filter(each -> doubled.test(each.task))
-          .forEach(each -> found.remove(each.task));
-    }
-    orphans.addAll(found.keySet());
-    stragglers.addAll(found.values());
+        .collect(Collectors.groupingBy(each -> each.task))
+        .forEach(
+            (task, rivals) -> {
+              List<Attempt> live =
+                  rivals.stream()
+                      .filter(each -> each.reported || !each.worker.session.quiet(now))
+                      .toList();
+              if (live.size() < Math.min(2, rivals.size())) {
+                unbacked.put(task, (live.isEmpty() ? rivals : live).getLast());
+              }
+            });
   }
 
-  boolean orphaned(TaskName task) {
-    return orphans.contains(task);
+  boolean unbacked(TaskName task) {
+    return unbacked.containsKey(task);
   }
 
   void started(TaskName task) {
-    orphans.remove(task);
+    unbacked.remove(task);
   }
 
   int count() {

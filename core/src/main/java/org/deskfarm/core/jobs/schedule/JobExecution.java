@@ -56,6 +56,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobExecution implements Winners.Listener {
   private static final long TALLY_MILLIS = 5_000;
+  private static final long PAUSE_MILLIS = 1_000;
 
   final LoggedJob job;
   final Planner planner;
@@ -314,7 +315,7 @@ public final class JobExecution implements Winners.Listener {
     commit.advance();
     stallDetector.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
     stallDetector.idle(attempts.isEmpty() && JobStatusView.couldStart(this, context), now);
-    if (!context.sessionManager.settled()) {
+    if (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS) {
       losses.restart(now);
     }
     losses.review(now);

@@ -513,7 +513,7 @@ final class Planner {
         late ->
             wanted.test(late.task)
                 && (late.replaces != 0 || job.winners.open(late.task))
-                && (!contested(late.task) || backups.orphaned(late.task))
+                && (!contested(late.task) || backups.unbacked(late.task))
                 && runnable(late.task));
   }
 }

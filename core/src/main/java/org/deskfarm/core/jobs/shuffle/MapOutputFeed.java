@@ -186,10 +186,11 @@ public final class MapOutputFeed {
       digests.remove();
       long object = listing.run.getObject().getId();
       // Readers keep to depots, which spares connections, unless they have tried those in vain.
-      List<Session> holders =
-          listing.holders.isEmpty()
-              ? context.store.depotHolders(object)
-              : context.store.presentHolders(object);
+      List<Session> holders = context.store.depotHolders(object);
+      if (holders.stream()
+          .allMatch(each -> listing.holders.contains(each.name()) || each.quiet(context.now()))) {
+        holders = context.store.presentHolders(object);
+      }
       listing.holders.clear();
       holders.forEach(holder -> listing.holders.add(holder.name()));
       draft.addRuns(

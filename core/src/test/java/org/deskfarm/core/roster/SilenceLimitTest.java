@@ -1,0 +1,27 @@
+package org.deskfarm.core.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SilenceLimitTest {
+  private final SilenceLimit limit = new SilenceLimit(0);
+
+  @Test
+  void oneSleeperThatWakesDoesNotRaiseIt() {
+    limit.beatWasLate(5_000);
+    limit.review(100, 100);
+    assertThat(limit.millis()).isEqualTo(750);
+  }
+
+  @Test
+  void itStaysAboveWhatIsCommonForAsLongAsThatLasts() {
+    for (long now = 100; now <= 3_000; now += 100) {
+      limit.beatWasLate(1_000);
+      limit.review(100, now);
+    }
+    assertThat(limit.millis()).isBetween(1_400L, 1_500L);
+    limit.review(100, 10_000);
+    assertThat(limit.millis()).isEqualTo(750);
+  }
+}
