@@ -8,6 +8,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +33,20 @@ class ErasureIT extends OnOneFarm {
   }
 
   @Test
+  void aPurgedTableLeavesTheFailedJobThatShippedIt() throws Exception {
+    farm.ok("put", write("one", "1\n"), "/one");
+    Set<Long> before = farm.objects();
+    farm.ok("put", write("holders", "P2223334\n"), "/holders");
+    String job = failedJob("/one", "sh -c 'cat holders >&2; exit 3'", "--files=store:/holders");
+
+    farm.ok("rm", "--purge", "/holders");
+
+    assertThat(farm.refused("job", "retry", job)).contains("purged");
+    assertThat(farm.ok("job", "logs", job).out()).doesNotContain("P2223334");
+    Farm.eventually("the copy is deleted", () -> before.containsAll(farm.objects()));
+  }
+
+  @Test
   void anotherUserLearnsNothingOfACommand() throws Exception {
     farm.ok("put", write("claims", "none\n"), "/claims");
     farm.ok("user", "add", "bob");
@@ -46,19 +63,17 @@ class ErasureIT extends OnOneFarm {
         .doesNotContain("/claims-out");
   }
 
-  private static String failedJob(String input, String mapper) throws Exception {
-    String job =
-        farm.ok(
+  private static String failedJob(String input, String mapper, String... more) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
                 "stream",
-                "--input",
-                input,
-                "--output",
-                input + "-out",
-                "--mapper",
-                mapper,
-                "--detach")
-            .out()
-            .strip();
+                "--input=" + input,
+                "--output=" + input + "-out",
+                "--mapper=" + mapper,
+                "--detach"));
+    command.addAll(List.of(more));
+    String job = farm.ok(command.toArray()).out().strip();
     farm.run("job", "wait", job).expect(1);
     return job;
   }

@@ -174,7 +174,7 @@ final class NightlyIT {
     List<String> before = Files.readAllLines(ran);
 
     Files.delete(broken);
-    farm.ok("rm", "--purge", "/seeds");
+    farm.ok("rm", "/seeds");
     JsonObject report =
         farm.ok("job", "retry", job, "--memory", "200MB", "--json").json().getAsJsonObject();
     assertThat(Files.readAllLines(ran).stream().skip(before.size()))

@@ -134,6 +134,11 @@ public final class Coordinator implements Replica {
   }
 
   @Override
+  public long erasures() {
+    return jobs.erasures();
+  }
+
+  @Override
   public void restore(List<ByteString> snapshot) {
     try {
       SnapshotHead head = headOf(snapshot);

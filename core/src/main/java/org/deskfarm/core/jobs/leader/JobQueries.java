@@ -11,6 +11,7 @@ import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.JobList;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ListJobs;
 import org.deskfarm.format.wire.Refusal.Reason;
@@ -57,7 +58,7 @@ final class JobQueries {
     var page = JobList.newBuilder();
     for (int bytes = 0; found.hasNext() && bytes < PAGE_BYTES; ) {
       JobHistory job = found.next();
-      JobStatus status = filter.getWithRecipes() ? withRecipe(job, caller) : current.apply(job);
+      JobStatus status = filter.getWithRecipes() ? withRecipe(job, caller) : shown(job, caller);
       bytes += status.getSerializedSize();
       page.addJobs(status).setNext(found.hasNext() ? job.id() : 0);
     }
@@ -67,7 +68,8 @@ final class JobQueries {
   private boolean passes(JobHistory job, ListJobs filter, Identity caller) {
     return (filter.getBefore() == 0 || job.id() < filter.getBefore())
         && (filter.getUser().isEmpty() || filter.getUser().equals(job.user()))
-        && (filter.getName().isEmpty() || filter.getName().equals(job.view().getName()))
+        && (filter.getName().isEmpty()
+            || (job.belongsTo(caller) && filter.getName().equals(job.view().getName())))
         && (filter.getToken().isEmpty()
             || (job.belongsTo(caller) && filter.getToken().equals(job.token())))
         && (filter.getStatesCount() == 0
@@ -75,9 +77,27 @@ final class JobQueries {
         && job.view().getSubmittedMillis() >= filter.getSubmittedSinceMillis();
   }
 
+  /** A name is by default the command, and what tasks say may quote it or their records. */
+  private JobStatus shown(JobHistory job, Identity caller) {
+    JobStatus status = current.apply(job);
+    if (job.belongsTo(caller)) {
+      return status;
+    }
+    JobStatus.Builder shown = status.toBuilder().clearName().clearTaskStatus().clearReuseNote();
+    String obstacle = status.getStall().getObstacle();
+    int quote = obstacle.indexOf(JobStates.LAST_FAILURE);
+    if (quote >= 0) {
+      shown.getStallBuilder().setObstacle(obstacle.substring(0, quote));
+    }
+    if (status.getState() == JobState.FAILED) {
+      shown.setFailure("only " + job.user() + " and administrators may see why");
+    }
+    return shown.build();
+  }
+
   /** Parameters may hold what others shouldn't see. */
   private JobStatus withRecipe(JobHistory job, Identity caller) {
-    JobStatus status = current.apply(job);
+    JobStatus status = shown(job, caller);
     return job.belongsTo(caller) ? status.toBuilder().setRecipe(job.recipe()).build() : status;
   }
 }

@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs.schedule;
 
 import java.util.Collection;
 import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.format.wire.Stage;
 
 /**
@@ -68,7 +69,7 @@ final class JobStallDetector {
                     + " attempts ended without a result"
                     + (lastFailure.isEmpty()
                         ? ", as when PCs keep losing touch"
-                        : ". The last failure: " + lastFailure));
+                        : JobStates.LAST_FAILURE + lastFailure));
   }
 
   private static boolean lastsAndWorks(Attempt attempt, long now) {

@@ -92,7 +92,7 @@ public final class JobHistories {
           Collections.min(
               ended, Comparator.comparingLong(job -> requireNonNull(recent.get(job)).endedAt()));
       JobHistory oldest = requireNonNull(recent.remove(first));
-      oldest.logs().clear();
+      oldest.archive();
       archived.put(oldest.id(), oldest);
     }
     if (!archived.isEmpty() && recent.lastKey() % JOBS_PER_SWEEP == 0) {

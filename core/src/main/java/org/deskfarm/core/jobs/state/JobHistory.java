@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.FileMarks;
 import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.format.CounterLimits;
 import org.deskfarm.format.wire.Admitted;
@@ -25,6 +26,7 @@ import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskTimes;
 import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
 
 /** A job's status, figures and logs. They are in the log, so they outlast leaders and the job. */
 public final class JobHistory {
@@ -43,18 +45,29 @@ public final class JobHistory {
   private ByteString fingerprint;
   private String doubtedPeer;
 
+  /** Null if it may have read any. */
+  private @Nullable FileMarks filesRead;
+
+  private boolean inputPurged;
+
   JobHistory(JobImage image) {
     status = image.getStatus().toBuilder();
     token = image.getToken();
     fingerprint = image.getFingerprint();
     doubtedPeer = image.getDoubtedPeer();
+    filesRead = image.hasFilesRead() ? FileMarks.parse(image.getFilesRead()) : null;
+    inputPurged = image.getInputPurged();
     recipe = image.getRecipe();
     byAdmin = image.getByAdmin();
     logs = new ArrayList<>(image.getLogsList());
   }
 
   JobImage.Builder image() {
-    return JobImage.newBuilder()
+    var image = JobImage.newBuilder().setInputPurged(inputPurged);
+    if (filesRead != null) {
+      image.setFilesRead(filesRead.toByteString());
+    }
+    return image
         .setStatus(status)
         .setToken(token)
         .setFingerprint(fingerprint)
@@ -132,6 +145,7 @@ public final class JobHistory {
     long bytes = USUAL_BYTES + recipe.getSerializedSize() + token.length();
     bytes += status.getName().length() + status.getFailure().length();
     bytes += (long) status.getFiguresOrBuilder().getCountersCount() * COUNTER_BYTES;
+    bytes += filesRead == null ? 0 : filesRead.bytes();
     for (AttemptLog log : logs) {
       bytes += log.getSerializedSize();
     }
@@ -142,7 +156,48 @@ public final class JobHistory {
     return logs;
   }
 
+  boolean inputPurged() {
+    return inputPurged;
+  }
+
+  /** For a job that has ended, and will let go of its input. */
+  void remember(FileList input) {
+    filesRead = filesRead == null ? null : filesRead.with(FileMarks.of(input));
+  }
+
+  /**
+   * Returns whether these are the first of the files that it read to be purged. A running job has
+   * an input.
+   */
+  boolean notePurged(FileMarks files, @Nullable FileList input) {
+    boolean first =
+        !inputPurged
+            && (filesRead == null
+                || filesRead.overlaps(files)
+                || (input != null && files.hasAnyOf(input)));
+    inputPurged |= first;
+    return first;
+  }
+
+  /** Forgets what the tasks said, since they may have quoted their records. */
+  void eraseMessages(String why) {
+    logs.clear();
+    status.clearReuseNote();
+    filesRead = FileMarks.NONE;
+    if (state() == JobState.FAILED) {
+      status.setFailure("its messages were erased, because " + why);
+    }
+  }
+
+  void archive() {
+    logs.clear();
+    if (state() != JobState.FAILED) {
+      filesRead = FileMarks.NONE;
+    }
+  }
+
   void started(Admitted admitted, FileList input, long time) {
+
     fingerprint = admitted.getFingerprint();
     if (status.getWaiting()) {
       status.getFiguresBuilder().setAfterMillis(time - status.getSubmittedMillis());

@@ -14,6 +14,9 @@ public final class JobStates {
   public static final List<String> ALL =
       List.of("waiting", "running", "committed", "failed", "cancelled");
 
+  /** In a job's obstacle, a task's own words follow this. */
+  public static final String LAST_FAILURE = ". The last failure: ";
+
   private JobStates() {}
 
   public static String word(JobStatusOrBuilder job) {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.FileMarks;
 import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.Admitted;
@@ -36,6 +37,8 @@ public final class JobTable {
 
   private static final int MOST_RECOVERY_BLOCKS = 100_000;
 
+  private static final String PURGED = "a file that it read has been purged";
+
   private final JobStorage storage;
   private final JobHistories histories = new JobHistories();
   private final NavigableMap<Long, WaitingJob> waiting = new TreeMap<>();
@@ -45,9 +48,11 @@ public final class JobTable {
   private final NavigableMap<Long, LoggedJob> suspended = new TreeMap<>();
 
   private long lastJob;
+  private long erasures;
 
   public JobTable(JobStorage storage, CoordinatorImage image) {
     this.storage = storage;
+    storage.onPurged(this::purged);
     lastJob = image.getLastJob();
     image.getJobsList().forEach(this::enter);
     storage.failedAfterCommit().stream()
@@ -111,7 +116,17 @@ public final class JobTable {
     } else if (job != null) {
       advance(job, record, user, time);
     }
-    return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(history.status()));
+    JobStatus.Builder status = history.status().toBuilder();
+    if (history.state() == JobState.FAILED && (record.hasCancel() || record.hasPriority())) {
+      // The answers to requests are remembered where no purge reaches them.
+      status.clearFailure();
+    }
+    return Reply.newBuilder().setJob(JobReply.newBuilder().setStatus(status));
+  }
+
+  /** Rises whenever a job forgets what it had of a purged file. It is not saved. */
+  public long erasures() {
+    return erasures;
   }
 
   /** About how much of a seat's memory the jobs take, but for their inputs and their work. */
@@ -234,8 +249,36 @@ public final class JobTable {
       if (job.suspended()) {
         suspended.put(job.id(), job);
       }
+      if (job.history.inputPurged()) {
+        erase(job.history);
+      } else {
+        job.history.remember(job.splits.files());
+      }
       failFollowers(job.history, time);
     }
+  }
+
+  /** A running job keeps what it has until it ends. */
+  private void purged(FileMarks files) {
+    if (files.isEmpty()) {
+      return;
+    }
+    for (JobHistory job : histories.all().toList()) {
+      LoggedJob reader = running.get(job.id());
+      if (job.notePurged(files, reader == null ? null : reader.splits.files())
+          && !unfinished(job.id())) {
+        erase(job);
+      }
+    }
+  }
+
+  private void erase(JobHistory ended) {
+    LoggedJob failed = suspended.remove(ended.id());
+    if (failed != null) {
+      failed.abandon(PURGED);
+    }
+    ended.eraseMessages(PURGED);
+    erasures++;
   }
 
   private void advanceWaiting(WaitingJob job, JobRecord record, Identity user, long time) {
@@ -380,6 +423,7 @@ public final class JobTable {
         JobImage.newBuilder()
             .setStatus(status)
             .setRecipe(recipe)
+            .setFilesRead(FileMarks.ofSources(spec.getShippedList()).toByteString())
             .setByAdmin(user.role() == Identity.Role.ADMIN)
             .setToken(spec.getToken())
             .setFingerprint(submission.getDeferred().getFingerprint())

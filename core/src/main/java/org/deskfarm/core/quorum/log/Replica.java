@@ -45,6 +45,11 @@ public interface Replica {
     return false;
   }
 
+  /** Rises when a record erases something that earlier records must no longer keep on disk. */
+  default long erasures() {
+    return 0;
+  }
+
   /** Replaces the whole state. */
   void restore(List<ByteString> snapshot);
 

@@ -402,6 +402,7 @@ final class Seat {
     }
     membershipManager.tick();
     if (lead != null) {
+      consensus.hastenScrub();
       lead.backupSender().tick();
       lead.acknowledgements().reviewSoon();
     }

@@ -39,6 +39,8 @@ public final class Consensus {
   /** How long the library stands by a leader, unless {@link #forgetLeader} cuts it short. */
   private static final int LOYALTY_SECONDS = 3_600;
 
+  private static final int PADDING_ENTRIES = 64;
+
   private final Loop loop;
   private final RaftStateMachine machine;
   private final RaftLogStore journal;
@@ -216,6 +218,20 @@ public final class Consensus {
       }
     }
     return propose(RaftOperation.newBuilder().setSwitchTo(release).build());
+  }
+
+  /**
+   * For a leader. Only a snapshot takes erased data off the members' disks, and the library allows
+   * one only after some thousands of entries. In a quiet office that takes a day, so empty ones are
+   * logged, a few at a time.
+   */
+  public void hastenScrub() {
+    if (machine.logKeepsErasedData()) {
+      var empty = RaftOperation.newBuilder().setBatch(RaftBatch.getDefaultInstance()).build();
+      for (long pending = lastIndex() - state.lastApplied(); pending < PADDING_ENTRIES; pending++) {
+        var _ = propose(empty);
+      }
+    }
   }
 
   /** Finds out, by a round of messages and no clock, whether this member still leads. */

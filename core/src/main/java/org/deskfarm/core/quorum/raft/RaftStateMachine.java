@@ -52,6 +52,9 @@ public final class RaftStateMachine implements StateMachine {
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
+  /** The index from which a snapshot is due, because the log on disk has what was erased; or 0. */
+  private long scrubAt;
+
   public RaftStateMachine(Loop loop, Replica replica, Release release, long epoch) {
     this.loop = loop;
     this.replica = replica;
@@ -132,7 +135,15 @@ public final class RaftStateMachine implements StateMachine {
 
   /** A large state is not saved anew, with a pause and a write on every seat, for a few changes. */
   boolean worthASnapshot() {
-    return bytesSinceSnapshot >= snapshotBytes / 8;
+    return bytesSinceSnapshot >= snapshotBytes / 8 || scrubIsDue();
+  }
+
+  boolean logKeepsErasedData() {
+    return scrubAt > 0;
+  }
+
+  private boolean scrubIsDue() {
+    return logKeepsErasedData() && position.getIndex() >= scrubAt;
   }
 
   /** The listener hears each index up to {@code end} before it is applied, and 0 afterwards. */
@@ -185,7 +196,12 @@ public final class RaftStateMachine implements StateMachine {
     tail.applied(entry.getSerializedSize());
     position = position.toBuilder().setChange(change).build();
     outputsKept = Math.max(outputsKept, entry.getBatch().getOutputsKept());
+    long erasures = replica.erasures();
     state.follow(entry.getLogFormat(), entry.getBatch(), this::applied);
+    if (replica.erasures() > erasures) {
+      // By then each member has taken a snapshot since this record, or may take one.
+      scrubAt = index + SnapshotSpacing.FEWEST_ENTRIES;
+    }
     if (entry.hasSwitchTo()) {
       noteSwitch(
           ReleaseSwitch.newBuilder().setRelease(entry.getSwitchTo()).setPosition(position).build());
@@ -244,6 +260,7 @@ public final class RaftStateMachine implements StateMachine {
     var base = new RecentLog.Base(position, stateIn(snapshot));
     snapshotBytes = base.bytes();
     bytesSinceSnapshot = 0;
+    scrubAt = scrubIsDue() ? 0 : scrubAt;
     return base;
   }
 

@@ -10,7 +10,7 @@ final class SnapshotSpacing {
   /**
    * Of two snapshots that are closer than that tenth, the second would corrupt the library's log.
    */
-  private static final int FEWEST_ENTRIES = 4_096;
+  static final int FEWEST_ENTRIES = 4_096;
 
   private SnapshotSpacing() {}
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
@@ -231,6 +232,11 @@ public final class Catalogue implements JobStorage {
   @Override
   public void setInputIdle(long job, boolean idle) {
     inputs.setIdle(job, idle);
+  }
+
+  @Override
+  public void onPurged(Consumer<FileMarks> listener) {
+    names.trash.onDestroyed(gone -> listener.accept(FileMarks.ofPurged(gone)));
   }
 
   @Override

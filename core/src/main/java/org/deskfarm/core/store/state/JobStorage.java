@@ -3,6 +3,7 @@ package org.deskfarm.core.store.state;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ChosenFiles;
@@ -125,4 +126,7 @@ public interface JobStorage {
    * The jobs that a snapshot of 0.3.0 has as committed, though clients were told that they failed.
    */
   List<Long> failedAfterCommit();
+
+  /** The listener hears of the files that are gone for good, within the record that ends them. */
+  void onPurged(Consumer<FileMarks> listener);
 }

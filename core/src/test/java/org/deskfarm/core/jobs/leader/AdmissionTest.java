@@ -16,10 +16,12 @@ import org.deskfarm.core.jobs.state.OnAJobLog;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.CoordinatorImage;
+import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.Submission;
@@ -77,7 +79,9 @@ class AdmissionTest extends OnAJobLog {
     failure.getTaskBuilder().addSplits(0);
     failure.getResultBuilder().getFailureBuilder().setBlame(TaskFailure.Blame.INPUT);
     jobs.apply(JobRecord.newBuilder().setJob(job).setFailed(failure).build(), ANN, 1);
-    remove("/in");
+    store(
+        ANN,
+        StoreRecord.newBuilder().setRemove(Remove.newBuilder().setPath("/in").setRecursive(true)));
     restart();
     assertThat(catalogue.copies(chunk)).isEqualTo(3);
     assertThat(requireNonNull(jobs.suspended(job)).splits.count()).isEqualTo(3);
@@ -86,6 +90,8 @@ class AdmissionTest extends OnAJobLog {
     store(ADMIN, StoreRecord.newBuilder().setTimePassed(TimePassed.newBuilder().setMillis(1_000)));
     assertThat(requireNonNull(jobs.suspended(job)).expired()).isTrue();
     jobs.apply(JobRecord.newBuilder().setJob(job).setAbandon("its time is up").build(), ANN, 1);
+    assertThat(jobs.suspended(job)).isNull();
+    store(ANN, StoreRecord.newBuilder().setEmptyTrash(EmptyTrash.getDefaultInstance()));
     assertThat(catalogue.copies(chunk)).isZero();
   }
 

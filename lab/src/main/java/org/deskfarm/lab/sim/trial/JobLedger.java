@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -40,6 +42,7 @@ final class JobLedger {
     Phase phase = Phase.WAITING;
     List<Long> input = List.of();
     List<Long> output = List.of();
+    boolean erased;
 
     // As of its last failure.
     Optional<List<Long>> replaced = Optional.empty();
@@ -135,6 +138,13 @@ final class JobLedger {
     if (job == null) {
       return;
     }
+    if (status.getState() == JobState.FAILED && (record.hasCancel() || record.hasPriority())) {
+      trace.require(status.getFailure().isEmpty(), "a remembered answer quotes a task:", status);
+      status =
+          status.toBuilder()
+              .setFailure(requireNonNull(outcome(status.getJob())).getFailure())
+              .build();
+    }
     if (record.hasPriority()) {
       prioritise(job, logged, status);
     }
@@ -150,6 +160,33 @@ final class JobLedger {
     } else {
       trace.require(status.equals(outcome(status.getJob())), "an ended job changed:", status);
     }
+  }
+
+  /** A job that has ended keeps nothing of purged input, and changes in no other way. */
+  void followPurges() {
+    Set<Long> kept = names.kept().collect(Collectors.toSet());
+    jobs.forEach(
+        (id, job) -> {
+          if (!job.unfinished() && !job.erased && !kept.containsAll(job.input)) {
+            job.erased = true;
+            JobImage seen = requireNonNull(office.history.books().jobs.get(id));
+            JobStatus status = seen.getStatus();
+            JobStatus.Builder expected =
+                requireNonNull(outcome(id)).toBuilder().clearRetryUntilMillis().clearReuseNote();
+            if (status.getState() == JobState.FAILED) {
+              trace.require(
+                  status.getFailure().contains("erased"), "a purge left a failure:", status);
+              expected.setFailure(status.getFailure()).setNotRetryable(status.getNotRetryable());
+            }
+            trace.require(
+                seen.getLogsCount() == 0 && status.equals(expected.build()), "a purge left", seen);
+            job.outcomes.add(Optional.of(status));
+            enter(job, Phase.OVER);
+            if (live.remove(id) != null) {
+              office.ledger.states.ended(status);
+            }
+          }
+        });
   }
 
   private void advance(Job job, JobRecord record, JobStatus status) {

@@ -78,6 +78,9 @@ final class Ledger {
     } else if (!reply.hasRefusal()) {
       access(record.getAccess());
     }
+    if (record.hasJob() || record.getStore().hasRemove() || record.getStore().hasEmptyTrash()) {
+      jobs.followPurges();
+    }
     states.applied(record);
   }
 

@@ -1,0 +1,95 @@
+package org.deskfarm.core.jobs.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.TaskFailed;
+import org.junit.jupiter.api.Test;
+
+class PurgedInputTest extends OnAJobLog {
+  private static final String RECORD = "P1234567";
+
+  @Test
+  void aFailedJobGivesUpItsWorkAndMessagesThoughTheFileWasRenamed() {
+    put(ANN, "/in/a", 1);
+    long job = fail(submit(ANN, job("/in", "/out")));
+    store(ANN, StoreRecord.newBuilder().setMove(Move.newBuilder().setFrom("/in/a").setTo("/b")));
+    restart();
+
+    remove("/b");
+
+    assertErased(job);
+  }
+
+  @Test
+  void aPurgeOfAnotherFileChangesNothing() {
+    put(ANN, "/in/a", 1);
+    long job = fail(submit(ANN, job("/in", "/out")));
+    put(ANN, "/in/later", 1);
+
+    remove("/in/later");
+
+    assertThat(jobs.suspended(job)).isNotNull();
+    assertThat(jobs.history(job).status().getFailure()).contains(RECORD);
+    assertThat(jobs.erasures()).isZero();
+  }
+
+  @Test
+  void aRunningJobCarriesOnButKeepsNothingOnceItFails() {
+    put(ANN, "/in/a", 1);
+    long job = submit(ANN, job("/in", "/out"));
+
+    remove("/in");
+    restart();
+
+    assertThat(jobs.history(job).state()).isEqualTo(JobState.RUNNING);
+    assertErased(fail(job));
+  }
+
+  @Test
+  void oneFileOfThousandsIsEnough() {
+    for (int file = 0; file < 5_000; file++) {
+      put(ANN, "/in/" + file, 1);
+    }
+    long job = fail(submit(ANN, job("/in", "/out")));
+
+    remove("/in/4321");
+
+    assertErased(job);
+  }
+
+  @Test
+  void aJobOfAnEarlierReleaseMayHaveReadAnyFile() {
+    put(ANN, "/in/a", 1);
+    long job = fail(submit(ANN, job("/in", "/out")));
+    var earlier = image().toBuilder();
+    earlier.getJobsBuilder(0).clearFilesRead();
+    catalogue = Catalogue.restore(catalogue.snapshot());
+    jobs = new JobTable(catalogue, earlier.build());
+
+    remove("/in");
+
+    assertErased(job);
+  }
+
+  private long fail(long job) {
+    for (int peer = 0; jobs.running(job) != null; peer++) {
+      var failed = TaskFailed.newBuilder().setPeer("" + peer).setKeepMillis(1_000_000);
+      failed.getTaskBuilder().addSplits(0);
+      failed.getResultBuilder().setLog(RECORD).getFailureBuilder().setMessage(RECORD);
+      jobs.apply(JobRecord.newBuilder().setJob(job).setFailed(failed).build(), ANN, 1);
+    }
+    return job;
+  }
+
+  private void assertErased(long job) {
+    assertThat(jobs.suspended(job)).isNull();
+    assertThat(jobs.history(job).status().getNotRetryable()).contains("purged");
+    assertThat(image().toString()).doesNotContain(RECORD);
+    assertThat(jobs.erasures()).isOne();
+  }
+}
