@@ -14,3 +14,5 @@ Exports put totals, further headers and dashes among their rows. Only the user c
 **Not caught:** a total with another label, and a second header whose names are all new.
 
 `SameRowsTest` puts each kind of odd row among 30,000, and compares the whole file with small chunks, slices and tables.
+
+From 0.4.0 this holds for totals only in files that have no verdict. [The put adds the rows up](totals.md).

@@ -11,3 +11,5 @@
 **Test.** `SameRowsTest.anOddRowIsJudgedAlikeWhereverItIs` and `aSubtotalIsRefusedHoweverLongItsGroup`. `aFrenchSubtotalIsRefused` is expected to fail.
 
 **Cost.** Each subtotal takes a `--skip-prefix` of its own, so a large sheet is better saved without them. A label that comes first, as in French `Total Incendie`, can't be told from `Total loss`, and is data. The sheet's grand total is refused, which is the user's cue.
+
+**From 0.4.0** the put [adds the rows up](../totals.md), so the label's language no longer matters, and `aFrenchSubtotalIsRefused` passes. `TotalsTest` has the other forms. The rules above remain for files with no verdict.

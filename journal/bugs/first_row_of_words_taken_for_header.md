@@ -1,6 +1,6 @@
 # A first row of words is taken for a header
 
-**Open**, though narrower. **Found by** a model, on reading the manual's limits.
+**Fixed in 0.4.0** for files that are put from then on: see the end. **Found by** a model, on reading the manual's limits.
 
 **How it shows.** Under `--csv` with no column named, a file that has no header and no figures loses its first row, with exit status 0.
 
@@ -24,3 +24,6 @@ Take any such file, and put a fitting header above it, such as `pet,home`. The n
 **Cost.** Such a file with a capitalised name is read as text, not by column. One that has a column's name among that column's values needs `--has-header`.
 
 **Test.** `HeadersTest.aFirstRowOfDataIsRefused`, `aFirstRowWhoseValueComesBackFarDownIsRefused`, `anOrdinaryNameMayComeBack`, and `aFirstRowThatNothingShowsToBeAHeaderIsRefused`, which is expected to fail.
+
+**From 0.4.0** the burden is turned round: the file must show that its first row is a header, or it is refused ([the signs](../totals.md#headers)). That test passes. The argument above still holds, so both ends have a price.
+`broker` above `Zoë` passes only from two rows on, and `Makler,Ort` above a few names and towns needs `--has-header`. A first record is still lost if it has the very form of a header: a value such as `name`, or the only one of its column in its case, or a rare value in a column that otherwise repeats.

@@ -17,3 +17,5 @@ A margin that has been renamed, moved far down or saved as Parquet is an ordinar
 
 **On the way.** The first fix refused any such row that was larger than the first rows together, and [stopped a sorted file](all_as_a_category_is_refused.md). The second looked only at
 a file's first 64 rows, and only for a sum. Both took for granted that a reader can't know where its file ends.
+
+**From 0.4.0** the put sees the last row wherever the file is cut, and `ClosingRow` allows for a spread. Both tests pass. Of 144 tables from pandas with margins, under nine functions, each was found, and none of the same 144 without them was refused. The rules above remain for files with no verdict.

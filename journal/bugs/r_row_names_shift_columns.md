@@ -24,3 +24,6 @@ One value in the last column, anywhere in the file, gets it refused.
 **Cost.** An export with a quoted header, quoted ids, bare figures and a delimiter after each row but the header needs `--allow trailing`.
 
 **On the way.** The first fix didn't look at the header, and [refused an export that quotes only its values](quoted_ids_taken_for_row_names.md). The second took only numbers for names.
+
+**From 0.4.0** both forms in the table are refused, unless the first column is named as keys are (`id`, `code`, `date` and so on), which explains why its values all differ. `norAreRowNamesWithNoQuotes` and `norAreRowNamesThatDoNotCount` pass.
+What is left is the table's first line itself, as `norAreRowNamesUnderTheNameOfAKey`. A whole-file judgement can't help there, since the two files are the same bytes.

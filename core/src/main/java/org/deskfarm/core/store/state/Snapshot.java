@@ -19,7 +19,7 @@ import org.deskfarm.format.wire.StorePart;
 
 /** The catalogue as a run of facts, cut into parts. */
 final class Snapshot {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int PART_BYTES = 900_000;
   private static final int SHARED_BYTES = 4_096;
 

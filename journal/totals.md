@@ -1,0 +1,63 @@
+# Finding totals by adding up
+
+## The problem
+
+A map sees one split, so totals were [guessed from words](doubtful-rows.md). That failed both ways: `Total,5` as a real row was refused, `Suma,1045` was added to the sum that it was,
+and [a large claim](bugs/large_claim_taken_for_total.md) passed for a total. The put sees every row, so [it now judges](schemas.md).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More words | Never ends, and refuses `Total` as a kind of loss |
+| Refuse any row that is the sum of those before it | On paper: refuses every file whose ids start 1, 2, 3 |
+| Sums alone, weighed by how unlikely they are | On paper: `Fire,10`, `Home,20`, `Total,30` and the same with `Motor,30` get one verdict, and 0.3.0 has both right |
+| **Sums, weighed in bits, with the label as further evidence** | Built. The words can't be dropped, but they no longer suffice, and larger sums don't need them |
+
+`TotalFinder` keeps each column's running sum, and its value at a dozen places from which a total may count. One comparison for each figure shows that it matches none.
+With positive amounts the sum soon outruns every row, so a long file gives hardly more chances of a false alarm than a short one.
+A match scores the logarithm of the sum over its terms' common divisor, so round figures count for little. A run of subtotals pools its scores.
+
+One rule is not arithmetic. pandas's `All` can hold a median or a spread of records that aren't in the file, so `ClosingRow` still goes by its label, its place and bounds.
+
+## Measured
+
+`org.deskfarm.engine.input.OrdinaryTables 1000 4`, on the test class path of `engine`. The rules were adjusted on seeds 1 to 3. Cells are the percentage of files judged wrongly, **now / by 0.3.0's rules**.
+For files with totals, now is wrong unless it finds exactly those; 0.3.0 is counted right if it refuses at all. "Claims" are log-normal and Pareto amounts in cents. "Hard" are round amounts, counts under ten, word counts, a ledger with reversals, and nine zeros in ten.
+
+| Amounts | File | 3 rows a group | 5 | 10 | 30 | 1,000 |
+|---|---|---|---|---|---|---|
+| Claims | No total; ids | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Claims | No total; `Total` is a kind of loss | 0 / 63 | 0 / 85 | 0 / 99 | 0 / 100 | 0 / 100 |
+| Claims | No total; some first values missing | 0 / 3.7 | 0 / 2.5 | 0 / 1.4 | 0 / 0.6 | 0 / 0.8 |
+| Claims | Totals called `Total` | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Claims | Totals with an unknown word | 0.03 / 100 | 0 / 100 | 0.03 / 100 | 0 / 100 | 0 / 100 |
+| Hard | No total; ids | 0 / 0 | 0.4 / 0 | 0.08 / 0 | 0 / 0 | 0 / 0 |
+| Hard | No total; `Total` is a kind of loss | 3.3 / 62 | 2.7 / 85 | 1.5 / 99 | 0.3 / 100 | 0.1 / 100 |
+| Hard | No total; some first values missing | 0.2 / 1.7 | 0.02 / 1.0 | 0.04 / 1.0 | 0 / 0.6 | 0 / 0.6 |
+| Hard | Totals called `Total` | 0 / 0 to 10 | 0 / 0 to 7 | 0 / 0 to 4 | 0 / 0 to 0.4 | 0.06 / 0 |
+| Hard | Totals with an unknown word | 21 / 90 | 13 / 93 | 7.5 / 96 | 2.4 / 100 | 0.3 / 100 |
+
+The ranges for 0.3.0 are refusals of `Total,0`, which the count calls wrong though they do no harm. On seeds 1 and 2, one of the 30,000 tables of claims was refused each time.
+
+| Real files | Result |
+|---|---|
+| R's 102 data sets, each with and without row names | No total found |
+| TPC-DS's 25 tables at scale 0.2 | None |
+| 10,000 files of nine generated claims | None |
+| 144 pivot tables from pandas without margins; the same with them | None; each margin, and nothing else |
+
+## Wrong guesses
+
+- **That a confirmed total vouches for the next match.** Small terms coincide, so records were listed beside the real subtotals, and the advice would have dropped them. Up to 22% of files of word counts with subtotals were wrong. Capping what an unlabelled row inherits took that under 2% for `Total`, and to 10% for an unknown word.
+- **That a label which also stands on rows that are no sums is a category.** `Total,0` under a group of zeros is no telling sum, so it vetoed the real ones: 60% of sparse files with groups of three were wrong. Leaving such rows out gave 27%, and letting zeros follow a last total gave 0.
+- **That a row equal to the sum of all others is rare.** A ledger's a, b, -b, a has two. A figure that repeats a recent term now scores nothing.
+
+## Not found
+
+Subtotals above their rows, a total that is sorted past row 256, totals in a file of one column or in Parquet, and a row in mid-file that is labelled `Total` and holds something else, such as a mean. 0.3.0 refused the first two and the last, if it knew the word.
+
+## Headers
+
+`al,bath` above `bo,york` can't be told from a header by any amount of reading. So the question was turned round: what shows that it is one? `HeaderEvidence` takes a digit, a case or a length that all the values have and the name lacks,
+and a column in which new values are rarer than one in twenty. That refused `name,city` above `alice,london`, which is too ordinary, so some forty usual names count too. That list can only spare a refusal. These signs were not measured on real tables of words, beyond R's data sets, of which none was refused for this.
