@@ -29,6 +29,10 @@ public final class SqlTypes {
     return of(Kind.DECIMAL).toBuilder().setPrecision(precision).setScale(scale).build();
   }
 
+  public static SqlType listOf(SqlType element) {
+    return of(Kind.LIST).toBuilder().addMembers(SqlColumn.newBuilder().setType(element)).build();
+  }
+
   public static boolean isTuple(SqlType type) {
     return type.getKind() == Kind.STRUCT && type.getMembers(0).getName().isEmpty();
   }

@@ -1,0 +1,115 @@
+package org.deskfarm.query;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanNode;
+import org.deskfarm.format.wire.PlanNode.Aggregate;
+import org.deskfarm.format.wire.PlanNode.KeySet;
+import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.query.StageChain.UncommittedException;
+
+/** Cuts a GROUP BY: in place if the rows lie by its keys, else in two steps, else by a shuffle. */
+final class AggregateCutter {
+  /** Tells a NULL that a grouping set puts in a key from one in the data. */
+  private static final PlanColumn SET = PlanColumns.temporary(1, Kind.BIGINT);
+
+  private final StageChain chain;
+  private final Aggregate aggregate;
+  private final List<PlanColumn> keys;
+  private final List<PlanColumn> totals;
+  private final List<PlanColumn> groupings;
+
+  AggregateCutter(StageChain chain, PlanNode node) {
+    this.chain = chain;
+    aggregate = node.getAggregate();
+    int callsEnd = aggregate.getKeysCount() + aggregate.getCallsCount();
+    keys = node.getMadeList().subList(0, aggregate.getKeysCount());
+    totals = node.getMadeList().subList(keys.size(), callsEnd);
+    groupings = node.getMadeList().subList(callsEnd, node.getMadeCount());
+  }
+
+  Relation cut(Relation input) throws UncommittedException {
+    Relation rows =
+        input.compute(keys, aggregate.getKeysList().stream().map(ExpressionPrinter::name).toList());
+    // A key that some set leaves out becomes NULL there, and says nothing of where a group lies.
+    List<PlanColumn> common = new ArrayList<>(keys);
+    aggregate.getSetsList().forEach(set -> common.retainAll(columns(set)));
+    for (PlanColumn key : common) {
+      rows = rows.lying(rows.partitioning().equating(aggregate.getKeys(keys.indexOf(key)), key));
+    }
+    List<PartialTotal> parts =
+        IntStream.range(0, totals.size())
+            .mapToObj(at -> PartialTotal.of(aggregate.getCalls(at), totals.get(at)))
+            .flatMap(Optional::stream)
+            .toList();
+    boolean repeatsASet =
+        aggregate.getSetsList().stream().distinct().count() < aggregate.getSetsCount();
+    if (!rows.partitioning().groups(common) && parts.size() == totals.size() && !repeatsASet) {
+      return inTwoSteps(rows, parts);
+    }
+    List<String> values =
+        Stream.concat(
+                aggregate.getCallsList().stream().map(ExpressionPrinter::print), groupingCalls())
+            .toList();
+    return chain
+        .group(rows, common)
+        .select(keys, PlanColumns.both(totals, groupings), values, groupBySets());
+  }
+
+  private Relation inTwoSteps(Relation rows, List<PartialTotal> parts) throws UncommittedException {
+    boolean hasSets = aggregate.getSetsCount() > 0;
+    List<PlanColumn> marks = hasSets ? PlanColumns.both(groupings, List.of(SET)) : groupings;
+    List<PlanColumn> made =
+        PlanColumns.both(parts.stream().map(PartialTotal::column).toList(), marks);
+    List<String> values =
+        new ArrayList<>(
+            Stream.concat(parts.stream().map(PartialTotal::partial), groupingCalls()).toList());
+    if (hasSets) {
+      values.add(grouping(keys));
+    }
+    Relation partial = rows.select(keys, made, values, groupBySets()).lying(Partitioning.ANYWHERE);
+    if (aggregate.getSetsList().contains(KeySet.getDefaultInstance())) {
+      // The grand total has a row even if there is no input, and so no task to start that row.
+      Relation ofNothing =
+          LeafRelations.values(rows.columns(), List.of()).select(keys, made, values, groupBySets());
+      partial = SetCutter.union(chain, List.of(partial, ofNothing));
+    }
+    List<PlanColumn> by = PlanColumns.both(keys, marks);
+    List<String> finishes =
+        IntStream.range(0, totals.size())
+            .mapToObj(
+                at -> ExpressionPrinter.cast(parts.get(at).finish(), totals.get(at).getType()))
+            .toList();
+    return chain.group(partial, keys).select(by, totals, finishes, groupBy(by));
+  }
+
+  private Stream<String> groupingCalls() {
+    return aggregate.getGroupingsList().stream().map(each -> grouping(columns(each)));
+  }
+
+  private String groupBySets() {
+    return aggregate.getSetsCount() == 0
+        ? groupBy(keys)
+        : aggregate.getSetsList().stream()
+            .map(set -> "(" + ExpressionPrinter.names(columns(set)) + ")")
+            .collect(joining(", ", " GROUP BY GROUPING SETS (", ")"));
+  }
+
+  private List<PlanColumn> columns(KeySet set) {
+    return set.getKeysList().stream().map(keys::get).toList();
+  }
+
+  private static String grouping(List<PlanColumn> columns) {
+    return "CAST(GROUPING(" + ExpressionPrinter.names(columns) + ") AS BIGINT)";
+  }
+
+  private static String groupBy(List<PlanColumn> columns) {
+    return " GROUP BY " + (columns.isEmpty() ? "()" : ExpressionPrinter.names(columns));
+  }
+}

@@ -1,0 +1,159 @@
+package org.deskfarm.query;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanNode;
+import org.deskfarm.format.wire.PlanNode.Expressions;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryStage;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.StageSize;
+import org.deskfarm.query.StageChain.UncommittedException;
+
+/**
+ * Cuts a plan into a chain of jobs. It keeps nothing between calls, so whoever has the plan and the
+ * committed sizes can carry a query on.
+ */
+public final class Cutter {
+  private final QueryPlan plan;
+  private final StageChain chain;
+  private final NeededColumns needed;
+
+  /** Of the nodes that wait for no stage. */
+  private final Map<Integer, Relation> relations = new HashMap<>();
+
+  private Cutter(QueryPlan plan, Map<Integer, StageSize> committed) {
+    this.plan = plan;
+    chain = new StageChain(plan, committed);
+    needed = new NeededColumns(plan);
+  }
+
+  /**
+   * The stages that have not committed, and can run now. Each is given again, unchanged, until it
+   * has committed. There are none once the answer has.
+   *
+   * @param committed by the stages' numbers
+   */
+  public static List<QueryStage> ready(QueryPlan plan, Map<Integer, StageSize> committed) {
+    var cutter = new Cutter(plan, committed);
+    for (int node = 0; node < plan.getNodesCount(); node++) {
+      if (cutter.needed.readers(node) > 0) {
+        cutter.visit(node);
+      }
+    }
+    return cutter.chain.ready();
+  }
+
+  private void visit(int node) {
+    chain.enter(node);
+    try {
+      Relation rows = cut(plan.getNodes(node), needed.above(node)).keep(needed.above(node));
+      // A second run might break ties or round sums otherwise, and two readers must agree.
+      relations.put(
+          node, needed.readers(node) > 1 && !rows.isRepeatable() ? chain.store(rows) : rows);
+      if (node == plan.getNodesCount() - 1) {
+        answer(rows);
+      }
+    } catch (UncommittedException _) {
+      // The nodes above wait with it, but those beside it may have stages to start.
+    }
+  }
+
+  private Relation cut(PlanNode node, Predicate<PlanColumn> wanted) throws UncommittedException {
+    return switch (node.getKindCase()) {
+      case SCAN -> LeafRelations.scan(plan, node, wanted);
+      case VALUES -> LeafRelations.values(node.getMadeList(), print(node.getValues()));
+      case SERIES -> LeafRelations.series(node, plan.getLimits());
+      case COMPUTE -> compute(node, node.getCompute(), wanted);
+      case REUSE -> compute(node, node.getReuse(), wanted).keep(node.getMadeList()::contains);
+      case FILTER -> input(node, 0).filter(String.join(" AND ", print(node.getFilter())));
+      case UNNEST -> extend(input(node, 0), node, node.getUnnest());
+      case WINDOW ->
+          extend(
+              chain.group(
+                  input(node, 0), node.getWindow().getItems(0).getOver().getPartitionList()),
+              node,
+              node.getWindow());
+      case AGGREGATE -> new AggregateCutter(chain, node).cut(input(node, 0));
+      case DISTINCT -> distinct(node.getDistinct(), input(node, 0));
+      case JOIN ->
+          new JoinCutter(chain, node.getJoin(), node.getMadeList())
+              .cut(inputIfCut(node, 0), inputIfCut(node, 1));
+      case SET_OPERATION -> SetCutter.cut(chain, node, inputs(node));
+      case LIMIT -> SortCutter.limit(chain, node.getLimit(), input(node, 0));
+      case KIND_NOT_SET -> throw new IllegalArgumentException("a plan's node is of no known kind");
+    };
+  }
+
+  private Relation compute(PlanNode node, Expressions values, Predicate<PlanColumn> wanted)
+      throws UncommittedException {
+    List<PlanColumn> made = node.getMadeList().stream().filter(wanted).toList();
+    return input(node, 0)
+        .compute(
+            made,
+            made.stream()
+                .map(
+                    column ->
+                        ExpressionPrinter.print(
+                            values.getItems(node.getMadeList().indexOf(column))))
+                .toList());
+  }
+
+  private Relation distinct(PlanNode.Distinct distinct, Relation input)
+      throws UncommittedException {
+    List<PlanColumn> keys = distinct.getKeysList();
+    String on = "DISTINCT ON (" + ExpressionPrinter.names(keys) + ") ";
+    String order = ExpressionPrinter.orderBy(distinct.getOrderList());
+    Relation first = input.choose(on, order);
+    return input.partitioning().groups(keys) ? first : chain.group(first, keys).choose(on, order);
+  }
+
+  private void answer(Relation root) throws UncommittedException {
+    Relation rows =
+        plan.getOrderCount() == 0 ? root : SortCutter.intoRanges(chain, plan.getOrderList(), root);
+    chain.answer(
+        rows.select(
+            plan.getResultsList(),
+            List.of(),
+            List.of(),
+            ExpressionPrinter.orderBy(plan.getOrderList())),
+        IntStream.range(0, plan.getResultsCount())
+            .mapToObj(
+                at ->
+                    SqlColumn.newBuilder()
+                        .setName(plan.getNames(at))
+                        .setType(plan.getResults(at).getType())
+                        .build())
+            .toList());
+  }
+
+  private List<Relation> inputs(PlanNode node) throws UncommittedException {
+    List<Relation> inputs = new ArrayList<>();
+    for (int place = 0; place < node.getInputsCount(); place++) {
+      inputs.add(input(node, place));
+    }
+    return inputs;
+  }
+
+  private Relation input(PlanNode node, int place) throws UncommittedException {
+    return inputIfCut(node, place).orElseThrow(UncommittedException::new);
+  }
+
+  private Optional<Relation> inputIfCut(PlanNode node, int place) {
+    return Optional.ofNullable(relations.get(node.getInputs(place)));
+  }
+
+  private static Relation extend(Relation rows, PlanNode node, Expressions values) {
+    return rows.select(rows.columns(), node.getMadeList(), print(values), "");
+  }
+
+  private static List<String> print(Expressions expressions) {
+    return expressions.getItemsList().stream().map(ExpressionPrinter::print).toList();
+  }
+}

@@ -1,0 +1,131 @@
+package org.deskfarm.query;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.PlanExpression.FrameEdge;
+import org.deskfarm.format.wire.PlanExpression.Over;
+import org.deskfarm.format.wire.SortKey;
+import org.deskfarm.format.wire.SqlType;
+import org.deskfarm.format.wire.SqlType.Kind;
+
+/** Prints expressions as SQL. Each value is cast to the plan's type, so a task binds it alike. */
+public final class ExpressionPrinter {
+  private ExpressionPrinter() {}
+
+  public static String print(PlanExpression expression) {
+    List<String> arguments =
+        expression.getArgumentsList().stream().map(ExpressionPrinter::print).toList();
+    return switch (expression.getKindCase()) {
+      case COLUMN -> name(expression.getColumn());
+      case CONSTANT -> cast(SqlText.literal(expression.getConstant()), expression.getType());
+      case FUNCTION -> cast(call(expression, arguments), expression.getType());
+      case INFIX -> "(" + String.join(" " + expression.getInfix() + " ", arguments) + ")";
+      case FORM -> form(expression, arguments);
+      case KIND_NOT_SET -> throw new IllegalArgumentException("an expression of no known kind");
+    };
+  }
+
+  /** The cutter's own columns have negative ids. */
+  private static String name(int id) {
+    return id < 0 ? "x" + -id : "c" + id;
+  }
+
+  static String name(PlanColumn column) {
+    return name(column.getId());
+  }
+
+  static String names(List<PlanColumn> columns) {
+    return columns.stream().map(ExpressionPrinter::name).collect(joining(", "));
+  }
+
+  static String cast(String value, SqlType type) {
+    return "CAST(" + value + " AS " + SqlTypes.spell(type) + ")";
+  }
+
+  /** Empty if there are no keys, and otherwise it starts with a space. */
+  static String orderBy(List<SortKey> keys) {
+    return keys.isEmpty()
+        ? ""
+        : keys.stream()
+            .map(key -> print(key.getValue()) + " " + direction(key))
+            .collect(joining(", ", " ORDER BY ", ""));
+  }
+
+  static String direction(SortKey key) {
+    return (key.getDescending() ? "DESC" : "ASC")
+        + (key.getNullsFirst() ? " NULLS FIRST" : " NULLS LAST");
+  }
+
+  /** With no cast around it. */
+  static String call(PlanExpression call) {
+    return call(call, call.getArgumentsList().stream().map(ExpressionPrinter::print).toList());
+  }
+
+  private static String call(PlanExpression call, List<String> arguments) {
+    return SqlText.identifier(call.getFunction())
+        + (call.getDistinct() ? "(DISTINCT " : "(")
+        + String.join(", ", arguments)
+        + orderBy(call.getOrderList())
+        + (call.getOver().getIgnoreNulls() ? " IGNORE NULLS)" : ")")
+        + (call.hasFilter() ? " FILTER (WHERE " + print(call.getFilter()) + ")" : "")
+        + (call.hasOver() ? over(call.getOver()) : "");
+  }
+
+  private static String over(Over over) {
+    return " OVER (%s%s %s BETWEEN %s AND %s%s)"
+        .formatted(
+            over.getPartitionCount() == 0 ? "" : "PARTITION BY " + names(over.getPartitionList()),
+            orderBy(over.getOrderList()),
+            over.getUnit(),
+            edge(over.getStart()),
+            edge(over.getEnd()),
+            over.getExclusion() == Over.Exclusion.NO_OTHERS
+                ? ""
+                : " EXCLUDE " + over.getExclusion().name().replace('_', ' '));
+  }
+
+  private static String edge(FrameEdge edge) {
+    return edge.getSide() == FrameEdge.Side.CURRENT_ROW
+        ? "CURRENT ROW"
+        : (edge.hasDistance() ? print(edge.getDistance()) : "UNBOUNDED") + " " + edge.getSide();
+  }
+
+  private static String form(PlanExpression expression, List<String> arguments) {
+    SqlType type = expression.getType();
+    String first = arguments.isEmpty() ? "" : arguments.getFirst();
+    String others = arguments.stream().skip(1).collect(joining(", ", "(", ")"));
+    return switch (expression.getForm()) {
+      case NULL -> cast("NULL", type);
+      case CAST -> cast(first, type);
+      case TRY_CAST -> "TRY_" + cast(first, type);
+      case NOT -> "(NOT " + first + ")";
+      case IS_NULL -> "(" + first + " IS NULL)";
+      case IS_NOT_NULL -> "(" + first + " IS NOT NULL)";
+      case COALESCE, TRY -> expression.getForm() + "(" + String.join(", ", arguments) + ")";
+      case IN -> "(" + first + " IN " + others + ")";
+      case NOT_IN -> "(" + first + " NOT IN " + others + ")";
+      case CASE -> choice(arguments);
+      case NESTED ->
+          cast(
+              (type.getKind() == Kind.LIST ? "list_value(" : "row(")
+                  + String.join(", ", arguments)
+                  + ")",
+              type);
+      case UNRECOGNIZED -> throw new IllegalArgumentException("an expression of no known form");
+    };
+  }
+
+  private static String choice(List<String> arguments) {
+    var text = new StringBuilder("CASE");
+    for (int at = 0; at + 1 < arguments.size(); at += 2) {
+      text.append(" WHEN ")
+          .append(arguments.get(at))
+          .append(" THEN ")
+          .append(arguments.get(at + 1));
+    }
+    return text + " ELSE " + arguments.getLast() + " END";
+  }
+}

@@ -1,0 +1,133 @@
+package org.deskfarm.query;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.deskfarm.format.wire.CutLimits;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanNode;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.SqlType.Kind;
+
+/** The relations that have no input. */
+final class LeafRelations {
+  /** The most that a job is given of numbered partitions. */
+  static final int MOST_PARTITIONS = 4096;
+
+  private static final int LEAST_TEXT_BYTES = 16;
+
+  private LeafRelations() {}
+
+  static Relation stored(SqlSource source, List<PlanColumn> columns, Relation.Ceiling ceiling) {
+    return new Relation(
+        List.of(SelectText.reading(new FragmentInput.Stored(source), columns)),
+        columns,
+        source.getBroadcast() ? Partitioning.SINGLE : Partitioning.ANYWHERE,
+        ceiling);
+  }
+
+  static Relation scan(QueryPlan plan, PlanNode node, Predicate<PlanColumn> needed) {
+    QueryTable table = plan.getTables(node.getScan().getTable());
+    long smallBytes = plan.getLimits().getSmallTableBytes();
+    boolean small = smallBytes > 0 && bytes(table, table.getColumnsList()) <= smallBytes;
+    var source = SqlSource.newBuilder().setTable(node.getScan().getTable()).setBroadcast(small);
+    List<PlanColumn> columns = node.getMadeList().stream().filter(needed).toList();
+    for (PlanColumn column : columns) {
+      source.addColumns(
+          table.getColumns(node.getScan().getColumns(node.getMadeList().indexOf(column))));
+    }
+    if (columns.isEmpty()) {
+      source.addColumns(
+          Collections.min(table.getColumnsList(), Comparator.comparing(LeafRelations::isText)));
+    }
+    Relation rows =
+        stored(
+            source.build(),
+            columns,
+            new Relation.Ceiling(
+                table.getRows(), bytes(table, source.getColumnsList()), small, false));
+    return columns.isEmpty() ? rows.project(List.of(), List.of()) : rows;
+  }
+
+  /** The cells come row after row. */
+  static Relation values(List<PlanColumn> columns, List<String> cells) {
+    String select;
+    if (cells.isEmpty()) {
+      List<String> nulls =
+          columns.stream().map(each -> ExpressionPrinter.cast("NULL", each.getType())).toList();
+      select = "SELECT " + PlanColumns.items(List.of(), columns, nulls) + " WHERE false";
+    } else {
+      select =
+          cells.stream()
+              .gather(Gatherers.windowFixed(columns.size()))
+              .map(row -> "(" + String.join(", ", row) + ")")
+              .collect(
+                  joining(
+                      ", ",
+                      "SELECT * FROM (VALUES ",
+                      ") t(" + ExpressionPrinter.names(columns) + ")"));
+    }
+    var ceiling = new Relation.Ceiling(cells.size() / columns.size(), select.length(), true, false);
+    return new Relation(List.of(SelectText.of(select)), columns, Partitioning.SINGLE, ceiling);
+  }
+
+  /** One map hands out the stretches of a long series, and a reduce counts through each. */
+  static Relation series(PlanNode node, CutLimits limits) {
+    PlanNode.Series series = node.getSeries();
+    long count = series.getCount();
+    long bytes = (long) ((double) count * Long.BYTES);
+    int partitions = partitions(bytes, limits);
+    List<PlanColumn> index = List.of(PlanColumns.temporary(1, Kind.BIGINT));
+    Relation indexes =
+        new Relation(
+            List.of(
+                SelectText.of(
+                    "SELECT * FROM range(" + (partitions == 1 ? count : partitions) + ") t(x1)")),
+            index,
+            Partitioning.SINGLE,
+            new Relation.Ceiling(count, bytes, bytes <= limits.getBroadcastBytes(), false));
+    if (partitions > 1) {
+      long stretch = Math.ceilDiv(count, partitions);
+      String place = "x1 * " + stretch + " + x2";
+      indexes =
+          StageChain.route(indexes, index, "x1", partitions)
+              .select(
+                  List.of(),
+                  index,
+                  List.of(place),
+                  ", range(" + stretch + ") t(x2) WHERE " + place + " < " + count);
+    }
+    String value =
+        series.getStep() == 1 ? "x1" : "CAST(x1 AS HUGEINT) * (" + series.getStep() + ")";
+    return indexes.project(
+        node.getMadeList(), List.of("CAST(" + value + " + (" + series.getStart() + ") AS BIGINT)"));
+  }
+
+  /** How many tasks should share so many bytes. */
+  static int partitions(long bytes, CutLimits limits) {
+    return Math.clamp(Math.ceilDiv(bytes, limits.getTaskBytes()), 1, MOST_PARTITIONS);
+  }
+
+  /** A guess, which takes the texts to fill the table's files. */
+  private static long bytes(QueryTable table, List<SqlColumn> read) {
+    long texts = table.getColumnsList().stream().filter(LeafRelations::isText).count();
+    return read.stream()
+        .mapToLong(
+            column ->
+                isText(column)
+                    ? Math.max(table.getRows() * LEAST_TEXT_BYTES, table.getBytes() / texts)
+                    : table.getRows() * Long.BYTES)
+        .sum();
+  }
+
+  private static boolean isText(SqlColumn column) {
+    return column.getType().getKind() == Kind.VARCHAR || column.getType().getKind() == Kind.BLOB;
+  }
+}

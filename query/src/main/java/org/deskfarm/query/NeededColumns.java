@@ -1,0 +1,89 @@
+package org.deskfarm.query;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.PlanNode;
+import org.deskfarm.format.wire.PlanNode.Expressions;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.SortKey;
+
+/** Which of each node's columns are used above it. No others are read, sent or stored. */
+final class NeededColumns {
+  private final List<BitSet> needed;
+  private final int[] readers;
+
+  NeededColumns(QueryPlan plan) {
+    needed = Stream.generate(BitSet::new).limit(plan.getNodesCount()).toList();
+    readers = new int[plan.getNodesCount()];
+    readers[readers.length - 1] = 1;
+    plan.getResultsList().forEach(column -> needed.getLast().set(column.getId()));
+    plan.getOrderList().forEach(key -> mark(key.getValue(), needed.getLast()));
+    for (int place = readers.length - 1; place >= 0; place--) {
+      if (readers[place] > 0) {
+        PlanNode node = plan.getNodes(place);
+        var below = (BitSet) needed.get(place).clone();
+        uses(node, needed.get(place)).forEach(each -> mark(each, below));
+        for (int input : node.getInputsList()) {
+          needed.get(input).or(below);
+          readers[input]++;
+        }
+      }
+    }
+  }
+
+  /** How many nodes read this one's rows. The answer counts as one. */
+  int readers(int node) {
+    return readers[node];
+  }
+
+  Predicate<PlanColumn> above(int node) {
+    return column -> column.getId() >= 0 && needed.get(node).get(column.getId());
+  }
+
+  private static Stream<PlanExpression> uses(PlanNode node, BitSet wanted) {
+    return switch (node.getKindCase()) {
+      case SCAN, VALUES, SERIES, KIND_NOT_SET -> Stream.empty();
+      case COMPUTE -> wanted(node, node.getCompute(), wanted);
+      case REUSE -> wanted(node, node.getReuse(), wanted);
+      case WINDOW -> node.getWindow().getItemsList().stream();
+      case UNNEST -> node.getUnnest().getItemsList().stream();
+      case FILTER -> node.getFilter().getItemsList().stream();
+      case AGGREGATE ->
+          Stream.concat(
+              node.getAggregate().getKeysList().stream().map(PlanExpressions::of),
+              node.getAggregate().getCallsList().stream());
+      case DISTINCT ->
+          Stream.concat(
+              node.getDistinct().getKeysList().stream().map(PlanExpressions::of),
+              node.getDistinct().getOrderList().stream().map(SortKey::getValue));
+      case JOIN ->
+          Stream.concat(
+              node.getJoin().getComparisonsList().stream()
+                  .flatMap(each -> Stream.of(each.getLeft(), each.getRight()))
+                  .map(PlanExpressions::of),
+              node.getJoin().getConditionsList().stream());
+      case SET_OPERATION ->
+          node.getSetOperation().getOperandsList().stream()
+              .flatMap(operand -> operand.getItemsList().stream());
+      case LIMIT -> node.getLimit().getOrderList().stream().map(SortKey::getValue);
+    };
+  }
+
+  private static Stream<PlanExpression> wanted(PlanNode node, Expressions values, BitSet wanted) {
+    return IntStream.range(0, node.getMadeCount())
+        .filter(at -> wanted.get(node.getMade(at).getId()))
+        .mapToObj(values::getItems);
+  }
+
+  private static void mark(PlanExpression expression, BitSet columns) {
+    if (expression.hasColumn()) {
+      columns.set(expression.getColumn());
+    }
+    PlanExpressions.parts(expression).forEach(part -> mark(part, columns));
+  }
+}

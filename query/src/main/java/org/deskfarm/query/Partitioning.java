@@ -1,0 +1,57 @@
+package org.deskfarm.query;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.PlanColumn;
+
+/**
+ * How a relation's rows lie among the runs of its fragment.
+ *
+ * @param single the fragment runs exactly once
+ * @param keys for each value that was hashed to route the rows, the columns that equal it. Empty if
+ *     rows lie anywhere
+ */
+record Partitioning(boolean single, List<Set<PlanColumn>> keys) {
+  static final Partitioning ANYWHERE = new Partitioning(false, List.of());
+  static final Partitioning SINGLE = new Partitioning(true, List.of());
+
+  static Partitioning hashed(List<PlanColumn> keys) {
+    return new Partitioning(false, keys.stream().map(Set::of).toList());
+  }
+
+  /** Whether rows that agree in these columns are sure to be in one run. */
+  boolean groups(List<PlanColumn> columns) {
+    return single || !places(columns).isEmpty();
+  }
+
+  /** Where each key is among these columns. Empty unless all are there. */
+  List<Integer> places(List<PlanColumn> columns) {
+    List<Integer> places =
+        keys.stream()
+            .flatMap(
+                key ->
+                    IntStream.range(0, columns.size())
+                        .filter(place -> key.contains(columns.get(place)))
+                        .limit(1)
+                        .boxed())
+            .toList();
+    return places.size() == keys.size() ? places : List.of();
+  }
+
+  /** Given that two columns of one type are equal in every row. */
+  Partitioning equating(PlanColumn one, PlanColumn other) {
+    return new Partitioning(
+        single,
+        keys.stream()
+            .map(
+                key ->
+                    key.contains(one) || key.contains(other)
+                        ? Stream.concat(key.stream(), Stream.of(one, other)).collect(toSet())
+                        : key)
+            .toList());
+  }
+}

@@ -1,0 +1,121 @@
+package org.deskfarm.query;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.SqlSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's rows, as fragments that further nodes may still be added to.
+ *
+ * @param branches map fragments that give the rows between them, or else one reduce fragment
+ * @param ceiling set only if the fragment works row by row on one source of known size, or on none.
+ *     Running it again is then cheap, and gives the same rows
+ */
+record Relation(
+    List<SelectText> branches,
+    List<PlanColumn> columns,
+    Partitioning partitioning,
+    @Nullable Ceiling ceiling) {
+  /**
+   * The size of a source.
+   *
+   * @param small enough to broadcast
+   * @param filtered the rows that are left may be far fewer
+   */
+  record Ceiling(long rows, long bytes, boolean small, boolean filtered) {}
+
+  boolean isRepeatable() {
+    return ceiling != null;
+  }
+
+  boolean isSmall() {
+    return ceiling != null && ceiling.small;
+  }
+
+  /** Whether storing it would tell nothing more of use about its size. */
+  boolean isMeasured() {
+    return ceiling != null && (ceiling.small || !ceiling.filtered);
+  }
+
+  long mostBytes() {
+    return ceiling == null ? Long.MAX_VALUE : ceiling.bytes;
+  }
+
+  boolean isSingle() {
+    return partitioning.single();
+  }
+
+  boolean isReduce() {
+    return branches.getFirst().inputs().stream()
+        .anyMatch(FragmentInput.Exchanged.class::isInstance);
+  }
+
+  boolean readsTable() {
+    return branches.stream()
+        .flatMap(branch -> branch.inputs().stream())
+        .anyMatch(
+            input -> input instanceof FragmentInput.Stored(SqlSource source) && source.hasTable());
+  }
+
+  /** Has each run select from its own rows. */
+  Relation select(
+      List<PlanColumn> kept, List<PlanColumn> made, List<String> values, String clauses) {
+    String items = PlanColumns.items(kept, made, values);
+    return new Relation(
+        branches.stream().map(each -> each.select(items, clauses)).toList(),
+        PlanColumns.both(kept, made),
+        partitioning,
+        null);
+  }
+
+  /** The same columns, of the rows that these words around them leave in each run. */
+  Relation choose(String before, String clauses) {
+    String items = before + ExpressionPrinter.names(columns);
+    return new Relation(
+        branches.stream().map(each -> each.select(items, clauses)).toList(),
+        columns,
+        partitioning,
+        null);
+  }
+
+  /** Adds columns whose values depend on their own row alone. */
+  Relation compute(List<PlanColumn> made, List<String> values) {
+    return made.isEmpty() ? this : select(columns, made, values, "").within(ceiling);
+  }
+
+  Relation filter(String condition) {
+    return choose("", " WHERE " + condition)
+        .within(
+            ceiling == null ? null : new Ceiling(ceiling.rows, ceiling.bytes, ceiling.small, true));
+  }
+
+  /** As {@link #compute}, but it gives no other columns. */
+  Relation project(List<PlanColumn> made, List<String> values) {
+    return select(List.of(), made, values, "").within(ceiling);
+  }
+
+  Relation keep(Predicate<PlanColumn> needed) {
+    List<PlanColumn> kept = columns.stream().filter(needed).toList();
+    return kept.size() == columns.size()
+        ? this
+        : select(kept, List.of(), List.of(), "").within(ceiling);
+  }
+
+  Relation lying(Partitioning how) {
+    return new Relation(branches, columns, how, ceiling);
+  }
+
+  /** All the rows, for each run of another fragment. */
+  SelectText broadcast() {
+    if (!isRepeatable()) {
+      throw new IllegalStateException("two tasks could see different rows of a broadcast");
+    }
+    return branches.getFirst().broadcast();
+  }
+
+  private Relation within(@Nullable Ceiling known) {
+    return new Relation(branches, columns, partitioning, known);
+  }
+}

@@ -1,0 +1,174 @@
+package org.deskfarm.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.deskfarm.format.wire.CutLimits;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryStage;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlFragment;
+import org.deskfarm.format.wire.SqlProgram;
+import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.StageSize;
+
+/** Moves rows between fragments: by an exchange within a job, or by ending the job. */
+final class StageChain {
+  /** The cut of a node can't go on until a stage has committed. */
+  static final class UncommittedException extends Exception {
+    UncommittedException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final int HASHED = 0;
+
+  private final QueryPlan plan;
+  private final Map<Integer, StageSize> committed;
+  private final List<QueryStage> ready = new ArrayList<>();
+  private int nextNumber;
+
+  StageChain(QueryPlan plan, Map<Integer, StageSize> committed) {
+    this.plan = plan;
+    this.committed = committed;
+  }
+
+  CutLimits limits() {
+    return plan.getLimits();
+  }
+
+  List<QueryStage> ready() {
+    return List.copyOf(ready);
+  }
+
+  /** Each node numbers its own stages, so no number depends on how far other nodes have come. */
+  void enter(int node) {
+    nextNumber = node;
+  }
+
+  /** Brings rows together that agree in the keys, unless they are so already. */
+  Relation group(Relation rows, List<PlanColumn> keys) throws UncommittedException {
+    if (rows.partitioning().groups(keys)) {
+      return rows;
+    }
+    Relation mapped = inMaps(List.of(rows)).getFirst();
+    if (mapped.isSingle()) {
+      return mapped;
+    }
+    return keys.isEmpty() ? route(mapped, mapped.columns(), "0", 1) : shuffle(mapped, keys);
+  }
+
+  Relation gather(Relation rows) throws UncommittedException {
+    return group(rows, List.of());
+  }
+
+  /** Relations that are shuffled by keys of the same types lie alike. */
+  Relation shuffle(Relation rows, List<PlanColumn> keys) throws UncommittedException {
+    // DuckDB's own hash agrees with its equality, as on -0.0, or on a month and 30 days.
+    String hash = "hash(" + ExpressionPrinter.names(keys) + ")";
+    return route(inMaps(List.of(rows)).getFirst(), rows.columns(), hash, HASHED)
+        .lying(Partitioning.hashed(keys));
+  }
+
+  /** Sends some columns of maps' rows through their job's exchange. */
+  static Relation route(Relation maps, List<PlanColumn> sent, String route, int partitions) {
+    String items =
+        (sent.isEmpty() ? "true" : ExpressionPrinter.names(sent))
+            + ", CAST("
+            + route
+            + " AS UBIGINT)";
+    List<SelectText> arrivals =
+        maps.branches().stream()
+            .map(
+                map ->
+                    new FragmentInput.Exchanged(
+                        map.select(items, ""), PlanColumns.described(sent), partitions))
+            .map(input -> SelectText.reading(input, sent))
+            .toList();
+    return new Relation(
+        arrivals.size() == 1 ? arrivals : List.of(SelectText.joined(arrivals, "UNION ALL")),
+        sent,
+        partitions == 1 ? Partitioning.SINGLE : Partitioning.ANYWHERE,
+        null);
+  }
+
+  /** A job has one exchange, so a reduce's rows are stored before they are sent on. */
+  List<Relation> inMaps(List<Relation> relations) throws UncommittedException {
+    List<Relation> mapped = new ArrayList<>();
+    for (Relation each : relations) {
+      (each.isReduce() ? stored(each) : Optional.of(each)).ifPresent(mapped::add);
+    }
+    if (mapped.size() < relations.size()) {
+      throw new UncommittedException();
+    }
+    return mapped;
+  }
+
+  Relation measure(Relation rows) throws UncommittedException {
+    return rows.isMeasured() ? rows : store(rows);
+  }
+
+  Relation store(Relation rows) throws UncommittedException {
+    return stored(rows).orElseThrow(UncommittedException::new);
+  }
+
+  void answer(Relation rows, List<SqlColumn> columns) {
+    end(rows, columns, true);
+  }
+
+  private Optional<Relation> stored(Relation rows) {
+    List<SqlColumn> columns = PlanColumns.described(rows.columns());
+    int number = end(rows, columns, false);
+    return Optional.ofNullable(committed.get(number))
+        .map(
+            size ->
+                LeafRelations.stored(
+                    SqlSource.newBuilder()
+                        .setStage(number)
+                        .addAllColumns(columns)
+                        .setBroadcast(size.getBytes() <= limits().getTaskBytes())
+                        .build(),
+                    rows.columns(),
+                    new Relation.Ceiling(
+                        size.getRows(),
+                        size.getBytes(),
+                        size.getBytes() <= limits().getBroadcastBytes(),
+                        false)));
+  }
+
+  private int end(Relation rows, List<SqlColumn> columns, boolean answer) {
+    int number = nextNumber;
+    nextNumber += plan.getNodesCount();
+    if (!committed.containsKey(number)) {
+      var program = SqlProgram.newBuilder().setAnswer(answer);
+      if (rows.isReduce()) {
+        program.setReduce(fragment(rows.branches().getFirst(), columns, program));
+      } else {
+        rows.branches().forEach(map -> program.addMaps(fragment(map, columns, program)));
+      }
+      ready.add(QueryStage.newBuilder().setNumber(number).setProgram(program).build());
+    }
+    return number;
+  }
+
+  /** Also adds to the program the maps that this fragment reads from. */
+  private static SqlFragment fragment(
+      SelectText select, List<SqlColumn> columns, SqlProgram.Builder program) {
+    var fragment = SqlFragment.newBuilder().setSelect(select.print()).addAllColumns(columns);
+    for (FragmentInput input : select.inputs()) {
+      switch (input) {
+        case FragmentInput.Stored(SqlSource source) -> fragment.addSources(source);
+        case FragmentInput.Exchanged(SelectText map, List<SqlColumn> sent, int partitions) -> {
+          if (program.getMapsCount() > 0 && program.getPartitions() != partitions) {
+            throw new IllegalStateException("the maps of one job route their rows in two ways");
+          }
+          fragment.addSourcesBuilder().setExchange(program.getMapsCount()).addAllColumns(sent);
+          program.setPartitions(partitions).addMaps(fragment(map, sent, program));
+        }
+      }
+    }
+    return fragment.build();
+  }
+}

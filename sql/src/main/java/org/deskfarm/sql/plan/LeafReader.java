@@ -1,0 +1,211 @@
+package org.deskfarm.sql.plan;
+
+import static java.util.stream.Collectors.joining;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.PlanNode;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlType;
+import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.query.PlanExpressions;
+import org.deskfarm.query.SqlText;
+import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.plan.PlanDraft.Output;
+
+/** Reads what stands in a FROM clause: tables, VALUES and the table functions. */
+final class LeafReader {
+  static final Set<String> TABLE_FUNCTIONS = Set.of("range", "generate_series", "unnest");
+
+  private static final PlanExpression DUMMY =
+      PlanExpressions.constant(SqlTypes.of(Kind.INTEGER), "0");
+
+  private final PlanDraft draft;
+
+  LeafReader(PlanDraft draft) {
+    this.draft = draft;
+  }
+
+  /**
+   * What the planner sees of a table: its types and its count of rows, with no data to draw false
+   * conclusions from. The last value tells which table it is.
+   */
+  static String standIn(QueryTable table, int place) {
+    List<SqlColumn> columns = table.getColumnsList();
+    return "CREATE VIEW %s AS SELECT %s FROM repeat_row(%s, %s, num_rows := %s)"
+        .formatted(
+            SqlText.identifier(table.getPath()),
+            IntStream.range(0, columns.size())
+                .mapToObj(
+                    at -> "column" + at + " AS " + SqlText.identifier(name(columns.get(at), at)))
+                .collect(joining(", ")),
+            columns.stream()
+                .map(each -> "NULL::" + SqlTypes.spell(each.getType()))
+                .collect(joining(", ")),
+            place,
+            // It could take a table of one row, or none, to need no grouping or sorting.
+            Math.max(2, table.getRows()));
+  }
+
+  Output oneRow() {
+    return values(List.of(DUMMY.getType()), List.of(DUMMY));
+  }
+
+  Output noRows(PlanJson json) {
+    Output rows = values(types(json, "return_types"), List.of());
+    List<PlanJson> bindings = json.objects("bindings");
+    IntStream.range(0, bindings.size())
+        .forEach(at -> draft.bind(bindings.get(at), rows.columns.get(at)));
+    return rows;
+  }
+
+  Output values(PlanJson json) {
+    if (!json.objects("children").getFirst().text("type").equals("LOGICAL_DUMMY_SCAN")) {
+      throw new RefusedStatementException(
+          "VALUES can't refer to columns or hold subqueries. Use unnest([...]) or UNION ALL.");
+    }
+    var constants = new ExpressionReader(draft, List.of());
+    return values(
+        types(json, "expr_types"),
+        json.items("expressions").stream()
+            .flatMap(row -> row.getAsJsonArray().asList().stream())
+            .map(cell -> constants.read(json.open(cell)))
+            .toList());
+  }
+
+  private Output values(List<SqlType> types, List<PlanExpression> cells) {
+    return draft.over(
+        List.of(),
+        PlanNode.newBuilder()
+            .addAllMade(types.stream().map(draft::column).toList())
+            .setValues(PlanDraft.listOf(cells)));
+  }
+
+  /**
+   * Reads a call of a table function, as which a table appears too.
+   *
+   * @param lateral the rows that give the arguments, unless they are constants
+   */
+  Output call(PlanJson json, Optional<Output> lateral) {
+    json.ignore(
+        "names",
+        "returned_types",
+        "named_arguments",
+        "named_parameters",
+        "input_table_names",
+        "input_table_types",
+        "table_filters_by_projection");
+    json.object("table_filters");
+    json.object("extra_info").ignore("file_filters", "total_files", "filtered_files");
+    List<PlanExpression> constants =
+        json.objects("parameters").stream().map(PlanValues::constant).toList();
+    List<PlanColumn> passed =
+        json.numbers("projected_input").stream()
+            .map(place -> lateral.orElseThrow().columns.get(place))
+            .toList();
+    Output rows =
+        json.function().equals("repeat_row")
+            ? scan(Integer.parseInt(constants.getLast().getConstant()))
+            : generated(json, constants, lateral);
+    List<PlanExpression> chosen = new ArrayList<>();
+    for (PlanJson column : json.objects("column_indexes")) {
+      column.ignore("type");
+      long place = column.number("index");
+      // One that is past the end stands for no column at all.
+      chosen.add(
+          place >= 0 && place < rows.columns.size()
+              ? PlanExpressions.of(rows.columns.get((int) place))
+              : DUMMY);
+    }
+    rows.columns = rows.asColumns(chosen);
+    draft.bind(json.number("table_index"), rows.columns);
+    rows.pick(json.numbers("projection_ids")).append(passed);
+    return rows;
+  }
+
+  private Output scan(int table) {
+    var node = PlanNode.newBuilder();
+    for (SqlColumn column : draft.table(table).getColumnsList()) {
+      node.getScanBuilder().setTable(table).addColumns(node.getMadeCount());
+      node.addMade(draft.column(column.getType()));
+    }
+    return draft.over(List.of(), node);
+  }
+
+  private Output generated(
+      PlanJson json, List<PlanExpression> constants, Optional<Output> lateral) {
+    String function = json.function();
+    if (!TABLE_FUNCTIONS.contains(function) || json.items("returned_types").size() != 1) {
+      throw RefusedStatementException.unsupported("the table function " + function + "()");
+    }
+    SqlType type = types(json, "returned_types").getFirst();
+    if (lateral.isEmpty()
+        && constants.stream()
+            .allMatch(each -> each.hasConstant() && each.getType().getKind() == Kind.BIGINT)) {
+      return draft.over(
+          List.of(),
+          PlanNode.newBuilder()
+              .addMade(draft.column(type))
+              .setSeries(series(constants, function.equals("generate_series"))));
+    }
+    List<PlanExpression> arguments =
+        lateral
+            .map(
+                input ->
+                    PlanDraft.valuesOf(
+                        input.columns.subList(0, json.items("input_table_types").size())))
+            .orElse(constants);
+    PlanExpression list =
+        function.equals("unnest")
+            ? arguments.getFirst()
+            : PlanExpression.newBuilder()
+                .setType(SqlTypes.listOf(type))
+                .setFunction(function)
+                .addAllArguments(arguments)
+                .build();
+    Output rows = lateral.orElseGet(this::oneRow);
+    rows.columns =
+        rows.make(List.of(ExpressionReader.unnest(type, list)), PlanNode.Builder::setUnnest);
+    return rows;
+  }
+
+  private static PlanNode.Series series(List<PlanExpression> arguments, boolean inclusive) {
+    List<BigInteger> numbers =
+        arguments.stream().map(each -> new BigInteger(each.getConstant())).toList();
+    BigInteger start = numbers.size() == 1 ? BigInteger.ZERO : numbers.getFirst();
+    BigInteger end = numbers.get(numbers.size() == 1 ? 0 : 1);
+    BigInteger step = numbers.size() == 3 ? numbers.getLast() : BigInteger.ONE;
+    if (step.signum() == 0) {
+      throw new RefusedStatementException("The step of a range can't be 0.");
+    }
+    BigInteger reach =
+        (step.signum() > 0 ? end.subtract(start) : start.subtract(end))
+            .subtract(inclusive ? BigInteger.ZERO : BigInteger.ONE);
+    BigInteger count =
+        reach.signum() < 0 ? BigInteger.ZERO : reach.divide(step.abs()).add(BigInteger.ONE);
+    if (count.bitLength() > 60) {
+      throw RefusedStatementException.unsupported("a range of " + count + " rows");
+    }
+    return PlanNode.Series.newBuilder()
+        .setStart(start.longValue())
+        .setStep(step.longValue())
+        .setCount(count.longValue())
+        .build();
+  }
+
+  /** DuckDB names a column so whose header is empty. */
+  private static String name(SqlColumn column, int place) {
+    return column.getName().isEmpty() ? "column" + place : column.getName();
+  }
+
+  private static List<SqlType> types(PlanJson json, String field) {
+    return json.objects(field).stream().map(PlanValues::type).toList();
+  }
+}

@@ -1,0 +1,270 @@
+package org.deskfarm.sql.plan;
+
+import com.google.gson.JsonElement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.PlanNode;
+import org.deskfarm.format.wire.PlanNode.Aggregate;
+import org.deskfarm.format.wire.PlanNode.KeySet;
+import org.deskfarm.format.wire.PlanNode.SetOperation;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.SortKey;
+import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.query.PlanExpressions;
+import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.plan.PlanDraft.Output;
+
+/**
+ * Turns the operators of DuckDB's optimised plan into nodes, and refuses any that it doesn't know.
+ */
+final class OperatorReader {
+  private final PlanDraft draft;
+  private final LeafReader leaves;
+  private final Map<Long, Output> commonTables = new HashMap<>();
+
+  private OperatorReader(QueryPlan.Builder plan) {
+    draft = new PlanDraft(plan);
+    leaves = new LeafReader(draft);
+  }
+
+  /** Gives nodes, results and an order to a plan that has its tables. */
+  static void read(String serialised, QueryPlan.Builder plan) {
+    PlanJson json = PlanJson.of(PlanJson.parse(serialised));
+    Output root = new OperatorReader(plan).read(json.objects("plans").getFirst());
+    json.refuseUnread();
+    plan.addAllResults(root.columns).addAllOrder(root.order);
+  }
+
+  private Output read(PlanJson json) {
+    String type = json.text("type").replace("LOGICAL_", "");
+    return switch (type) {
+      case "GET" ->
+          leaves.call(json, json.objects("children").stream().findFirst().map(this::read));
+      case "DUMMY_SCAN" -> named(json, leaves.oneRow());
+      case "EMPTY_RESULT" -> leaves.noRows(json);
+      case "EXPRESSION_GET" -> {
+        json.objects("children").getFirst().ignore("table_index");
+        yield named(json, leaves.values(json));
+      }
+      case "PROJECTION" -> named(json, projection(json, child(json, 0)));
+      case "FILTER" -> filter(json, child(json, 0));
+      case "UNNEST" -> {
+        Output rows = child(json, 0);
+        yield extended(
+            rows,
+            json.number("unnest_index"),
+            rows.make(expressions(json, rows), PlanNode.Builder::setUnnest));
+      }
+      case "WINDOW" -> {
+        Output rows = child(json, 0);
+        yield extended(
+            rows,
+            json.number("window_index"),
+            WindowReader.read(json.objects("expressions"), rows));
+      }
+      case "AGGREGATE_AND_GROUP_BY" -> aggregate(json, child(json, 0));
+      case "DISTINCT" -> distinct(json, child(json, 0));
+      case "ORDER_BY" -> ordered(json, child(json, 0)).pick(json.numbers("projections"));
+      case "TOP_N" ->
+          limited(
+                  ordered(json, child(json, 0)),
+                  Optional.of(json.number("limit")),
+                  json.number("offset"))
+              .pick(json.numbers("projection_map"));
+      case "LIMIT" ->
+          limited(
+              child(json, 0),
+              count(json.object("limit_val")),
+              count(json.object("offset_val")).orElse(0L));
+      case "COMPARISON_JOIN", "ASOF_JOIN", "ANY_JOIN", "CROSS_PRODUCT" ->
+          JoinReader.read(draft, json, child(json, 0), child(json, 1));
+      case "UNION", "EXCEPT", "INTERSECT" ->
+          named(json, setOperation(json, SetOperation.Type.valueOf(type)));
+      case "MATERIALIZED_CTE" -> {
+        json.ignore("column_count", "ctename", "materialize");
+        commonTables.put(json.number("table_index"), child(json, 0));
+        yield child(json, 1);
+      }
+      case "CTE_REF" -> named(json, reuse(json));
+      case "RECURSIVE_CTE" -> throw RefusedStatementException.unsupported("WITH RECURSIVE");
+      case "SAMPLE" ->
+          throw new RefusedStatementException(
+              "A query can't use SAMPLE. WHERE hash(id) % 100 = 0 takes a hundredth, and the same"
+                  + " one each time.");
+      default ->
+          throw RefusedStatementException.unsupported("the operator that DuckDB calls " + type);
+    };
+  }
+
+  private Output child(PlanJson json, int place) {
+    return read(json.objects("children").get(place));
+  }
+
+  private Output named(PlanJson json, Output rows) {
+    draft.bind(json.number("table_index"), rows.columns);
+    return rows;
+  }
+
+  private Output extended(Output rows, long operator, List<PlanColumn> made) {
+    draft.bind(operator, made);
+    rows.append(made);
+    return rows;
+  }
+
+  private static Output projection(PlanJson json, Output rows) {
+    rows.columns = rows.asColumns(expressions(json, rows));
+    return rows;
+  }
+
+  private static Output filter(PlanJson json, Output rows) {
+    List<PlanExpression> conditions = expressions(json, rows);
+    if (!conditions.isEmpty()) {
+      rows.add(PlanNode.newBuilder().setFilter(PlanDraft.listOf(conditions)));
+    }
+    return rows.pick(json.numbers("projection_map"));
+  }
+
+  private Output aggregate(PlanJson json, Output rows) {
+    json.ignore("distinct_validity");
+    List<PlanExpression> keys = rows.expressions().read(json.objects("groups"));
+    List<PlanExpression> calls = expressions(json, rows);
+    var aggregate =
+        Aggregate.newBuilder()
+            .addAllKeys(rows.asColumns(keys))
+            .addAllCalls(calls)
+            .addAllGroupings(keySets(json, "grouping_functions"));
+    List<KeySet> sets = keySets(json, "grouping_sets");
+    if (sets.size() > 1 || sets.stream().anyMatch(set -> set.getKeysCount() < keys.size())) {
+      aggregate.addAllSets(sets);
+    }
+    List<PlanColumn> groups = draft.columnsFor(keys);
+    List<PlanColumn> totals = draft.columnsFor(calls);
+    List<PlanColumn> groupings =
+        aggregate.getGroupingsList().stream()
+            .map(_ -> draft.column(SqlTypes.of(Kind.BIGINT)))
+            .toList();
+    draft.bind(json.number("group_index"), groups);
+    draft.bind(json.number("aggregate_index"), totals);
+    draft.bind(json.number("groupings_index"), groupings);
+    return draft.over(
+        List.of(rows),
+        PlanNode.newBuilder()
+            .setAggregate(aggregate)
+            .addAllMade(groups)
+            .addAllMade(totals)
+            .addAllMade(groupings));
+  }
+
+  private static List<KeySet> keySets(PlanJson json, String field) {
+    return json.items(field).stream()
+        .map(set -> set.getAsJsonArray().asList().stream().map(JsonElement::getAsInt).toList())
+        .map(keys -> KeySet.newBuilder().addAllKeys(keys).build())
+        .toList();
+  }
+
+  private static Output distinct(PlanJson json, Output rows) {
+    json.ignore("distinct_type");
+    List<PlanColumn> keys =
+        rows.asColumns(rows.expressions().read(json.objects("distinct_targets")));
+    return distinct(
+        rows,
+        keys,
+        json.has("order_by")
+            ? rows.expressions().order(json.object("order_by").objects("orders"))
+            : List.of());
+  }
+
+  private static Output distinct(Output rows, List<PlanColumn> keys, List<SortKey> order) {
+    rows.add(
+        PlanNode.newBuilder()
+            .setDistinct(PlanNode.Distinct.newBuilder().addAllKeys(keys).addAllOrder(order)));
+    rows.order = List.of();
+    return rows;
+  }
+
+  private static Output ordered(PlanJson json, Output rows) {
+    List<SortKey> keys = rows.expressions().order(json.objects("orders"));
+    rows.order = by(keys, rows.asColumns(keys.stream().map(SortKey::getValue).toList()));
+    return rows;
+  }
+
+  private static List<SortKey> by(List<SortKey> directions, List<PlanColumn> columns) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            at ->
+                directions.get(at).toBuilder()
+                    .setValue(PlanExpressions.of(columns.get(at)))
+                    .build())
+        .toList();
+  }
+
+  private static Output limited(Output rows, Optional<Long> count, long offset) {
+    if (offset > 0 && rows.order.isEmpty()) {
+      throw new RefusedStatementException(
+          "OFFSET needs an ORDER BY, since a table's rows have no order here.");
+    }
+    var limit = PlanNode.Limit.newBuilder().addAllOrder(rows.order).setOffset(offset);
+    count.ifPresent(limit::setCount);
+    rows.add(PlanNode.newBuilder().setLimit(limit));
+    return rows;
+  }
+
+  private static Optional<Long> count(PlanJson json) {
+    json.ignore("constant_integer", "constant_percentage");
+    return switch (json.text("type")) {
+      case "UNSET" -> Optional.empty();
+      case "CONSTANT_VALUE" -> Optional.of(json.number("constant_integer"));
+      default ->
+          throw new RefusedStatementException(
+              "LIMIT and OFFSET take a number of rows, and no percentage or subquery.");
+    };
+  }
+
+  private Output setOperation(PlanJson json, SetOperation.Type type) {
+    json.ignore("column_count", "allow_out_of_order");
+    List<Output> operands = json.objects("children").stream().map(this::read).toList();
+    boolean all = json.flag("setop_all");
+    var operation =
+        SetOperation.newBuilder().setType(type).setAll(all || type == SetOperation.Type.UNION);
+    operands.forEach(
+        each -> operation.addOperands(PlanDraft.listOf(PlanDraft.valuesOf(each.columns))));
+    Output rows =
+        draft.over(
+            operands,
+            PlanNode.newBuilder()
+                .setSetOperation(operation)
+                .addAllMade(draft.columnsFor(operation.getOperands(0).getItemsList())));
+    return all == operation.getAll() ? rows : distinct(rows, rows.columns, List.of());
+  }
+
+  private Output reuse(PlanJson json) {
+    json.ignore("chunk_types", "bound_columns");
+    Output common = commonTables.get(json.number("cte_index"));
+    if (common == null) {
+      throw RefusedStatementException.unsupported("this WITH clause");
+    }
+    List<PlanExpression> values =
+        Stream.concat(
+                PlanDraft.valuesOf(common.columns).stream(),
+                common.order.stream().map(SortKey::getValue))
+            .toList();
+    List<PlanColumn> made = draft.columnsFor(values);
+    Output rows =
+        draft.over(
+            List.of(common),
+            PlanNode.newBuilder().setReuse(PlanDraft.listOf(values)).addAllMade(made));
+    rows.columns = made.subList(0, common.columns.size());
+    rows.order = by(common.order, made.subList(common.columns.size(), made.size()));
+    return rows;
+  }
+
+  private static List<PlanExpression> expressions(PlanJson json, Output rows) {
+    return rows.expressions().read(json.objects("expressions"));
+  }
+}

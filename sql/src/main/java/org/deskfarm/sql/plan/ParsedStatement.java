@@ -1,0 +1,166 @@
+package org.deskfarm.sql.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeMap;
+import org.deskfarm.query.SqlText;
+
+/**
+ * A statement as it was written. Rules about the order of rows apply here, since the plan has calls
+ * of DuckDB's own, such as the {@code first} of a scalar subquery, to which no order matters.
+ */
+final class ParsedStatement {
+  private final String text;
+  private final Set<String> paths = new LinkedHashSet<>();
+
+  /** By where each starts, in bytes. The parser may have copied one to several places. */
+  private final TreeMap<Integer, JsonObject> parameters = new TreeMap<>();
+
+  /**
+   * @param serialised what {@code json_serialize_sql} gives for the text
+   */
+  ParsedStatement(String text, String serialised) {
+    this.text = text;
+    JsonArray statements = PlanJson.parse(serialised).getAsJsonArray("statements");
+    if (statements.size() != 1) {
+      throw new RefusedStatementException(
+          "A query must be one SELECT, but this has " + statements.size() + " statements.");
+    }
+    visit(statements);
+  }
+
+  /** The paths and patterns that it reads. */
+  List<String> paths() {
+    return List.copyOf(paths);
+  }
+
+  List<String> parameters() {
+    return parameters.values().stream().map(ParsedStatement::parameter).distinct().toList();
+  }
+
+  /** The statement, with each parameter read from the variable of its name. */
+  String withVariables() {
+    byte[] bytes = text.getBytes(UTF_8);
+    var result = new StringBuilder();
+    int done = 0;
+    for (var each : parameters.entrySet()) {
+      result.append(new String(bytes, done, each.getKey() - done, UTF_8));
+      result
+          .append("(getvariable(")
+          .append(SqlText.literal(parameter(each.getValue())))
+          .append("))");
+      done = each.getKey() + each.getValue().get("query_location_length").getAsInt();
+    }
+    return result + new String(bytes, done, bytes.length - done, UTF_8);
+  }
+
+  private void visit(JsonElement element) {
+    if (element instanceof JsonArray list) {
+      list.forEach(this::visit);
+    } else if (element instanceof JsonObject node) {
+      switch (word(node, node.has("class") ? "class" : "type")) {
+        case "base_table" -> table(node.get("table_name").getAsString());
+        case "table_function" -> checkTableFunction(node);
+        case "parameter" -> parameters.put(node.get("query_location").getAsInt(), node);
+        case "function" -> checkAggregate(node);
+        case "window" -> checkWindow(node);
+        case "select_node" -> checkDistinctOn(node.getAsJsonArray("modifiers"));
+        case "show_ref" ->
+            throw new RefusedStatementException(
+                "A query must be a SELECT. `deskfarm describe` shows a table's columns.");
+        default -> {}
+      }
+      node.asMap().values().forEach(this::visit);
+    }
+  }
+
+  private void table(String name) {
+    if (!name.startsWith("/")) {
+      return;
+    }
+    for (String other : paths) {
+      if (!other.equals(name) && other.equalsIgnoreCase(name)) {
+        throw new RefusedStatementException(
+            "One query can't read both "
+                + other
+                + " and "
+                + name
+                + ", since SQL takes them for one name.");
+      }
+    }
+    paths.add(name);
+  }
+
+  private static void checkTableFunction(JsonObject node) {
+    String name = word(node.getAsJsonObject("function"), "function_name");
+    if (!LeafReader.TABLE_FUNCTIONS.contains(name)) {
+      throw new RefusedStatementException(
+          "A query can't use the table function " + name + "(). " + QueryPlanner.TABLE_HINT);
+    }
+    if (word(node, "with_ordinality").equals("with_ordinality")) {
+      throw new RefusedStatementException(
+          "A query can't use WITH ORDINALITY. Select generate_subscripts(list, 1) beside"
+              + " unnest(list).");
+    }
+  }
+
+  private static void checkAggregate(JsonObject node) {
+    String name = word(node, "function_name");
+    if (KnownFunctions.ORDERED.contains(name)
+        && node.getAsJsonObject("order_bys").getAsJsonArray("orders").isEmpty()) {
+      throw unordered(name + "()", name + "(... ORDER BY ...)");
+    }
+  }
+
+  private static void checkWindow(JsonObject node) {
+    if (!node.getAsJsonArray("orders").isEmpty()) {
+      return;
+    }
+    String name = word(node, "function_name");
+    if ((word(node, "start") + word(node, "end")).contains("_rows")) {
+      throw unordered("A frame of ROWS", "OVER (ORDER BY ... ROWS ...)");
+    }
+    if ((KnownFunctions.POSITIONAL.contains(name) || KnownFunctions.ORDERED.contains(name))
+        && node.getAsJsonArray("arg_orders").isEmpty()) {
+      throw unordered(name + "()", "OVER (... ORDER BY ...)");
+    }
+  }
+
+  private static void checkDistinctOn(JsonArray modifiers) {
+    List<JsonObject> all = modifiers.asList().stream().map(JsonElement::getAsJsonObject).toList();
+    if (all.stream()
+            .anyMatch(
+                each ->
+                    each.get("distinct_on_targets") instanceof JsonArray keys && !keys.isEmpty())
+        && all.stream().noneMatch(each -> word(each, "type").equals("order_modifier"))) {
+      throw unordered("DISTINCT ON", "an ORDER BY that says which row to keep");
+    }
+  }
+
+  private static RefusedStatementException unordered(String what, String cure) {
+    return new RefusedStatementException(
+        what
+            + " depends on the order of rows, and a table's rows have none here. Write "
+            + cure
+            + ".");
+  }
+
+  private static String parameter(JsonObject node) {
+    return word(node, "identifier");
+  }
+
+  /** In lower case, or empty if the field is no text. */
+  private static String word(JsonObject node, String field) {
+    JsonElement value = node.get(field);
+    return value != null && value.isJsonPrimitive()
+        ? value.getAsString().toLowerCase(Locale.ROOT)
+        : "";
+  }
+}

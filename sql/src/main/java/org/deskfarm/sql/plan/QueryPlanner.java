@@ -1,0 +1,146 @@
+package org.deskfarm.sql.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.deskfarm.format.wire.CutLimits;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.query.ExpressionPrinter;
+import org.deskfarm.query.FragmentSettings;
+import org.deskfarm.query.SqlText;
+import org.deskfarm.sql.TextDatabase;
+
+/** Has DuckDB parse, bind and optimise statements, in a database that can reach nothing else. */
+public final class QueryPlanner implements AutoCloseable {
+  static final String TABLE_HINT =
+      "A table is a path or a pattern in the store, in single quotes, as in FROM '/claims'.";
+
+  private static final int LONGEST_STATEMENT = 1_000_000;
+
+  /** These passes go by the stand-ins' statistics, or make operators that suit only one process. */
+  private static final String PASSES_OFF =
+      String.join(
+          ",",
+          "statistics_propagation",
+          "compressed_materialization",
+          "join_filter_pushdown",
+          "in_clause",
+          "late_materialization",
+          "partial_aggregate_pushdown",
+          "grouping_sets",
+          "top_n_window_elimination",
+          "window_self_join",
+          "row_group_pruner",
+          "aggregate_function_rewriter");
+
+  private static final List<String> SETTINGS =
+      List.of(
+          "SET threads = 1",
+          "SET memory_limit = '256MB'",
+          "SET temp_directory = ''",
+          "SET disabled_optimizers = '" + PASSES_OFF + "'",
+          // Without it, DuckDB 2.0.0 fails to serialise half of its optimised plans.
+          "SET debug_verify_column_bindings = true",
+          // A wide PIVOT would otherwise be an operator of its own, and not filtered totals.
+          "SET pivot_filter_threshold = 100000",
+          "SET autoinstall_known_extensions = false",
+          "SET autoload_known_extensions = false",
+          "SET enable_external_access = false",
+          "SET lock_configuration = true");
+
+  private final TextDatabase database;
+
+  /** Takes over a new database. */
+  public QueryPlanner(TextDatabase database) {
+    this.database = database;
+    FragmentSettings.REGION.forEach(database::run);
+    SETTINGS.forEach(database::run);
+  }
+
+  /**
+   * Plans one SELECT. {@code now()} and its like become constants.
+   *
+   * @param parameters constants, by their names without the {@code $}
+   * @param tables gives the table at a path or a pattern, or throws
+   * @throws RefusedStatementException with the reason
+   */
+  public synchronized QueryPlan plan(
+      String statement,
+      Map<String, PlanExpression> parameters,
+      Function<String, QueryTable> tables,
+      CutLimits limits) {
+    if (statement.length() > LONGEST_STATEMENT) {
+      throw new RefusedStatementException(
+          "A statement may have a million characters at most. Put a long list in a table.");
+    }
+    if (statement.indexOf(0) >= 0) {
+      throw new RefusedStatementException(
+          "The statement holds a zero byte. If it is from a file, save that as UTF-8.");
+    }
+    var parsed =
+        new ParsedStatement(
+            statement,
+            select("json_serialize_sql(" + SqlText.literal(statement) + ")::VARCHAR").getFirst());
+    var plan = QueryPlan.newBuilder().setLimits(limits);
+    parsed.paths().forEach(path -> plan.addTables(tables.apply(path).toBuilder().setPath(path)));
+    // It also holds the clock still, and its end drops the views.
+    database.run("BEGIN");
+    try {
+      bind(parsed.parameters(), parameters);
+      for (int place = 0; place < plan.getTablesCount(); place++) {
+        run(LeafReader.standIn(plan.getTables(place), place));
+      }
+      String bound = SqlText.literal(parsed.withVariables());
+      plan.addAllNames(select("column_name FROM (DESCRIBE FROM query(" + bound + "))"));
+      OperatorReader.read(
+          select("json_serialize_plan(" + bound + ", optimize := true)::VARCHAR").getFirst(), plan);
+      return plan.build();
+    } finally {
+      database.run("ROLLBACK");
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  private void bind(List<String> wanted, Map<String, PlanExpression> given) {
+    List<String> missing = new ArrayList<>(wanted);
+    given.forEach(
+        (written, value) -> {
+          String name = written.toLowerCase(Locale.ROOT);
+          if (!missing.remove(name)) {
+            throw new RefusedStatementException(
+                wanted.contains(name)
+                    ? "$" + name + " has two values."
+                    : "The statement has no $" + written + ".");
+          }
+          run("SET VARIABLE " + SqlText.identifier(name) + " = " + ExpressionPrinter.print(value));
+        });
+    if (!missing.isEmpty()) {
+      throw new RefusedStatementException("$" + missing.getFirst() + " has no value.");
+    }
+  }
+
+  private List<String> select(String column) {
+    return run("SELECT " + column).stream().map(List::getFirst).toList();
+  }
+
+  private List<List<String>> run(String statement) {
+    try {
+      return database.run(statement);
+    } catch (IllegalArgumentException e) {
+      // The line that DuckDB quotes is of the planner's own statement.
+      String message = String.valueOf(e.getMessage()).split("\\s+LINE \\d+:", -1)[0];
+      boolean noTable =
+          message.contains("Table with name") || message.startsWith("Permission Error");
+      throw new RefusedStatementException(
+          noTable ? message.lines().findFirst().orElseThrow() + "\n" + TABLE_HINT : message);
+    }
+  }
+}

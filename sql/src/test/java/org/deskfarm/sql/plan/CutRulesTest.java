@@ -1,0 +1,100 @@
+package org.deskfarm.sql.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import java.util.stream.Stream;
+import org.deskfarm.query.Cutter;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each construct, and each way in which cutting could give a wrong answer in silence. */
+@Tag("slow")
+class CutRulesTest {
+  @AutoClose private static final Twins TWINS = SkewedTables.twins();
+
+  static Stream<Named<String>> statements() {
+    return Stream.of("traps.sql", "constructs.sql").flatMap(StatementFiles::named);
+  }
+
+  @ParameterizedTest
+  @MethodSource("statements")
+  void givesDuckDbsAnswer(String statement) {
+    TWINS.assertEqual(statement);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT (SELECT k FROM '/b' b WHERE b.j = a.j) FROM '/a' a | More than one row
+          SELECT count(*) FROM '/a' WHERE k = (SELECT k FROM '/b')  | More than one row
+          SELECT sum(s::INT) FROM '/a'                              | Could not convert
+          SELECT max(k * 100000000) FROM '/a'                       | Overflow
+          SELECT max((m * 1e13)::DECIMAL(18, 2) * 9) FROM '/a'      | Overflow
+          """)
+  void failsWhereDuckDbFails(String statement, String message) {
+    assertThatThrownBy(() -> TWINS.plain().run(statement)).hasMessageContaining(message);
+    for (Twins.Limits limits : Twins.Limits.values()) {
+      assertThatThrownBy(TWINS.chain(TWINS.plan(statement, Map.of(), limits))::run)
+          .hasMessageContaining(message);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT id FROM '/a' WHERE k > 3                                        | 1 | 0
+          SELECT sum(m), avg(m), stddev(m), corr(k, j), arg_max(s, id) FROM '/a' | 1 | 3
+          SELECT c.s, count(*) FROM '/a' JOIN '/c' c USING (k) GROUP BY 1        | 1 | 75
+          SELECT count(*) FROM (FROM '/a' UNION ALL FROM '/b')                   | 1 | 6
+          SELECT year(d) y, sum(m) FROM '/a' GROUP BY ROLLUP (y)                 | 1 | 13
+          FROM '/a' ORDER BY id LIMIT 5                                          | 1 | 15
+          FROM '/a' a JOIN '/b' b ON a.k = b.k WHERE b.id < 9                    | 2 | 0
+          FROM '/c' c LEFT JOIN '/a' a ON c.id = a.id                            | 1 | 80
+          SELECT k, sum(a.m + b.m) FROM '/a' a JOIN '/b' b USING (k) GROUP BY k  | 1 | 1500
+          """)
+  void movesNoMoreThanItMust(String statement, int jobs, long rowsExchanged) {
+    LocalChain chain = TWINS.assertEqual(statement, Twins.Limits.MIXED);
+    assertThat(chain.jobs.size()).isEqualTo(jobs);
+    assertThat(chain.reduceRows.stream().mapToLong(Long::longValue).sum())
+        .isLessThanOrEqualTo(rowsExchanged);
+  }
+
+  @Test
+  void aLargeSortSharesEvenAHotKeyAmongItsRanges() {
+    LocalChain chain =
+        TWINS.assertEqual("SELECT k > 0 AS hot, id FROM '/a' ORDER BY hot", Twins.Limits.SHUFFLED);
+    int ranges = chain.jobs.getLast().getPartitions();
+    assertThat(ranges).isGreaterThan(10);
+    assertThat(chain.reduceRows.reversed().subList(0, ranges))
+        .allMatch(rows -> rows < 2 * 900 / ranges);
+  }
+
+  @Test
+  void aLargeInIsNotBroadcast() {
+    LocalChain chain =
+        TWINS.assertEqual("SELECT id, k IN (SELECT k FROM '/b') FROM '/a'", Twins.Limits.SHUFFLED);
+    assertThat(chain.jobs.getLast().getMapsCount()).isEqualTo(2);
+  }
+
+  @Test
+  void theSmallTablesOfAStarAreFilteredAtOnce() {
+    String star =
+        "SELECT sum(a.m) FROM '/a' a JOIN '/c' x ON a.k = x.k JOIN '/c' y ON a.j = y.j WHERE x.m >"
+            + " 5 AND y.m < 500";
+    assertThat(Cutter.ready(TWINS.plan(star, Map.of(), Twins.Limits.BROADCAST), Map.of()))
+        .hasSize(2);
+  }
+}

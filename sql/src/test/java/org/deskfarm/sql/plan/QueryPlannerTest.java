@@ -1,0 +1,204 @@
+package org.deskfarm.sql.plan;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.query.Explanation;
+import org.deskfarm.query.SqlText;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryPlannerTest {
+  @AutoClose
+  private static final Twins TWINS =
+      SkewedTables.twins()
+          .with(
+              "/it's \"odd\"/*.csv",
+              "SELECT 5 AS \"a \"\"b\"\"\", 'x' AS \"select\", 6 AS column0");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELEC 1                                                  | syntax error
+          -- nothing                                               | has 0 statements
+          SELECT 1; SELECT 2                                       | has 2 statements
+          DELETE FROM '/a'                                         | must be one SELECT
+          SET threads = 2                                          | must be one SELECT
+          PIVOT '/a' ON k USING sum(m)                             | lists its values
+          DESCRIBE '/a'                                            | deskfarm describe
+          SELECT nothing_like_it FROM '/a'                         | "nothing_like_it" not found
+          FROM claims                                              | as in FROM '/claims'
+          FROM 'claims.csv'                                        | as in FROM '/claims'
+          FROM repeat_row(1, 0, num_rows := 5)                     | table function repeat_row()
+          SELECT table_name FROM duckdb_tables                     | duckdb_tables()
+          SELECT row_number() OVER (PARTITION BY k) FROM '/a'      | row_number() depends on the order
+          SELECT LAG(k) OVER () FROM '/a'                          | lag() depends on the order
+          SELECT sum(m) OVER (ROWS UNBOUNDED PRECEDING) FROM '/a'  | ROWS depends on the order
+          SELECT string_agg(s, ',') FROM '/a'                      | string_agg() depends on the order
+          SELECT (SELECT first(k) FROM '/b') FROM '/a'             | first() depends on the order
+          SELECT list(k) OVER (PARTITION BY s) FROM '/a'           | list() depends on the order
+          SELECT DISTINCT ON (k) id FROM '/a'                      | DISTINCT ON depends on the order
+          FROM '/a' LIMIT 5 OFFSET 5                               | OFFSET needs an ORDER BY
+          FROM '/a' LIMIT 5%                                       | no percentage
+          FROM '/a' POSITIONAL JOIN '/b'                           | POSITIONAL_JOIN
+          FROM '/a' USING SAMPLE 10                                | SAMPLE
+          FROM '/a' TABLESAMPLE 10% (system)                       | SAMPLE
+          FROM range(3) WITH ORDINALITY                            | WITH ORDINALITY
+          SELECT random() FROM '/a'                                | Take hash()
+          SELECT age(d) FROM '/a'                                  | own clock
+          SELECT approx_quantile(m, 0.5) FROM '/a'                 | are exact
+          SELECT s COLLATE nocase FROM '/a' GROUP BY 1             | COLLATE
+          SELECT list_transform([k], lambda x: x + 1) FROM '/a'    | lambdas
+          SELECT list_distinct([k, 1]) FROM '/a'                   | the function list_distinct()
+          SELECT max(m, id) FROM '/a'                              | must be a constant
+          SELECT s::JSON FROM '/a'                                 | the type JSON
+          SELECT d::TIMESTAMP_NS FROM '/a'                         | the type TIMESTAMP_NS
+          WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < 5) FROM r | RECURSIVE
+          """)
+  void refusesWithTheReason(String statement, String reason) {
+    assertRefused(statement, Map.of(), reason);
+    assertThat(answer("SELECT count(*) FROM '/c'", Map.of())).containsExactly("40");
+  }
+
+  @Test
+  void refusesWhatIsTooLongOrTooDeep() {
+    assertRefused("SELECT 1" + " ".repeat(1_000_000), Map.of(), "a million characters");
+    assertRefused("SELECT 1\0, 2", Map.of(), "zero byte");
+    assertRefused("SELECT j" + " + j".repeat(100) + " FROM '/a'", Map.of(), "nested too deeply");
+    assertRefused("SELECT j" + " + j".repeat(600) + " FROM '/a'", Map.of(), "nested too deeply");
+    TWINS.assertEqual("SELECT j" + " + j".repeat(70) + " FROM '/c'");
+  }
+
+  @Test
+  void thePlannerCanOpenNoFile(@TempDir Path folder) throws IOException {
+    String read =
+        "FROM read_csv("
+            + SqlText.literal(Files.writeString(folder.resolve("a.csv"), "a\n1\n").toString())
+            + ")";
+    var database = new JdbcDatabase();
+    assertThat(database.run(read)).hasSize(1);
+    try (var _ = new QueryPlanner(database)) {
+      assertThatThrownBy(() -> database.run(read)).hasMessageContaining("Permission Error");
+      assertThatThrownBy(() -> database.run("SET memory_limit = '9GB'"))
+          .hasMessageContaining("locked");
+    }
+  }
+
+  @Test
+  void refusesANodeOrAFieldThatItDoesNotKnow() {
+    String plan = "{error: false, plans: [{type: LOGICAL_%s, table_index: 0, children: [], %s}]}";
+    OperatorReader.read(plan.formatted("DUMMY_SCAN", "alias: x"), QueryPlan.newBuilder());
+    assertThatThrownBy(
+            () ->
+                OperatorReader.read(
+                    plan.formatted("DUMMY_SCAN", "twice: true"), QueryPlan.newBuilder()))
+        .hasMessageContaining("calls twice");
+    assertThatThrownBy(
+            () ->
+                OperatorReader.read(
+                    plan.formatted("DUMMY_SCAN", "depth: 1"), QueryPlan.newBuilder()))
+        .hasMessageContaining("calls depth");
+    assertThatThrownBy(
+            () ->
+                OperatorReader.read(plan.formatted("NOVELTY", "alias: x"), QueryPlan.newBuilder()))
+        .hasMessageContaining("calls NOVELTY");
+  }
+
+  @Test
+  void namesStayNames() {
+    String statement = "SELECT *, 1 AS \"it's\" FROM '/it''s \"odd\"/*.csv'; -- the end";
+    assertThat(plan(statement, Map.of()).getNamesList())
+        .containsExactly("a \"b\"", "select", "column0", "it's");
+    assertThat(answer(statement, Map.of())).containsExactly("5", "x", "6", "1");
+  }
+
+  @Test
+  void aParameterIsAValue() {
+    String text = "x'); SELECT $b, \"é\" --";
+    assertThat(
+            answer(
+                "SELECT 'é€ $a', $a /* $c */, $A || left(min(s), 0), $b FROM '/c'",
+                Map.of("a", text, "b", "007")))
+        .containsExactly("é€ $a", text, text, "007");
+    assertThat(
+            answer(
+                "SELECT typeof($a), typeof($b), $c + 1",
+                Map.of("a", "12", "b", "'12'", "c", "-0.05")))
+        .containsExactly("INTEGER", "VARCHAR", "0.95");
+    assertThat(answer("SELECT count(*) FROM '/a' WHERE id > $least", Map.of("least", "897.5")))
+        .containsExactly("2");
+    assertThat(answer("SELECT count(*) FROM '/a' WHERE d <= $asof", Map.of("asof", "2023-12-31")))
+        .isEqualTo(TWINS.plain().run("SELECT count(*) FROM '/a' WHERE year(d) = 2023").getFirst());
+    assertRefused("SELECT $a", Map.of(), "$a has no value");
+    assertRefused("SELECT 1", Map.of("a", "1"), "has no $a");
+  }
+
+  @Test
+  void theClockIsReadOnceAndByThePlanner() {
+    String statement =
+        """
+        SELECT count(DISTINCT (now(), current_date, localtimestamp, if(id < 0, NULL, current_timestamp))),
+          bool_and(today() + k - k = current_date) FROM '/a'
+        """;
+    assertThat(answer(statement, Map.of())).containsExactly("1", "true");
+    assertThat(plan(statement, Map.of()).getNodesList().toString())
+        .doesNotContain("now", "current", "today");
+  }
+
+  @Test
+  void explainsItsJobs() {
+    QueryPlan plan =
+        plan(
+            "SELECT c.s, sum(a.m) FROM '/a' a JOIN '/c' c USING (k) WHERE c.j > 9 GROUP BY 1",
+            Map.of());
+    assertThat(
+            Explanation.of(plan)
+                .lines()
+                .filter(line -> !line.contains("SELECT"))
+                .collect(joining("\n")))
+        .startsWith(
+            """
+            Job 1
+              Maps
+                source(0): a share of /c (k, j, s)
+            Job 2, the answer
+              Maps
+                source(0): a share of /a (k, m)
+                source(1): all of job 1's output
+              Reduces, by key
+                source(0): what the job's map fragment 1 sent
+            """);
+  }
+
+  private static void assertRefused(
+      String statement, Map<String, String> parameters, String reason) {
+    assertThatThrownBy(() -> plan(statement, parameters))
+        .isInstanceOf(RefusedStatementException.class)
+        .hasMessageContaining(reason);
+  }
+
+  private static List<Object> answer(String statement, Map<String, String> parameters) {
+    return TWINS.chain(plan(statement, parameters)).run().rows().getFirst();
+  }
+
+  private static QueryPlan plan(String statement, Map<String, String> parameters) {
+    Map<String, PlanExpression> typed = new HashMap<>();
+    parameters.forEach((name, value) -> typed.put(name, QueryParameters.typed(value)));
+    return TWINS.plan(statement, typed, Twins.Limits.SHUFFLED);
+  }
+}

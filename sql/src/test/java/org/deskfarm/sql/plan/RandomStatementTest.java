@@ -1,0 +1,26 @@
+package org.deskfarm.sql.plan;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** {@code -Dstatements=N} tries more seeds. */
+@Tag("slow")
+class RandomStatementTest {
+  @AutoClose private static final Twins TWINS = SkewedTables.twins();
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("statements", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void givesDuckDbsAnswer(int seed) {
+    TWINS.assertEqual(
+        RandomStatements.of(seed),
+        List.of(Twins.Limits.SHUFFLED, Twins.Limits.MIXED, Twins.Limits.BROADCAST).get(seed % 3));
+  }
+}

@@ -1,0 +1,78 @@
+-- NOT IN finds nothing if any task's share of the list has a NULL
+SELECT count(*) FROM '/a' WHERE k NOT IN (SELECT k FROM '/b');
+-- IN as a value, with a NULL in the list, with none, with one row and with no rows
+SELECT id, k IN (SELECT k FROM '/b'), k IN (SELECT k FROM '/b' WHERE k > 0),
+  j IN (SELECT id FROM '/b' WHERE id = 5), k IN (SELECT k FROM '/none') FROM '/a';
+-- NULL is not IN a long list of one key, even in a task that gets none of it
+SELECT id, j IN (SELECT id // 1000 FROM '/b'), j IN (SELECT id // 1000 + 1 FROM '/b'), j IN (SELECT id // 1000 + 2 FROM '/b') FROM '/a';
+-- IN of two columns
+SELECT id, (k, s) IN (SELECT k, s FROM '/b' WHERE k IS NOT NULL) FROM '/a';
+-- a correlated IN sees only the NULLs of its own group
+SELECT id, j IN (SELECT j FROM '/b' b WHERE b.s = a.s), j > ALL (SELECT j FROM '/b' b WHERE b.k = a.k) FROM '/a' a;
+-- a correlated count of no rows is 0
+SELECT count(*) FROM '/a' a WHERE (SELECT count(*) FROM '/b' b WHERE b.k = a.k) = 0;
+-- the side that a LEFT join pads no longer lies by its key
+SELECT b.k, count(*) FROM '/a' a LEFT JOIN '/b' b ON a.k = b.k GROUP BY 1;
+-- nor does either side of a FULL join
+SELECT a.k, count(*), 1 FROM '/a' a FULL JOIN '/b' b ON a.k = b.k GROUP BY 1
+UNION ALL SELECT b.j, count(*), 2 FROM '/a' a FULL JOIN '/b' b ON a.j = b.j GROUP BY 1;
+-- nor does a key that a ROLLUP leaves out
+SELECT k, median(n) FROM (SELECT k, count(*) n FROM '/a' GROUP BY k) GROUP BY ROLLUP (k);
+-- sides that lie by the same keys in another order don't lie alike
+SELECT count(*), sum(x.n * y.n) FROM (SELECT k, s, count(*) n FROM '/a' GROUP BY k, s) x
+JOIN (SELECT s, k, count(*) n FROM '/b' GROUP BY s, k) y USING (k, s);
+-- a small side that a LEFT join preserves is not broadcast
+SELECT count(*), count(a.id) FROM '/c' c LEFT JOIN '/a' a ON a.k = c.k;
+-- nor is one that a FULL join preserves
+SELECT count(*), count(a.id), count(c.id) FROM '/a' a FULL JOIN '/c' c ON a.k = c.k;
+-- nor the outer side of EXISTS and NOT EXISTS
+SELECT id FROM '/c' c WHERE EXISTS (FROM '/a' a WHERE a.s = c.s) AND NOT EXISTS (FROM '/b' b WHERE b.j = c.j);
+-- nor the left side of an ASOF join
+SELECT c.id, a.id FROM '/c' c ASOF JOIN '/a' a ON c.s = a.s AND c.j >= a.id;
+-- a FULL join with no equality
+SELECT count(*), count(a.id), count(c.id) FROM '/a' a FULL JOIN '/c' c ON a.k > c.k + 300;
+-- totals of no rows
+SELECT count(*), count_if(k > 0), sum(m), avg(m), min(s), stddev(m), corr(k, j), arg_max(s, id) FROM '/a' WHERE id * 2 = 1;
+-- totals of no tasks
+SELECT count(*), count_if(k > 0), sum(m), avg(m), min(s), stddev(m), corr(k, j), arg_max(s, id) FROM '/none';
+-- the grand total of no tasks
+SELECT k, count(*), sum(m) FROM '/none' GROUP BY ROLLUP (k);
+-- a ROLLUP's NULL is not the data's
+SELECT s, year(d) y, count(*), avg(m), max(s) FROM '/a' GROUP BY ROLLUP (s, y);
+-- a grouping set that is given twice counts twice
+SELECT s, count(*) FROM '/a' GROUP BY GROUPING SETS ((s), (s), (), ());
+-- totals with DISTINCT or an order are not split
+SELECT s, count(DISTINCT k), sum(DISTINCT k), string_agg(id::VARCHAR, ';' ORDER BY id DESC) FROM '/a' GROUP BY ROLLUP (s);
+-- nor is DISTINCT beside totals that could be
+SELECT s, count(DISTINCT k), sum(m) FROM '/a' GROUP BY ROLLUP (s);
+-- an average is DuckDB's to the last digit
+SELECT k, avg(m)::VARCHAR, avg(j)::VARCHAR, avg(k::SMALLINT)::VARCHAR, avg((m / 100)::DECIMAL(4, 1))::VARCHAR,
+  avg((m * 1.0001)::DECIMAL(9, 5))::VARCHAR, avg(m::DECIMAL(38, 2) * 1234567891234.567)::VARCHAR FROM '/a' GROUP BY k;
+-- arg_max passes over a NULL value, but not its task's other rows
+SELECT s, arg_max(if(id % 5 < 3, NULL, j), id), arg_min(d, id) FILTER (k > 100) FROM '/a' GROUP BY s;
+-- keys of two widths
+SELECT count(*) FROM '/a' a JOIN '/b' b ON a.k = b.j JOIN '/b' c ON b.j = c.m;
+-- zero equals minus zero, and one NaN another
+SELECT count(*) FROM (SELECT DISTINCT [0.0::DOUBLE, -0.0::DOUBLE, 'nan', -('nan'::DOUBLE)][id % 4 + 1], s FROM '/a');
+-- a month equals thirty days
+SELECT count(*) FROM (SELECT DISTINCT if(id % 2 = 0, INTERVAL 1 MONTH, INTERVAL 30 DAY), s FROM '/a');
+-- NULL matches NULL where it should
+SELECT count(*) FROM '/a' a JOIN '/b' b ON a.k IS NOT DISTINCT FROM b.k;
+-- empty text is not NULL
+SELECT coalesce(s, '') = '', nullif(left(s, 0), 'x'), count(*) FROM '/a' GROUP BY ALL;
+-- an OFFSET is taken once
+SELECT id FROM '/a' ORDER BY m, id LIMIT 10 OFFSET 500;
+-- both readers of a WITH see the same rows
+WITH some_rows AS MATERIALIZED (SELECT id FROM '/a' LIMIT 200) SELECT count(*) FROM some_rows x JOIN some_rows y USING (id);
+-- a subquery's order holds for a LIMIT above it
+SELECT id + 1 FROM (FROM '/a' ORDER BY m DESC, id) WHERE k > 0 LIMIT 7;
+-- and so does that of a WITH
+WITH sorted AS MATERIALIZED (SELECT id FROM '/a' ORDER BY m DESC, id) (FROM sorted LIMIT 7) UNION ALL (FROM sorted LIMIT 2);
+-- a constant row of a UNION ALL appears once
+SELECT k, count(*) FROM '/a' GROUP BY k UNION ALL SELECT 1000, 1 UNION ALL SELECT k, j FROM '/b';
+-- a window's partitions differ
+SELECT id, sum(m) OVER (PARTITION BY k, s), sum(m) OVER (PARTITION BY s), count(*) OVER (PARTITION BY j), max(m) OVER () FROM '/a';
+-- a percentile's fraction stays exact
+SELECT quantile_disc(id, 0.07), quantile_disc(id, [0.14, 0.28, 0.55, 0.56, 0.57, 0.58]), quantile_disc(id, 0.07::DOUBLE) FROM '/a' WHERE id < 100;
+-- times are in UTC, whatever a PC's zone
+SELECT id, to_timestamp(j * 3600)::DATE, hour(to_timestamp(j * 3600)), d < TIMESTAMPTZ '2024-01-01 03:00:00+00' FROM '/a';
