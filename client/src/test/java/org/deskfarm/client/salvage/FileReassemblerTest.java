@@ -100,6 +100,32 @@ class FileReassemblerTest {
     assertThat(whole(solve(_ -> true))).containsExactly(part(100, 2).build());
   }
 
+  /** Its parent /claims passes for its top, since a put before 0.3.0 didn't tell them apart. */
+  @Test
+  void aGapInAnEarlierReleasesPutHoldsBackNoOtherPut() {
+    var claims = TaggedFolder.newBuilder().setId(1).setName("claims");
+    var january = TaggedFolder.newBuilder().setId(2).setParent(1).setName("jan").setInner(true);
+    var february = TaggedFolder.newBuilder().setId(3).setParent(1).setName("feb");
+    Tag inClaims = Tag.newBuilder().addFolders(claims).build();
+    jigsaw.add(
+        Position.getDefaultInstance(),
+        inClaims.toBuilder()
+            .addFolders(january)
+            .addFiles(file("old", 100, 1).setParent(2).setUnnumbered(true))
+            .setNext(150)
+            .build());
+    jigsaw.add(
+        Position.getDefaultInstance(),
+        inClaims.toBuilder()
+            .addFolders(february)
+            .addFiles(file("later", 200, 1).setParent(3))
+            .setNext(200)
+            .build());
+
+    assertThat(whole(solve(_ -> true))).extracting(TaggedFile::getName).containsExactly("later");
+    assertThat(solve(_ -> true).incomplete()).containsExactly("/claims");
+  }
+
   @Test
   void theLatestNameCounts() {
     add(1, file("first", 100, 2), 100);
