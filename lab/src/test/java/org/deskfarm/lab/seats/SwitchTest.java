@@ -19,8 +19,9 @@ class SwitchTest {
   private static final Release NEXT =
       Release.newBuilder().setVersion("99.0.0").setLogFormat(999).build();
 
+  /** In the last, a seat that lacks the switch has two memberships in its log. */
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, 40);
+    return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(1307));
   }
 
   @ParameterizedTest

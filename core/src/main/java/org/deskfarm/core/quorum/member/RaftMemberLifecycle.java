@@ -208,17 +208,18 @@ final class RaftMemberLifecycle {
     handedOver = true;
     Seat running = seat;
     freeze();
+    long index = dormant == null ? 0 : Checkpoint.dueAt(dormant, switched);
     // A doubtful log that is written anew would pass for a sound one.
-    if (dormant != null
-        && distrust == null
-        && !onDisk.copied()
-        && Checkpoint.isDue(dormant, switched)) {
+    if (dormant != null && distrust == null && !onDisk.copied() && index > 0) {
       RaftStateMachine machine =
           running != null
               ? running.machine()
               : new RaftStateMachine(
-                  loop, ports.replicas().get(), raftTransport.release(), switched.getEpoch());
-      dormant = Checkpoint.at(switched.getIndex(), dormant, machine);
+                  loop,
+                  ports.replicas().get(),
+                  raftTransport.release(),
+                  dormant.charter().getEpoch());
+      dormant = Checkpoint.at(index, dormant, machine);
       onDisk.replace(dormant.records(), false);
     }
   }
@@ -233,7 +234,7 @@ final class RaftMemberLifecycle {
         && (!foreign
             || dormant == null
             || (last.getRelease().equals(raftTransport.release().getVersion())
-                && !Checkpoint.isDue(dormant, last.getPosition())));
+                && Checkpoint.dueAt(dormant, last.getPosition()) == 0));
   }
 
   /** Begins a new history from this state, as its only member. */

@@ -14,14 +14,26 @@ import org.deskfarm.format.wire.RaftSnapshotHead;
 public final class Checkpoint {
   private Checkpoint() {}
 
-  /** Whether the log has this committed entry, but has yet to take it into its snapshot. */
-  public static boolean isDue(StoredSeat log, Position committed) {
-    return log.charter().getEpoch() == committed.getEpoch()
+  /**
+   * The last entry that the next release would apply without a leader's snapshot, or 0. That is the
+   * switch. A log that lacks it still shows its last membership but one to be committed, and the
+   * Raft library applies that much at once.
+   */
+  public static long dueAt(StoredSeat log, Position switched) {
+    if (log.charter().getEpoch() == switched.getEpoch()
         && log.entries().stream()
             .anyMatch(
                 entry ->
-                    entry.getIndex() == committed.getIndex()
-                        && entry.getTerm() == committed.getTerm());
+                    entry.getIndex() == switched.getIndex()
+                        && entry.getTerm() == switched.getTerm())) {
+      return switched.getIndex();
+    }
+    return log.entries().reversed().stream()
+        .filter(entry -> entry.getOperation().hasMembership())
+        .skip(1)
+        .mapToLong(RaftEntry::getIndex)
+        .findFirst()
+        .orElse(0);
   }
 
   /**
