@@ -19,9 +19,9 @@ class SwitchTest {
   private static final Release NEXT =
       Release.newBuilder().setVersion("99.0.0").setLogFormat(999).build();
 
-  /** In the last, a seat that lacks the switch has two memberships in its log. */
+  /** In 844 the founder stands by. In 1307 a log that lacks the switch has two memberships. */
   static LongStream seeds() {
-    return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(1307));
+    return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(844, 1307));
   }
 
   @ParameterizedTest

@@ -181,7 +181,11 @@ public final class RaftModels {
             .setLocalEndpoint(endpoint(self))
             .setVoting(head.getMembership().getVotersList().contains(self))
             .build(),
-        view(0, Membership.newBuilder().addVoters(stored.charter().getSponsor()).build()),
+        view(
+            0,
+            snapshot != null
+                ? head.getMembership()
+                : Membership.newBuilder().addVoters(stored.charter().getSponsor()).build()),
         FACTORY
             .createRaftTermPersistentStateBuilder()
             .setTerm(vote.getTerm())
