@@ -6,9 +6,11 @@ import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.client.RetryPacer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Request;
@@ -23,6 +25,7 @@ import picocli.CommandLine.Parameters;
     description = "Switch every PC to a later release, which `status` shows as installed.")
 final class SwitchCommand extends Subcommand implements Callable<Integer> {
   private static final Duration PAUSE = Duration.ofSeconds(2);
+  private static final int MOST_ROLL_CALLS = 40;
 
   @Parameters(paramLabel = "RELEASE", description = "Such as 1.2.0. There is no way back.")
   private String release = "";
@@ -32,13 +35,29 @@ final class SwitchCommand extends Subcommand implements Callable<Integer> {
       description = "Even if some PCs that are on lack it. They are away until it is installed.")
   private boolean force;
 
+  @Option(
+      names = "--stop",
+      description =
+          "Only stop the office, ready for that release or a later one. For peers that run from a"
+              + " checkout.")
+  private boolean stop;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(Releases.isVersion(release), "a release has three numbers, such as 1.2.0");
-    var order = SwitchRelease.newBuilder().setRelease(release).setForce(force);
+    var order = SwitchRelease.newBuilder().setRelease(release).setForce(force).setStop(stop);
     var request =
         Request.newBuilder().setAccess(AccessRequest.newBuilder().setSwitchRelease(order));
     try (Cluster cluster = connect(Duration.ofMinutes(3))) {
+      if (stop) {
+        stop(cluster, request);
+        terminal()
+            .result(
+                "The office has stopped. Start its peers again from deskfarm "
+                    + release
+                    + " or later.");
+        return ExitStatus.DONE;
+      }
       // A leader may fall after it has agreed, and before it has logged the switch.
       while (!hasSwitched(cluster)) {
         ask(cluster, request);
@@ -49,6 +68,19 @@ final class SwitchCommand extends Subcommand implements Callable<Integer> {
         .result(
             "The office runs deskfarm " + release + ". A PC that is off switches when it returns.");
     return ExitStatus.DONE;
+  }
+
+  private static void stop(Cluster cluster, Request.Builder request)
+      throws IOException, InterruptedException {
+    RetryPacer.whileUnavailable(() -> cluster.requests().ask(request));
+    for (int calls = 0; calls < MOST_ROLL_CALLS; calls++) {
+      QuorumStatus roll = cluster.rollCall();
+      if (2 * roll.seats().stream().filter(roll.reasons()::containsKey).count()
+          > roll.seats().size()) {
+        return;
+      }
+    }
+    throw new Unreachable("the seats have not stopped; see `status`, and run this again");
   }
 
   private boolean hasSwitched(Cluster cluster) throws IOException, InterruptedException {

@@ -118,7 +118,8 @@ class FileReassemblerTest {
         Position.getDefaultInstance(),
         inClaims.toBuilder()
             .addFolders(february)
-            .addFiles(file("later", 200, 1).setParent(3).setCommit(9))
+            .addFiles(file("later", 200, 1).setParent(3))
+            .setCommit(9)
             .setNext(200)
             .build());
 

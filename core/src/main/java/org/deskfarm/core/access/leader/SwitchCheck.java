@@ -25,6 +25,8 @@ final class SwitchCheck {
     if (!Releases.isAfter(next, own)) {
       throw new Refused(
           INVALID, "the office runs " + own + ", and can only go on to a later release");
+    } else if (asked.getStop()) {
+      return;
     }
     Map<Boolean, List<String>> has =
         present.stream()

@@ -22,7 +22,6 @@ import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
-import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatEcho;
 import org.deskfarm.format.wire.SeatInquiry;
@@ -229,12 +228,13 @@ final class RaftMemberLifecycle {
    * snapshot lies beyond it.
    */
   private boolean isOfThisRelease() {
-    ReleaseSwitch last = directory.lastSwitch();
-    return !handedOver
-        && (!foreign
-            || dormant == null
-            || (last.getRelease().equals(raftTransport.release().getVersion())
-                && Checkpoint.dueAt(dormant, last.getPosition()) == 0));
+    if (handedOver || !foreign || dormant == null) {
+      return !handedOver;
+    }
+    Position switched = directory.lastSwitch().getPosition();
+    return dormant.charter().getEpoch() == switched.getEpoch()
+        && dormant.snapshot().getIndex() < switched.getIndex()
+        && Checkpoint.dueAt(dormant, switched) == 0;
   }
 
   /** Begins a new history from this state, as its only member. */
