@@ -1,5 +1,7 @@
 # Feature levels
 
+Release 0.4.0 replaced these with [one release at a time](one-release.md).
+
 4,000 PCs can't all be stopped for an upgrade, and 0.1.0 had one protocol number that had to be equal everywhere.
 
 Each release now states a range of levels, and the log holds the level in force. A release that adds a record, a message or a stored format that the

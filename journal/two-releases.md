@@ -1,5 +1,7 @@
 # Two releases in one office
 
+Release 0.4.0 replaced this with [one release at a time](one-release.md).
+
 Feature level 2 is the first real use of [the levels](feature-levels.md). It also changes what tasks emit: how files are read, what a script's folder and number are, and where one partitioner puts keys. A job that mixed both releases' tasks could give an answer that neither would.
 
 ## Tasks

@@ -2,6 +2,7 @@ package org.deskfarm.cli.office;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
@@ -75,8 +76,8 @@ final class SwitchCommand extends Subcommand implements Callable<Integer> {
     RetryPacer.whileUnavailable(() -> cluster.requests().ask(request));
     for (int calls = 0; calls < MOST_ROLL_CALLS; calls++) {
       QuorumStatus roll = cluster.rollCall();
-      if (2 * roll.seats().stream().filter(roll.reasons()::containsKey).count()
-          > roll.seats().size()) {
+      Map<String, String> stopped = roll.reasons();
+      if (2 * roll.seats().stream().filter(stopped::containsKey).count() > roll.seats().size()) {
         return;
       }
     }
