@@ -40,10 +40,13 @@ Only a snapshot drops old entries, and MicroRaft corrupts its log if two snapsho
 | Write our own snapshot behind the library's back | After a restart it is the library's last snapshot, and can lie too near the next |
 | **The leader logs 4,096 empty entries, and each member then takes a snapshot** | Chosen. At most 64 are under way at a time, so a client's record never waits behind more |
 
+On five local peers, at a load of 200 on 32 cores, a record had left every seat's files 3.4, 3.6 and 3.4 s after its purge.
 Only a purge that some remembered job had read sets that off, and a further purge meanwhile starts the count again: a member may have taken a snapshot between the two.
 
 I nearly missed the remembered answers: the replies to `job cancel` and `job priority` carried the failure's text, and are kept so that a repeated request gets the same one.
 An incremental job's note and a stalled job's obstacle can quote a task too, so other users see neither, and the note is erased.
+
+The simulator's model held that a failed job keeps purged input, and 49 of 120 seeds failed until it had the new rule. It works out by itself which jobs must be erased.
 
 ## Left
 

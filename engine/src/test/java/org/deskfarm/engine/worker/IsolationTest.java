@@ -156,7 +156,7 @@ class IsolationTest {
         public static class Keeping extends CsvJob {
           static final Column PAID = Column.named("paid");
           static Emitter kept;
-          // The reader of Parquet starts its threads only once a column is read.
+          // Parquet is decoded only once a column is read.
           public void map(Row row, Emitter out) { kept = out; row.getString(PAID); }
           public void finishMap(Emitter out) {
             kept.output().append(String.valueOf(new File("job.jar").exists())).endLine();
