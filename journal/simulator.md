@@ -205,8 +205,8 @@ Once the faults have stopped:
 
 ### What the simulator leaves out
 
-- The code that moves bytes and runs tasks is not under test here. `ModelStorage`, `ModelAttempt`,
-  `ModelGathering`, `Reader` and `Writer` follow its rules, and must be kept in step with it.
+- The code that moves bytes and runs tasks is not under test here. The classes of
+  [the model of a PC](one-model-of-a-pc.md) follow its rules, and must be kept in step with it.
 - Faults stay inside the promises. None destroys the last readable copy of a file's chunk. One seat's log is
   lost at a time, after 6 s of calm, and a restored or cloned log is followed by 6 s more. One PC keeps
   its configured address.

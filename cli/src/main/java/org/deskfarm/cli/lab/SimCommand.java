@@ -163,7 +163,7 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Scenario scenario = scenario();
     // A coordinator would log every modelled PC's comings and goings.
-    System.setProperty("org.slf4j.simpleLogger.log.org.deskfarm.core", "warn");
+    System.setProperty("org.slf4j.simpleLogger.log.org.deskfarm.core", "error");
     if (fullSize) {
       Nights.Result result = Nights.play(scenario, exodus, otherJobs, terminal()::message);
       format.print(terminal(), () -> SimReport.json(result), () -> SimReport.text(result));
