@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A peer as the coordinator sees it. Its certificate, sockets and {@link Node} are the product's
- * own. It listens on no port, moves no data, runs no code and takes no seat.
+ * own. It moves no data, runs no code and takes no seat.
  */
 final class StandIn implements Directory.Memory {
   static final String PREFIX = "pc";
@@ -118,6 +118,8 @@ final class StandIn implements Directory.Memory {
               info, directory, caller, new Node.Ports(this, transport, none, none, this, work));
       node.followPolicy(0, (policy, _) -> follow(new OfficePolicy(policy), directory.size()));
       transport.receiveWith(node);
+      // The leader admits only a peer that it can call back.
+      transport.listen(info.getContact().getHost(), info.getContact().getPort());
       execute(node::start);
     }
 
