@@ -104,6 +104,9 @@ final class SealedText extends InputStream implements TableSource {
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
     int count = advance() ? body.read(into, offset, Math.min(length, current.left)) : -1;
+    if (ended && cutShort) {
+      throw new BadRecordException("its text could not be unpacked; put it as plain text");
+    }
     current.left -= Math.max(0, count);
     return count;
   }
@@ -139,9 +142,6 @@ final class SealedText extends InputStream implements TableSource {
         throw new InterruptedIOException("interrupted");
       }
       ended = current.left == 0;
-    }
-    if (ended && cutShort) {
-      throw new BadRecordException("its text could not be unpacked; put it as plain text");
     }
     return !ended;
   }
