@@ -39,10 +39,23 @@ The job's audit runs before the tags, so what comes back is a right answer. Ever
 
 ## What it gains by itself
 
-On 100 peers, an exodus took 1.06 times calm and sleepers 1.28, in one run.
+These are single runs of this change alone: the two-minute wait for silent holders was still there, and copies were not renewed early.
+The first three rows are the client's time over its calm time of 16 s, on 100 peers of one machine. Every answer was right.
+
+| | 0.3.0, on another day | With this |
+|---|---|---|
+| 30% crash | Over 8, three times of three | 1.06, 1.09 |
+| 30% sleep | 6.39, 7.44, 1.29 | 1.28, 1.49 |
+| A storm | 3 to over 7 | 2.88 |
+| The client's time less the report's `seconds`, which includes starting the command | Up to 17 s | 0.6 to 1.7 s |
+| A modelled night of 1,000 PCs and 15 TB, with an early exodus; 250 s when calm | 784 s, just before the change | 767 s |
+
+The first two rows flatter it: those runs happened not to meet the two-minute wait, which caused the worst of 0.3.0's.
+**The night gained nothing.** Its parts lost all their holders faster than they were made again, so it didn't reach its commit until the exodus was over. One holder of each part must still answer at one instant, and that takes early renewal.
 
 ## What it costs, and can't do
 
+- A commit takes two records and two rounds of tags, where it took two and one. A small put's time was not measured.
 - An output may commit with one holder of a part present, where it had three. Repair copies it meanwhile, as it would have a moment after the commit.
 - If step 4 reaches nobody, as when the leader falls just then, the next sweep does it. Until then a recovery names the commit as uncertain. And if the seats are put back, unnoticed, to a backup made between steps 1 and 3, it stays an unfinished put. An empty put is then lost.
 - If a recovery finds an uncertain commit in one run, and the acknowledged one only in a later run, the first has `/recovered` and the second `/recovered-2`.

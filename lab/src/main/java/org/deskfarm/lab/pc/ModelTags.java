@@ -33,10 +33,6 @@ public final class ModelTags {
     return digests.keySet().longStream();
   }
 
-  public boolean isEmpty() {
-    return digests.isEmpty();
-  }
-
   /** In a batch of its own. */
   public @Nullable TagBatch get(long object) {
     TagBatch batch = batches.get(object);

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.state.Tasks;
@@ -39,6 +41,7 @@ final class Books {
   final Map<Long, List<String>> holders = new HashMap<>();
   final List<QuarantinedPeer> quarantined;
   final List<Integer> openLeases = new ArrayList<>();
+  final Set<Long> ofUnfinishedPuts = new HashSet<>();
   final long repairBytes;
 
   Books(List<ByteString> snapshot) {
@@ -50,6 +53,11 @@ final class Books {
       }
       repairBytes = facts.stream().mapToLong(StoreFact::getRepairBytes).sum();
       facts.forEach(fact -> openLeases.addAll(fact.getLeases().getOpenList()));
+      ofUnfinishedPuts.addAll(
+          objects(
+              facts.stream()
+                  .filter(StoreFact::hasPutChunk)
+                  .map(fact -> fact.getPutChunk().getChunk())));
       readHolders(facts);
       readTree(facts.stream().filter(StoreFact::hasNode).map(StoreFact::getNode).iterator());
       var image =

@@ -148,8 +148,15 @@ final class Disasters {
   private Optional<String> leftOver() {
     Books books = office.history.books();
     for (Pc pc : office.pcs) {
-      if (!pc.disk.tags.isEmpty()) {
-        return Optional.of(pc + " still has the tags of purged files");
+      List<String> tags =
+          pc.disk
+              .tags
+              .objects()
+              .filter(id -> !books.ofUnfinishedPuts.contains(id))
+              .mapToObj(TrialLog::object)
+              .toList();
+      if (!tags.isEmpty()) {
+        return Optional.of(pc + " still has the tags of purged files: " + tags);
       }
       for (long id : pc.disk.objects()) {
         if (!books.holders.containsKey(id) && !books.openLeases.contains(ObjectIds.lease(id))) {

@@ -23,6 +23,9 @@ final class Receipt {
   /** Its removal was acknowledged. */
   boolean removed;
 
+  /** It came back from its tags while a restored history was still running its job. */
+  boolean commitsAgain;
+
   Receipt(String name) {
     names.add(name);
   }

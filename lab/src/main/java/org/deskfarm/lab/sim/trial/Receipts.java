@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.RecoveredFolders;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Remove;
@@ -76,6 +79,12 @@ final class Receipts {
 
   /** If the surviving catalogue had every change, the names are {@code exact} too. */
   void requireKept(User user, boolean exact) {
+    List<String> running =
+        office.history.books().jobs.values().stream()
+            .map(JobImage::getStatus)
+            .filter(job -> job.getState() == JobState.RUNNING)
+            .map(JobStatus::getOutput)
+            .toList();
     for (Receipt receipt : all) {
       List<String> found = new ArrayList<>();
       List<Long> kept = List.of();
@@ -83,6 +92,9 @@ final class Receipts {
         Reply opened = open(user, name);
         if (!opened.hasRefusal()) {
           requireWhole(receipt, name, User.chunksIn(opened));
+          if (exact && receipt.commitsAgain && name.equals(receipt.names.getFirst())) {
+            continue;
+          }
           if (found.isEmpty()) {
             kept = User.chunksIn(opened);
           }
@@ -100,6 +112,9 @@ final class Receipts {
           "is at",
           found);
       settle(receipt, found, kept);
+      receipt.commitsAgain =
+          !receipt.name().equals(receipt.names.getFirst())
+              && (receipt.commitsAgain || running.contains(receipt.names.getFirst()));
       // Two histories may each have committed the same job.
       found.stream().skip(1).forEach(name -> purge(user, name));
     }
