@@ -7,7 +7,7 @@ import org.deskfarm.core.store.state.PeerRecord;
 
 /**
  * Whether peers are going so fast that a last copy would often go before it could be rescued. Only
- * then are copies renewed while two remain, since that costs the disks far more than the few reruns
+ * then are runs renewed while two remain, since that costs the disks far more than the few reruns
  * of a slower exodus do (journal/renewal.md).
  */
 final class ChurnGauge {

@@ -249,7 +249,9 @@ public final class RedundancyMonitor {
     if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
       return Need.LOST_COPY;
     }
-    if (need == null && present > 0 && present < live && (live > COPIES || churn.fast())) {
+    // A part is lost with any one of its many chunks, and the job's end then waits for its reduce.
+    boolean renewed = kind == ObjectPurpose.UNCOMMITTED || live > COPIES || churn.fast();
+    if (need == null && present > 0 && present < live && renewed) {
       return Need.RENEWAL;
     }
     if (committed && (need == null || need == Need.EXTRA_COPY) && overdrawn(id, present)) {

@@ -99,17 +99,19 @@ class RenewalTest {
   }
 
   @Test
-  void oneDepartureFromACrowdRenewsNothingUntilOthersFollow() {
+  void oneDepartureFromACrowdRenewsPartsButNoRunUntilOthersFollow() {
     office.add(96);
     office.run(4_000);
-    written(Purpose.MAP_OUTPUT, 3);
+    long run = written(Purpose.MAP_OUTPUT, 3);
+    long part = written(Purpose.FILE, 3);
     holders.getFirst().leave();
     office.run(5_000);
-    assertThat(office.acquires()).isEmpty();
+    assertThat(office.holders(run)).hasSize(3);
+    assertThat(office.holders(part)).hasSize(4);
 
     office.peers.subList(100, 102).forEach(FakePeer::leave);
     office.run(500);
-    assertThat(office.acquires()).hasSize(1);
+    assertThat(office.holders(run)).hasSize(4);
   }
 
   @Test
