@@ -29,6 +29,7 @@ final class Arrivals {
   private final long openedAt;
   private final Set<String> awaited = new LinkedHashSet<>();
   private final List<String> awaitedSeats = new ArrayList<>();
+  private final List<String> stoppedSeats = new ArrayList<>();
 
   /** How many the log had as present, or 0 if that says little of who is on its way. */
   private int expected;
@@ -68,17 +69,26 @@ final class Arrivals {
     awaited.remove(peer);
   }
 
-  /** Returns the peers that have now been waited for in vain. */
+  /** Once the wait is over, returns the peers that did not come. */
   List<String> takeMissing(int present) {
     if (!awaitedSeats.isEmpty()) {
       // The last leader is seldom coming, and the seats are the first to know.
 
       List<String> working = log.voters().working();
-      awaitedSeats.stream().filter(seat -> !working.contains(seat)).forEach(awaited::remove);
+      for (String seat : awaitedSeats) {
+        if (!working.contains(seat) && awaited.remove(seat)) {
+          stoppedSeats.add(seat);
+        }
+      }
       awaitedSeats.retainAll(awaited);
     }
-    List<String> missing = over(present) ? List.copyOf(awaited) : List.of();
-    missing.forEach(awaited::remove);
+    if (!over(present)) {
+      return List.of();
+    }
+    List<String> missing = new ArrayList<>(stoppedSeats);
+    missing.addAll(awaited);
+    stoppedSeats.clear();
+    awaited.clear();
     return missing;
   }
 

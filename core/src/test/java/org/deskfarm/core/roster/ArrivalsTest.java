@@ -1,0 +1,31 @@
+package org.deskfarm.core.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.deskfarm.core.env.FakeLoop;
+import org.deskfarm.core.quorum.log.FakeLog;
+import org.deskfarm.core.quorum.log.Replica;
+import org.junit.jupiter.api.Test;
+
+class ArrivalsTest {
+  @Test
+  void aSeatThatIsNotWaitedForIsStillNamedAsMissing() {
+    var loop = new FakeLoop(1);
+    var log =
+        new FakeLog(loop) {
+          @Override
+          public Replica.Voters voters() {
+            return new Replica.Voters(List.of("a", "b", "sleeper"), List.of("a", "b"), List.of());
+          }
+        };
+    var arrivals = new Arrivals(loop, log);
+    arrivals.expect(List.of("a", "b", "sleeper"), 3);
+    arrivals.accountedFor("a");
+    assertThat(arrivals.takeMissing(1)).isEmpty();
+
+    arrivals.accountedFor("b");
+    assertThat(arrivals.takeMissing(2)).containsExactly("sleeper");
+    assertThat(arrivals.takeMissing(2)).isEmpty();
+  }
+}
