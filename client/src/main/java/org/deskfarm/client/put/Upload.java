@@ -62,6 +62,7 @@ public final class Upload {
   private final Judges judges;
   private final long totalBytes;
   private final PutFile[] files;
+  private final SlowStart sealers = new SlowStart();
   private final AtomicInteger nextFile = new AtomicInteger();
   private final AtomicLong doneBytes = new AtomicLong();
   private final AtomicLong resumedBytes = new AtomicLong();
@@ -298,7 +299,7 @@ public final class Upload {
     ObjectBuffer buffer = spare != null ? spare : new ObjectBuffer(length / 3 + 1_024);
     ByteString digest = Lease.digest(cut);
     try (turn) {
-      Chunk chunk = cut.seal(lease.newObjectId(), lease.key(), buffer);
+      Chunk chunk = sealers.run(() -> cut.seal(lease.newObjectId(), lease.key(), buffer));
       cut.release();
       turn.offer(chunk.getObject(), lease.key(), ByteSource.of(buffer.bytes()));
       // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for disks.
