@@ -1,25 +1,27 @@
 package org.deskfarm.query;
 
 import java.util.List;
-import java.util.stream.Stream;
 
 /** What DuckDB must be set to, if a statement is to mean the same wherever a part of it runs. */
 public final class FragmentSettings {
-  /** For the planner too. Both would otherwise follow the PC's own region. */
-  public static final List<String> REGION =
-      List.of("SET TimeZone = 'UTC'", "SET Calendar = 'gregorian'");
-
   /**
-   * For a task's database. The cutter has chosen each join's order and sides, and the other passes
-   * would read a source twice, or hold all its rows to avoid that.
+   * For a task's database. A fragment has been optimised already. A second round could undo the
+   * cutter's choice of sides, read a source twice, or move a cast to rows on which it fails.
    */
   public static final List<String> STATEMENTS =
-      Stream.concat(
-              REGION.stream(),
-              Stream.of(
-                  "SET disabled_optimizers ="
-                      + " 'join_order,build_side_probe_side,common_subplan,late_materialization,window_self_join,top_n_window_elimination,distinct_aggregate_rewrite,grouping_sets'"))
-          .toList();
+      withOnly("expression_rewriter in_clause unused_columns column_lifetime top_n");
 
   private FragmentSettings() {}
+
+  /** Also overrules the PC's own region. The optimiser's passes are named with spaces between. */
+  public static List<String> withOnly(String passes) {
+    return List.of(
+        "SET TimeZone = 'UTC'",
+        "SET Calendar = 'gregorian'",
+        "SET VARIABLE others = (SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN"
+            + " ('"
+            + passes.strip().replaceAll("\\s+", "', '")
+            + "'))",
+        "SET disabled_optimizers = getvariable('others')");
+  }
 }

@@ -94,8 +94,9 @@ final class JoinCutter {
 
   private Relation ofLargeSides(Relation left, Relation right) throws UncommittedException {
     if (!keys.isEmpty()) {
-      boolean sift = left.isSmall() && join.getType() != Join.Type.FULL;
-      return shuffled(left, sift ? matching(right, left) : right, keys);
+      return left.isSmall() && join.getType() != Join.Type.FULL
+          ? shuffled(left, matching(right, left), keys)
+          : spread(left, right);
     }
     if (join.getType() == Join.Type.MARK
         && join.getConditionsCount() == 0
@@ -111,6 +112,31 @@ final class JoinCutter {
       return sendingRight(left, intermediate(right));
     }
     return inPlace(chain.gather(left), chain.gather(right));
+  }
+
+  /** Copying a row to several lanes is sound just where broadcasting it would be. */
+  private Relation spread(Relation left, Relation right) throws UncommittedException {
+    boolean dealLeft = !join.getBuildLeft();
+    Optional<HotKeys> found =
+        (dealLeft ? maySendRight() : maySendLeft())
+            ? HotKeys.find(chain, dealLeft ? left : right, side(keys, dealLeft))
+            : Optional.empty();
+    if (found.isEmpty()) {
+      return shuffled(left, right, keys);
+    }
+    HotKeys hot = found.get();
+    var lane =
+        Comparison.newBuilder()
+            .setLeft(dealLeft ? HotKeys.DEALT : HotKeys.COPIED)
+            .setOperator(PlanExpressions.NOT_DISTINCT)
+            .setRight(dealLeft ? HotKeys.COPIED : HotKeys.DEALT);
+    var inLanes = new JoinCutter(chain, join.toBuilder().addComparisons(0, lane).build(), mark);
+    return inLanes
+        .shuffled(
+            dealLeft ? hot.deal(left, side(keys, true)) : hot.copy(left, side(keys, true)),
+            dealLeft ? hot.copy(right, side(keys, false)) : hot.deal(right, side(keys, false)),
+            inLanes.keys)
+        .lying(Partitioning.ANYWHERE);
   }
 
   /** Only a small table may be broadcast as it is. */

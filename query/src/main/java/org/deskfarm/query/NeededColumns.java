@@ -13,11 +13,11 @@ import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.SortKey;
 
 /** Which of each node's columns are used above it. No others are read, sent or stored. */
-final class NeededColumns {
+public final class NeededColumns {
   private final List<BitSet> needed;
   private final int[] readers;
 
-  NeededColumns(QueryPlan plan) {
+  public NeededColumns(QueryPlan plan) {
     needed = Stream.generate(BitSet::new).limit(plan.getNodesCount()).toList();
     readers = new int[plan.getNodesCount()];
     readers[readers.length - 1] = 1;
@@ -41,7 +41,7 @@ final class NeededColumns {
     return readers[node];
   }
 
-  Predicate<PlanColumn> above(int node) {
+  public Predicate<PlanColumn> above(int node) {
     return column -> column.getId() >= 0 && needed.get(node).get(column.getId());
   }
 

@@ -1,6 +1,5 @@
 package org.deskfarm.query;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
@@ -12,7 +11,7 @@ import org.deskfarm.query.StageChain.UncommittedException;
 
 /** Cuts LIMIT, and the ORDER BY of an answer. */
 final class SortCutter {
-  private static final int SAMPLES_PER_PARTITION = 100;
+
   private static final PlanColumn KEY = PlanColumns.temporary(1, Kind.BLOB);
   private static final PlanColumn BOUNDARY = PlanColumns.temporary(2, Kind.BLOB);
   private static final PlanColumn PARTITION = PlanColumns.temporary(3, Kind.BIGINT);
@@ -23,11 +22,9 @@ final class SortCutter {
   static Relation limit(StageChain chain, PlanNode.Limit limit, Relation input)
       throws UncommittedException {
     String order = ExpressionPrinter.orderBy(limit.getOrderList());
+    long reach = limit.getOffset() + Math.min(limit.getCount(), Long.MAX_VALUE - limit.getOffset());
     Relation first =
-        limit.hasCount() && !input.isSingle()
-            ? input.choose(
-                "", order + " LIMIT " + Math.addExact(limit.getCount(), limit.getOffset()))
-            : input;
+        limit.hasCount() && !input.isSingle() ? input.choose("", order + " LIMIT " + reach) : input;
     return chain
         .gather(first)
         .choose(
@@ -63,17 +60,11 @@ final class SortCutter {
   /** The first key of each partition, from a sample. */
   private static Relation boundaries(StageChain chain, Relation keyed, int partitions)
       throws UncommittedException {
-    long step =
-        Math.max(1, requireNonNull(keyed.ceiling()).rows() / SAMPLES_PER_PARTITION / partitions);
+
     List<PlanColumn> boundary = List.of(BOUNDARY);
     List<PlanColumn> partition = List.of(PARTITION);
     return chain
-        .gather(
-            keyed.select(
-                List.of(),
-                boundary,
-                List.of("x1"),
-                " QUALIFY (row_number() OVER () - 1) % " + step + " = 0"))
+        .gather(RowSample.of(keyed.project(boundary, List.of("x1")), partitions).rows())
         .select(
             boundary, partition, List.of("ntile(" + partitions + ") OVER (ORDER BY x2) - 1"), "")
         .select(partition, boundary, List.of("min(x2)"), " GROUP BY x3")

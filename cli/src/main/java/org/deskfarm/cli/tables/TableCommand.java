@@ -25,11 +25,7 @@ abstract class TableCommand extends Subcommand implements Callable<Integer> {
 
   final void mentionUnproven(TableSchema table) {
     if (!table.unproven().isEmpty()) {
-      terminal()
-          .message(
-              table.unproven().getFirst().file().getPath()
-                  + ": nothing shows that the first row is a header; put the file with --has-header"
-                  + " if it is, or else with --columns");
+      terminal().message(table.unproven().getFirst().headerDoubt());
     }
   }
 }

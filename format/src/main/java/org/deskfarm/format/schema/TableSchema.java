@@ -43,6 +43,13 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
       return file.getManifest().getSummary();
     }
 
+    /** What to tell the user, if it is one of the {@link TableSchema#unproven} files. */
+    public String headerDoubt() {
+      return file.getPath()
+          + ": nothing shows that the first row is a header; put the file with --has-header"
+          + " if it is, or else with --columns";
+    }
+
     /** For each of the file's own columns. */
     public List<Optional<ValueRange>> ranges() {
       return ValueRanges.unpack(own.getColumnsList(), summary().getRangesList());

@@ -214,9 +214,33 @@ final class ExpressionReader {
     if (name.startsWith("quantile") && call.getArgumentsCount() == 2) {
       call.setArguments(1, fractions(json.object("function_data"), call.getArguments(1)));
     }
+    if (name.matches("string_agg|group_concat|listagg")
+        && arguments.size() == 2
+        && arguments.getLast().hasColumn()) {
+      // Under DISTINCT, the optimiser makes a column of the separator.
+      call.setArguments(
+          1,
+          PlanExpressions.constant(call.getType(), json.object("function_data").text("separator")));
+    }
+    if (name.endsWith("_slice")) {
+      closeEnds(call);
+    }
     // The others work theirs out again from their arguments.
     json.ignore("function_data");
     return call;
+  }
+
+  /** The open end of {@code text[2:]} is an empty list, which can't be written as an argument. */
+  private static void closeEnds(PlanExpression.Builder slice) {
+    for (int end = 1; end <= 2; end++) {
+      if (slice.getArguments(end).getType().getKind() == Kind.LIST) {
+        if (slice.getArgumentsCount() > 3) {
+          throw RefusedStatementException.unsupported("a slice with a step and an open end");
+        }
+        slice.setArguments(
+            end, PlanExpressions.constant(SqlTypes.of(Kind.BIGINT), end == 1 ? "1" : "-1"));
+      }
+    }
   }
 
   /** The argument has become a DOUBLE, by which 0.07 of 100 rows is the 8th and not the 7th. */

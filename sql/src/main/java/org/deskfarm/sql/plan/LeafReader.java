@@ -8,13 +8,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanNode;
+import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.query.NeededColumns;
 import org.deskfarm.query.PlanExpressions;
 import org.deskfarm.query.SqlText;
 import org.deskfarm.query.SqlTypes;
@@ -38,13 +41,13 @@ final class LeafReader {
    * conclusions from. The last value tells which table it is.
    */
   static String standIn(QueryTable table, int place) {
-    List<SqlColumn> columns = table.getColumnsList();
+    List<SqlColumn> columns = allColumns(table);
     return "CREATE VIEW %s AS SELECT %s FROM repeat_row(%s, %s, num_rows := %s)"
         .formatted(
             SqlText.identifier(table.getPath()),
             IntStream.range(0, columns.size())
                 .mapToObj(
-                    at -> "column" + at + " AS " + SqlText.identifier(name(columns.get(at), at)))
+                    at -> "column" + at + " AS " + SqlText.identifier(columns.get(at).getName()))
                 .collect(joining(", ")),
             columns.stream()
                 .map(each -> "NULL::" + SqlTypes.spell(each.getType()))
@@ -52,6 +55,26 @@ final class LeafReader {
             place,
             // It could take a table of one row, or none, to need no grouping or sorting.
             Math.max(2, table.getRows()));
+  }
+
+  static void refuseUnreadable(QueryPlan plan) {
+    var needed = new NeededColumns(plan);
+    for (int place = 0; place < plan.getNodesCount(); place++) {
+      PlanNode node = plan.getNodes(place);
+      if (node.hasScan()) {
+        QueryTable table = plan.getTables(node.getScan().getTable());
+        for (int at = 0; at < table.getUnreadableCount(); at++) {
+          if (needed.above(place).test(node.getMade(table.getColumnsCount() + at))) {
+            throw RefusedStatementException.unsupported(
+                "the column "
+                    + table.getUnreadable(at)
+                    + " of "
+                    + table.getPath()
+                    + ", which is a list, a map or the like");
+          }
+        }
+      }
+    }
   }
 
   Output oneRow() {
@@ -132,7 +155,7 @@ final class LeafReader {
 
   private Output scan(int table) {
     var node = PlanNode.newBuilder();
-    for (SqlColumn column : draft.table(table).getColumnsList()) {
+    for (SqlColumn column : allColumns(draft.table(table))) {
       node.getScanBuilder().setTable(table).addColumns(node.getMadeCount());
       node.addMade(draft.column(column.getType()));
     }
@@ -200,9 +223,18 @@ final class LeafReader {
         .build();
   }
 
-  /** DuckDB names a column so whose header is empty. */
-  private static String name(SqlColumn column, int place) {
-    return column.getName().isEmpty() ? "column" + place : column.getName();
+  /** Those that can't be read come last. Without them, SELECT * would drop them in silence. */
+  private static List<SqlColumn> allColumns(QueryTable table) {
+    return Stream.concat(
+            table.getColumnsList().stream(),
+            table.getUnreadableList().stream()
+                .map(
+                    name ->
+                        SqlColumn.newBuilder()
+                            .setName(name)
+                            .setType(SqlTypes.of(Kind.VARCHAR))
+                            .build()))
+        .toList();
   }
 
   private static List<SqlType> types(PlanJson json, String field) {

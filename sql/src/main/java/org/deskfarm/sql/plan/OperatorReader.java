@@ -71,12 +71,7 @@ final class OperatorReader {
       case "AGGREGATE_AND_GROUP_BY" -> aggregate(json, child(json, 0));
       case "DISTINCT" -> distinct(json, child(json, 0));
       case "ORDER_BY" -> ordered(json, child(json, 0)).pick(json.numbers("projections"));
-      case "TOP_N" ->
-          limited(
-                  ordered(json, child(json, 0)),
-                  Optional.of(json.number("limit")),
-                  json.number("offset"))
-              .pick(json.numbers("projection_map"));
+
       case "LIMIT" ->
           limited(
               child(json, 0),
@@ -205,10 +200,7 @@ final class OperatorReader {
   }
 
   private static Output limited(Output rows, Optional<Long> count, long offset) {
-    if (offset > 0 && rows.order.isEmpty()) {
-      throw new RefusedStatementException(
-          "OFFSET needs an ORDER BY, since a table's rows have no order here.");
-    }
+
     var limit = PlanNode.Limit.newBuilder().addAllOrder(rows.order).setOffset(offset);
     count.ifPresent(limit::setCount);
     rows.add(PlanNode.newBuilder().setLimit(limit));

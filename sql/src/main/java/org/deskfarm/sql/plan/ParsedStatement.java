@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -71,7 +72,11 @@ final class ParsedStatement {
         case "parameter" -> parameters.put(node.get("query_location").getAsInt(), node);
         case "function" -> checkAggregate(node);
         case "window" -> checkWindow(node);
-        case "select_node" -> checkDistinctOn(node.getAsJsonArray("modifiers"));
+        case "set_operation_node" -> checkModifiers(node.getAsJsonArray("modifiers"));
+        case "select_node" -> {
+          checkModifiers(node.getAsJsonArray("modifiers"));
+          checkGroupingSets(node.getAsJsonArray("group_sets"));
+        }
         case "show_ref" ->
             throw new RefusedStatementException(
                 "A query must be a SELECT. `deskfarm describe` shows a table's columns.");
@@ -133,14 +138,25 @@ final class ParsedStatement {
     }
   }
 
-  private static void checkDistinctOn(JsonArray modifiers) {
+  private static void checkModifiers(JsonArray modifiers) {
     List<JsonObject> all = modifiers.asList().stream().map(JsonElement::getAsJsonObject).toList();
-    if (all.stream()
-            .anyMatch(
-                each ->
-                    each.get("distinct_on_targets") instanceof JsonArray keys && !keys.isEmpty())
-        && all.stream().noneMatch(each -> word(each, "type").equals("order_modifier"))) {
-      throw unordered("DISTINCT ON", "an ORDER BY that says which row to keep");
+    if (all.stream().anyMatch(each -> word(each, "type").equals("order_modifier"))) {
+      return;
+    }
+    for (JsonObject each : all) {
+      if (each.get("distinct_on_targets") instanceof JsonArray keys && !keys.isEmpty()) {
+        throw unordered("DISTINCT ON", "an ORDER BY that says which row to keep");
+      }
+      if (each.get("offset") instanceof JsonObject) {
+        throw unordered("OFFSET", "an ORDER BY before it");
+      }
+    }
+  }
+
+  /** DuckDB 2.0.0's rewriting of DISTINCT totals gets these wrong. */
+  private static void checkGroupingSets(JsonArray sets) {
+    if (Collections.frequency(sets.asList(), new JsonArray()) > 1) {
+      throw RefusedStatementException.unsupported("the empty grouping set twice");
     }
   }
 

@@ -21,28 +21,24 @@ public final class QueryPlanner implements AutoCloseable {
 
   private static final int LONGEST_STATEMENT = 1_000_000;
 
-  /** These passes go by the stand-ins' statistics, or make operators that suit only one process. */
-  private static final String PASSES_OFF =
-      String.join(
-          ",",
-          "statistics_propagation",
-          "compressed_materialization",
-          "join_filter_pushdown",
-          "in_clause",
-          "late_materialization",
-          "partial_aggregate_pushdown",
-          "grouping_sets",
-          "top_n_window_elimination",
-          "window_self_join",
-          "row_group_pruner",
-          "aggregate_function_rewriter");
+  /**
+   * Only those that a good cut needs. Some others go by the stand-ins' statistics, make operators
+   * that suit only one process, or are wrong over a stand-in. See journal/sql-front-end.md.
+   */
+  private static final String PASSES =
+      """
+      expression_rewriter filter_pullup filter_pushdown cte_filter_pusher empty_result_pullup
+      deliminator unnest_rewriter join_order build_side_probe_side unused_columns column_lifetime
+      common_subexpressions common_aggregate distinct_aggregate_rewrite materialized_cte
+      cte_inlining common_subplan reorder_filter
+      """;
 
   private static final List<String> SETTINGS =
       List.of(
           "SET threads = 1",
           "SET memory_limit = '256MB'",
           "SET temp_directory = ''",
-          "SET disabled_optimizers = '" + PASSES_OFF + "'",
+
           // Without it, DuckDB 2.0.0 fails to serialise half of its optimised plans.
           "SET debug_verify_column_bindings = true",
           // A wide PIVOT would otherwise be an operator of its own, and not filtered totals.
@@ -57,7 +53,7 @@ public final class QueryPlanner implements AutoCloseable {
   /** Takes over a new database. */
   public QueryPlanner(TextDatabase database) {
     this.database = database;
-    FragmentSettings.REGION.forEach(database::run);
+    FragmentSettings.withOnly(PASSES).forEach(database::run);
     SETTINGS.forEach(database::run);
   }
 
@@ -98,6 +94,7 @@ public final class QueryPlanner implements AutoCloseable {
       plan.addAllNames(select("column_name FROM (DESCRIBE FROM query(" + bound + "))"));
       OperatorReader.read(
           select("json_serialize_plan(" + bound + ", optimize := true)::VARCHAR").getFirst(), plan);
+      LeafReader.refuseUnreadable(plan.build());
       return plan.build();
     } finally {
       database.run("ROLLBACK");

@@ -3,6 +3,8 @@ package org.deskfarm.sql.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.deskfarm.query.Cutter;
@@ -13,11 +15,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each construct, and each way in which cutting could give a wrong answer in silence. */
 @Tag("slow")
 class CutRulesTest {
-  @AutoClose private static final Twins TWINS = SkewedTables.twins();
+  @AutoClose
+  private static final Twins TWINS =
+      SkewedTables.twins()
+          .with(
+              "/hot",
+              "SELECT id, if(id % 4 > 0, 7, nullif(id % 400, 0))::BIGINT AS k FROM range(4000)"
+                  + " t(id)");
 
   static Stream<Named<String>> statements() {
     return Stream.of("traps.sql", "constructs.sql").flatMap(StatementFiles::named);
@@ -80,6 +89,20 @@ class CutRulesTest {
     assertThat(ranges).isGreaterThan(10);
     assertThat(chain.reduceRows.reversed().subList(0, ranges))
         .allMatch(rows -> rows < 2 * 900 / ranges);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT h.id, b.m FROM '/hot' h JOIN '/b' b ON h.k = b.id",
+        "SELECT h.id, b.id FROM '/hot' h LEFT JOIN '/b' b ON h.k = b.j AND b.m > h.id",
+        "SELECT id FROM '/hot' h WHERE NOT EXISTS (FROM '/b' b WHERE b.j = h.k)",
+        "SELECT h.id, b.id FROM '/hot' h ASOF JOIN '/b' b ON h.k = b.k AND h.id > b.id"
+      })
+  void aJoinSpreadsAKeyWithThreeQuartersOfTheRows(String statement) {
+    List<Long> shares =
+        TWINS.assertEqual(statement, Twins.Limits.SHUFFLED).reduceRows.reversed().subList(0, 3);
+    assertThat(Collections.max(shares)).isLessThan(2 * Collections.min(shares));
   }
 
   @Test

@@ -53,7 +53,8 @@ class QueryPlannerTest {
           SELECT (SELECT first(k) FROM '/b') FROM '/a'             | first() depends on the order
           SELECT list(k) OVER (PARTITION BY s) FROM '/a'           | list() depends on the order
           SELECT DISTINCT ON (k) id FROM '/a'                      | DISTINCT ON depends on the order
-          FROM '/a' LIMIT 5 OFFSET 5                               | OFFSET needs an ORDER BY
+          FROM '/a' LIMIT 5 OFFSET 5                               | OFFSET depends on the order
+          SELECT (SELECT k + b.j FROM '/c' b(i, n) OFFSET 39) FROM '/a' | OFFSET depends on the order
           FROM '/a' LIMIT 5%                                       | no percentage
           FROM '/a' POSITIONAL JOIN '/b'                           | POSITIONAL_JOIN
           FROM '/a' USING SAMPLE 10                                | SAMPLE
@@ -66,6 +67,7 @@ class QueryPlannerTest {
           SELECT list_transform([k], lambda x: x + 1) FROM '/a'    | lambdas
           SELECT list_distinct([k, 1]) FROM '/a'                   | the function list_distinct()
           SELECT max(m, id) FROM '/a'                              | must be a constant
+          SELECT 1 FROM '/a' GROUP BY GROUPING SETS ((), ())       | empty grouping set twice
           SELECT s::JSON FROM '/a'                                 | the type JSON
           SELECT d::TIMESTAMP_NS FROM '/a'                         | the type TIMESTAMP_NS
           WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < 5) FROM r | RECURSIVE

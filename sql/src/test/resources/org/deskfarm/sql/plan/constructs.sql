@@ -90,3 +90,9 @@ FROM '/a' ORDER BY s DESC NULLS FIRST, m, d DESC, id;
 SELECT id FROM '/a' ORDER BY (k % 3) * 0.0::DOUBLE, [s], to_days(k % 40) + to_months(j % 2), -id;
 -- an OFFSET alone
 SELECT id FROM '/a' ORDER BY id DESC OFFSET 880;
+-- slices
+SELECT s[2:], s[-2:], s[:3], [k, j][2:], [k, j][:] FROM '/c';
+-- distinct texts, joined
+SELECT k % 5, string_agg(DISTINCT s, ', ' ORDER BY s), quantile_cont(DISTINCT j, 0.4) FROM '/a' GROUP BY 1;
+-- the greatest LIMIT
+SELECT id FROM '/c' ORDER BY id LIMIT 9223372036854775807 OFFSET 5;

@@ -40,7 +40,8 @@ SELECT k, count(*), sum(m) FROM '/none' GROUP BY ROLLUP (k);
 -- a ROLLUP's NULL is not the data's
 SELECT s, year(d) y, count(*), avg(m), max(s) FROM '/a' GROUP BY ROLLUP (s, y);
 -- a grouping set that is given twice counts twice
-SELECT s, count(*) FROM '/a' GROUP BY GROUPING SETS ((s), (s), (), ());
+SELECT s, count(*) FROM '/a' GROUP BY GROUPING SETS ((s), (s), ())
+UNION ALL SELECT s, count(DISTINCT k) + count(DISTINCT j) + count(*) FROM '/b' GROUP BY GROUPING SETS ((s), (s));
 -- totals with DISTINCT or an order are not split
 SELECT s, count(DISTINCT k), sum(DISTINCT k), string_agg(id::VARCHAR, ';' ORDER BY id DESC) FROM '/a' GROUP BY ROLLUP (s);
 -- nor is DISTINCT beside totals that could be
@@ -76,3 +77,9 @@ SELECT id, sum(m) OVER (PARTITION BY k, s), sum(m) OVER (PARTITION BY s), count(
 SELECT quantile_disc(id, 0.07), quantile_disc(id, [0.14, 0.28, 0.55, 0.56, 0.57, 0.58]), quantile_disc(id, 0.07::DOUBLE) FROM '/a' WHERE id < 100;
 -- times are in UTC, whatever a PC's zone
 SELECT id, to_timestamp(j * 3600)::DATE, hour(to_timestamp(j * 3600)), d < TIMESTAMPTZ '2024-01-01 03:00:00+00' FROM '/a';
+-- a LEFT join that looks for misses keeps the rest of its condition
+SELECT a.id FROM '/a' a LEFT JOIN '/b' b ON a.k = b.k AND b.m IS NULL WHERE b.k IS NULL;
+-- a side that a join preserves is not copied to a hot key's lanes
+SELECT count(*), count(h.id) FROM '/hot' h FULL JOIN '/b' b ON h.k = b.k AND h.id < b.id - 300;
+-- rows that were dealt out among lanes no longer lie by their key
+SELECT h.k, sum(h.id + b.m) FROM '/hot' h JOIN '/b' b ON h.k = b.id GROUP BY 1;

@@ -1,0 +1,20 @@
+package org.deskfarm.query;
+
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Every so many rows of each task.
+ *
+ * @param perTask how many of them stand for one task's worth of the whole
+ */
+record RowSample(Relation rows, long perTask) {
+  private static final int WANTED_PER_TASK = 100;
+
+  /** Of a relation with a ceiling, which so many tasks are to share. */
+  static RowSample of(Relation whole, int tasks) {
+    long share = Math.max(1, requireNonNull(whole.ceiling()).rows() / tasks);
+    long step = Math.max(1, share / WANTED_PER_TASK);
+    return new RowSample(
+        whole.choose("", " QUALIFY (row_number() OVER () - 1) % " + step + " = 0"), share / step);
+  }
+}

@@ -1,0 +1,43 @@
+package org.deskfarm.sql.plan;
+
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.query.SqlTypes;
+
+/** Tells the planner what a stored table is like. */
+public final class QueryTables {
+  private QueryTables() {}
+
+  /**
+   * Of the files at a path or a pattern.
+   *
+   * @throws RefusedStatementException if a query could miss a row of them
+   */
+  public static QueryTable of(String path, TableSchema schema) {
+    if (!schema.unproven().isEmpty()) {
+      throw new RefusedStatementException(schema.unproven().getFirst().headerDoubt());
+    }
+    var table =
+        QueryTable.newBuilder()
+            .setPath(path)
+            .setRows(schema.rows())
+            .setBytes(
+                schema.files().stream()
+                    .mapToLong(each -> each.file().getManifest().getSize())
+                    .sum());
+    for (TableSchema.Field field : schema.fields()) {
+      TypedColumn column = field.column();
+      if (column.getType() == ColumnType.UNSUPPORTED) {
+        table.addUnreadable(column.getName());
+      } else {
+        table.addColumnsBuilder().setName(column.getName()).setType(SqlTypes.of(column));
+      }
+    }
+    if (table.getColumnsCount() == 0) {
+      throw new RefusedStatementException(path + " has no columns that a query can read.");
+    }
+    return table.build();
+  }
+}
