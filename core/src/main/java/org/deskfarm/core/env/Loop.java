@@ -25,8 +25,8 @@ public interface Loop extends Executor {
   }
 
   /**
-   * For how much of the last few seconds the PC has kept this whole process from running. Work of
-   * its own doesn't count, however far behind it is.
+   * For how much of the last few seconds the PC has kept this whole process from running. Load
+   * doesn't count, be it its own or its neighbours'.
    */
   default int starvedPercent() {
     return 0;

@@ -7,14 +7,14 @@ import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.SeatEcho;
 
 /**
- * Whether a leader's PC runs it only in bursts, as when it swaps, while other members run well.
- * Load on the whole office stalls them alike, and then a successor would be no better off.
+ * Whether a leader's PC runs it only in bursts, as when it swaps, while other members run well. If
+ * they stall alike, a successor would be no better off.
  */
 final class Starvation {
   private static final int STARVED_PERCENT = 30;
   private static final int TIMES_WORSE = 4;
 
-  /** When a load begins, the leader may feel it a moment before the others report it. */
+  /** When all begin to stall, the leader may feel it a moment before the others report it. */
   private static final long LASTING_MILLIS = 2_000;
 
   private final Map<Member, Integer> percents = new HashMap<>();

@@ -51,7 +51,8 @@ public final class LeaderProbe {
       network.probe(
           leader,
           answered -> {
-            if (answered) {
+            // A sleeper answers when it wakes, which may be after a later probe.
+            if (answered && probedAt == now) {
               answeredProbe = now;
               failedAt = Long.MIN_VALUE / 2;
             }
