@@ -14,4 +14,6 @@ The catalogue alone can't tell which objects should have one, since a kept state
 **Later.** A trim and `peer revoke` still went by copies alone, and a drain waited for a sweep, or for ever if the other holders couldn't write tags.
 Now all three use `TagRelay`, which copies the sealed tag from whoever has it. A drain or a revocation takes a stand-in where holders can't write, and hands over the tags that have no object on that PC too.
 
+At first such a stand-in could be retired a second later, because the PC that was to go still counted as one of three holders. `anotherPcStandsInForHoldersThatCannotTakeIt` showed that under one seed. Such a PC no longer counts for that.
+
 **Cost.** Each trim asks the object's holders for its tag: about eight more messages.

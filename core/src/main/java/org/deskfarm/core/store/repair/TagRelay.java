@@ -40,6 +40,7 @@ public final class TagRelay {
   private final TagHolders holders;
   private final TagReader reader;
   private final TagCourier courier;
+  private final Set<Member> handedOverFrom = new LinkedHashSet<>();
 
   public TagRelay(TagHolders holders, TagReader reader, TagCourier courier) {
     this.holders = holders;
@@ -60,7 +61,14 @@ public final class TagRelay {
 
   /** The same, but other peers stand in for holders that can't take them. */
   void toAnyone(LongList objects, List<Member> leaving, int copies, Consumer<LongSet> lacking) {
+    handedOverFrom.addAll(leaving);
     new Round(holders::present, leaving, copies, true, lacking).begin(objects);
+  }
+
+  /** The present peers that an administrator may have been told it is safe to give up. */
+  public List<Member> handedOverFrom() {
+    handedOverFrom.removeIf(peer -> !peer.reconciled);
+    return List.copyOf(handedOverFrom);
   }
 
   /** The same for unnamed objects, among the peers that have each of them or its tag. */

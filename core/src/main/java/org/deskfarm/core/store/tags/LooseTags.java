@@ -10,11 +10,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.TagHolders;
 import org.deskfarm.core.store.repair.TagCourier;
@@ -109,7 +109,7 @@ final class LooseTags {
       relaying.add(peer);
       relay.toHolders(
           spare,
-          List.of(peer),
+          Stream.concat(Stream.of(peer), relay.handedOverFrom().stream()).toList(),
           COPIES,
           lacking -> {
             relaying.remove(peer);
