@@ -18,7 +18,7 @@ and [a large claim](bugs/large_claim_taken_for_total.md) passed for a total. The
 With positive amounts the sum soon outruns every row, so a long file gives hardly more chances of a false alarm than a short one.
 A match scores the logarithm of the sum over its terms' common divisor, so round figures count for little. A run of subtotals pools its scores.
 
-One rule is not arithmetic. pandas's `All` can hold a median or a spread of records that aren't in the file, so `ClosingRow` still goes by its label, its place and bounds.
+Two rules are not arithmetic. One is for [a first or last row that stands apart](bugs/total_that_is_no_sum_is_added.md), and came after the table below. pandas's `All` can hold a median or a spread of records that aren't in the file, so `ClosingRow` still goes by its label, its place and bounds.
 
 ## Measured
 

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.input;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.totals.SeenRow;
 import org.deskfarm.engine.totals.TotalFinder;
@@ -19,10 +20,12 @@ final class TotalSearch implements TotalFinder.RowTexts {
   private final @Nullable Figures[] stored;
 
   // The last row of text that had figures, and those.
-  private final SeenRow last;
+  private SeenRow last;
   private final double[] lastFigures;
 
+  private SeenRow beforeLast;
   private boolean hasLast;
+  private long rowsKept;
   private boolean hasMarks;
   private long nextLine;
 
@@ -42,6 +45,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
     lastFigures = new double[width];
     stored = new Figures[width];
     last = new SeenRow(width);
+    beforeLast = new SeenRow(width);
   }
 
   /** Takes the reader's current row. */
@@ -58,7 +62,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
     }
     finder.add(figures, this);
     if (any) {
-      last.copy(reader.window.line, reader::rawField);
+      keep(reader.window.line, reader::rawField);
       System.arraycopy(figures, 0, lastFigures, 0, figures.length);
       hasLast = true;
     }
@@ -86,7 +90,17 @@ final class TotalSearch implements TotalFinder.RowTexts {
       }
       finder.add(figures, this);
     }
+    if (row > 0) {
+      keep(rows.moveTo(row - 1).lineNumber(), rows::rawField);
+    }
     hasLast = false;
+  }
+
+  private void keep(long line, IntFunction<Text> values) {
+    SeenRow spare = beforeLast;
+    beforeLast = last;
+    last = spare.copy(line, values);
+    rowsKept++;
   }
 
   @Override
@@ -103,7 +117,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
 
   /** A verdict with what concerns totals. The file's last row must have come as text. */
   FileVerdict.Builder finish() {
-    List<Long> lines = finder.finish(hasLast ? last : null, lastFigures);
+    List<Long> lines = finder.finish(rowsKept > 1 ? beforeLast : null, hasLast ? last : null, lastFigures);
     var verdict =
         FileVerdict.newBuilder()
             .addAllTotalLines(lines.subList(0, Math.min(lines.size(), TotalFinder.MOST_TOTALS)))

@@ -29,6 +29,8 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
   private static final Pattern WORD = Pattern.compile("(?iU)\\b(" + WORDS + ")\\b");
   private static final Pattern WORD_ALONE =
       Pattern.compile("(?iU)(grand )?(" + WORDS + ")( g.(n.)?ral| complessivo)? ?:?");
+  private static final Pattern GRAND =
+      Pattern.compile("(?iU)^grand | g.(n.)?ral| complessivo|^gesamtergebnis|^eindtotaal");
 
   /**
    * @param figures NaN where the row has none
@@ -49,8 +51,7 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
           best = bits;
           telling = Map.of(column, value);
         }
-        own +=
-            value.equals(above) || value.codePoints().noneMatch(Character::isLetterOrDigit) ? 0 : 1;
+        own += isOwnValue(value, above) ? 1 : 0;
         all.put(column, value);
       }
     }
@@ -66,6 +67,15 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
 
   static boolean isWordAlone(String value) {
     return WORD_ALONE.matcher(value).matches();
+  }
+
+  /** Unlike "Total", these are no kind of loss and no firm. */
+  static boolean saysGrandTotal(String value) {
+    return GRAND.matcher(value).find();
+  }
+
+  static boolean isOwnValue(String value, String above) {
+    return !value.equals(above) && value.codePoints().anyMatch(Character::isLetterOrDigit);
   }
 
   boolean isOn(SeenRow row) {

@@ -126,7 +126,7 @@ public final class TotalFinder {
    *
    * @param last the row that was last added, and its figures
    */
-  public List<Long> finish(@Nullable SeenRow last, double[] figures) {
+  public List<Long> finish(@Nullable SeenRow beforeLast, @Nullable SeenRow last, double[] figures) {
     if (latest != null && latest.score() + LAST_ROW >= ENOUGH) {
       confirm(latest);
     }
@@ -146,6 +146,16 @@ public final class TotalFinder {
     }
     if (last != null && new ClosingRow(last, figures, sums).sumsUp(sample)) {
       lines.add(last.line());
+    }
+    if (last != null
+        && beforeLast != null
+        && new OuterRow(last, figures, beforeLast).standsApart(sample)) {
+      lines.add(last.line());
+    }
+    if (sample.size() > 1
+        && new OuterRow(sample.getFirst(), sampleFigures.getFirst(), sample.get(1))
+            .standsApart(sample)) {
+      lines.add(sample.getFirst().line());
     }
     return List.copyOf(lines);
   }

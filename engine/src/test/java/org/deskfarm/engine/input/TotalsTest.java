@@ -47,6 +47,9 @@ class TotalsTest {
         "a,b|x,40|y,90|z,20|*Total,50",
         "a,b|x,40|y,90|z,20|*TOTAL,3",
         "a,b|x,0|y,75|*Total,75|x,0|y,0|Total,0",
+        "a,b|x,312|y,733|x,85|*Grand Total,1045",
+        "a,b|*Total général,-90|x,312|y,-733|x,331",
+        "id,kind,paid|C1,Fire,312|C2,Wind,733|C3,Fire,85|*Total,,397",
         "a,b|Fire,10|Home,20|Motor,30",
         "a,b|1,10|2,20|3,30",
         "a,b|Shell,120|Esso,95|BP,210|Total,5",
@@ -67,6 +70,16 @@ class TotalsTest {
                 .filter(line -> lines.get((int) line - 1).startsWith("*"))
                 .boxed()
                 .toList());
+  }
+
+  /** Under a filter a spreadsheet adds up the rows that it shows, and saves them all. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 300, 30_000})
+  void aLoneTotalAtEitherEndNeedNotAddUp(int rows) throws IOException {
+    String file = OrdinaryTables.table(new Random(1), Amounts.CLAIMS, Labels.IDS, 1, rows, null);
+    assertThat(totalsIn(file + "Total,17.25\n")).containsExactly(rows + 2L);
+    assertThat(totalsIn(file.replaceFirst("\n", "\nTotal,17.25\n"))).containsExactly(2L);
+    assertThat(totalsIn(file + "Total,3.50\nTotal,17.25\n")).as("sorted by kind").isEmpty();
   }
 
   @Test
