@@ -25,7 +25,7 @@ A running job is matched by its frozen input. An ended job has let go of that, s
 | **Hashes up to 4,096 files, and puts beyond** | 16 kB a job, as a rule | Chosen: `FileMarks`. A false match costs only logs and a retry |
 
 The erasure happens inside the purge's own record, as kept states' does. If the leader logged it afterwards, a retry could slip in between.
-A job that release 0.3.0 remembered has no marks, so the first purge of any file erases its messages.
+A job that release 0.3.0 remembered has no marks, so the first purge of any file that was made before it ended erases its messages.
 
 Refusing the purge while a failed job holds the file was the other way. It makes whoever erases chase other people's jobs.
 

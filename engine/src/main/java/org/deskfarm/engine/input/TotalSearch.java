@@ -117,7 +117,8 @@ final class TotalSearch implements TotalFinder.RowTexts {
 
   /** A verdict with what concerns totals. The file's last row must have come as text. */
   FileVerdict.Builder finish() {
-    List<Long> lines = finder.finish(rowsKept > 1 ? beforeLast : null, hasLast ? last : null, lastFigures);
+    List<Long> lines =
+        finder.finish(rowsKept > 1 ? beforeLast : null, hasLast ? last : null, lastFigures);
     var verdict =
         FileVerdict.newBuilder()
             .addAllTotalLines(lines.subList(0, Math.min(lines.size(), TotalFinder.MOST_TOTALS)))

@@ -45,7 +45,7 @@ public final class JobHistory {
   private ByteString fingerprint;
   private String doubtedPeer;
 
-  /** Null if it may have read any. */
+  /** Null if it may have read any that was made before it ended. */
   private @Nullable FileMarks filesRead;
 
   private boolean inputPurged;
@@ -169,11 +169,10 @@ public final class JobHistory {
    * Returns whether these are the first of the files that it read to be purged. A running job has
    * an input.
    */
-  boolean notePurged(FileMarks files, @Nullable FileList input) {
+  boolean notePurged(FileMarks files, long oldestMillis, @Nullable FileList input) {
     boolean first =
         !inputPurged
-            && (filesRead == null
-                || filesRead.overlaps(files)
+            && ((filesRead == null ? oldestMillis <= endedAt() : filesRead.overlaps(files))
                 || (input != null && files.hasAnyOf(input)));
     inputPurged |= first;
     return first;

@@ -259,13 +259,13 @@ public final class JobTable {
   }
 
   /** A running job keeps what it has until it ends. */
-  private void purged(FileMarks files) {
+  private void purged(FileMarks files, long oldestMillis) {
     if (files.isEmpty()) {
       return;
     }
     for (JobHistory job : histories.all().toList()) {
       LoggedJob reader = running.get(job.id());
-      if (job.notePurged(files, reader == null ? null : reader.splits.files())
+      if (job.notePurged(files, oldestMillis, reader == null ? null : reader.splits.files())
           && !unfinished(job.id())) {
         erase(job);
       }

@@ -7,8 +7,8 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -235,8 +235,16 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public void onPurged(Consumer<FileMarks> listener) {
-    names.trash.onDestroyed(gone -> listener.accept(FileMarks.ofPurged(gone)));
+  public void onPurged(ObjLongConsumer<FileMarks> listener) {
+    names.trash.onDestroyed(
+        gone ->
+            listener.accept(
+                FileMarks.ofPurged(gone),
+                gone.stream()
+                    .flatMap(Inode::files)
+                    .mapToLong(file -> file.createdMillis)
+                    .min()
+                    .orElse(0)));
   }
 
   @Override

@@ -3,7 +3,7 @@ package org.deskfarm.core.store.state;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ChosenFiles;
@@ -127,6 +127,9 @@ public interface JobStorage {
    */
   List<Long> failedAfterCommit();
 
-  /** The listener hears of the files that are gone for good, within the record that ends them. */
-  void onPurged(Consumer<FileMarks> listener);
+  /**
+   * The listener hears of the files that are gone for good, and the date of the oldest, within the
+   * record that ends them.
+   */
+  void onPurged(ObjLongConsumer<FileMarks> listener);
 }

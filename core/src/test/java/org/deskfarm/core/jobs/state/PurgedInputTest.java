@@ -64,16 +64,34 @@ class PurgedInputTest extends OnAJobLog {
 
   @Test
   void aJobOfAnEarlierReleaseMayHaveReadAnyFile() {
+    long job = failUnderAnEarlierRelease();
+
+    remove("/in");
+
+    assertErased(job);
+  }
+
+  @Test
+  void butNotOneThatWasMadeAfterItEnded() {
+    long job = failUnderAnEarlierRelease();
+    date += 1_000;
+    put(ANN, "/later", 1);
+
+    remove("/later");
+
+    assertThat(jobs.suspended(job)).isNotNull();
+    assertThat(jobs.history(job).status().getFailure()).contains(RECORD);
+  }
+
+  private long failUnderAnEarlierRelease() {
+    date = 1;
     put(ANN, "/in/a", 1);
     long job = fail(submit(ANN, job("/in", "/out")));
     var earlier = image().toBuilder();
     earlier.getJobsBuilder(0).clearFilesRead();
     catalogue = Catalogue.restore(catalogue.snapshot());
     jobs = new JobTable(catalogue, earlier.build());
-
-    remove("/in");
-
-    assertErased(job);
+    return job;
   }
 
   private long fail(long job) {
