@@ -16,6 +16,7 @@ import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.RequestId;
@@ -140,12 +141,19 @@ final class PendingRequest implements Call {
     } else if (access.hasRelianceOn()) {
       read(
           () ->
-              Reply.newBuilder()
-                  .setAccess(
-                      AccessReply.newBuilder().setReliance(leader.store().reliance(access))));
+              Reply.newBuilder().setAccess(AccessReply.newBuilder().setReliance(reliance(access))));
     } else {
       leader.authorizer().handle(access, this, logged);
     }
+  }
+
+  private Reliance reliance(AccessRequest access) {
+    Reliance reliance = leader.store().reliance(access);
+    if (reliance.getShortOfCopies() > 0) {
+      // No use advising --force, if it would be refused too.
+      leader.authorizer().requireQuorumWithout(access.getToRevokeList());
+    }
+    return reliance;
   }
 
   @Override

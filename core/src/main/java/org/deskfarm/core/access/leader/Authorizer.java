@@ -380,7 +380,7 @@ public final class Authorizer {
    * A revoked seat never votes again, so revoking one too many would stop the cluster for good. Its
    * session outlives the record that revokes it.
    */
-  private void requireQuorumWithout(List<String> peers) {
+  public void requireQuorumWithout(List<String> peers) {
     Replica.Voters voters = log.voters();
     List<String> seats = voters.all();
     long others =
