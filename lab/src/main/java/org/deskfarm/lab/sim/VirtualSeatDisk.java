@@ -41,6 +41,7 @@ public final class VirtualSeatDisk {
   private List<ByteString> copy = new ArrayList<>();
   private Seating remembered = Seating.getDefaultInstance();
   private LongSupplier syncMicros = () -> 1_000;
+  private int roomForPieces = Integer.MAX_VALUE;
   private long seatsChangedAt;
   private long replaying;
   private SeatDisk.Stops stops = SeatDisk.Stops.NONE;
@@ -50,6 +51,11 @@ public final class VirtualSeatDisk {
   public VirtualSeatDisk(Timeline timeline, boolean founding) {
     this.timeline = timeline;
     condition = founding ? SeatDisk.Condition.FOUNDING : SeatDisk.Condition.INTACT;
+  }
+
+  /** As on a disk that is nearly full: a draft of the sealed copy fails beyond this many pieces. */
+  public void hasRoomFor(int pieces) {
+    roomForPieces = pieces;
   }
 
   public void syncsTake(LongSupplier micros) {
@@ -263,7 +269,8 @@ public final class VirtualSeatDisk {
     public void draft(CopyPiece piece, Consumer<Boolean> done) {
       draft = piece.getLabel().getNumber() == 0 ? new ArrayList<>() : draft;
       draft.add(piece.toByteString());
-      sync(() -> done.accept(true));
+      boolean fits = draft.size() <= roomForPieces;
+      sync(() -> done.accept(fits));
     }
 
     @Override

@@ -45,6 +45,22 @@ class AcknowledgementsTest {
     requireSurvival(office, quick);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aKeeperWithNoRoomForAWholeCopyHoldsNobodyUp(int pieces) {
+    var office = new Office(1, 3, 1);
+    Pc laptop = office.laptops().getFirst();
+    laptop.wipe();
+    laptop.disk.hasRoomFor(pieces);
+    laptop.start();
+    Client client = office.client();
+
+    for (int second = 0; second < 90; second++) {
+      office.timeline.runFor(1_000);
+      assertThat(client.await(true, 3_000)).isPresent();
+    }
+  }
+
   @Test
   void twoOfFourSeatsAreNoMajority() {
     var office = new Office(1, 5, 3);

@@ -51,6 +51,9 @@ final class KeeperFeed {
   private long repeatedAt;
   private int repeats;
 
+  /** How often the keeper has dropped its draft since it last had a whole copy. */
+  private int failures;
+
   private boolean refused;
 
   KeeperFeed(
@@ -79,7 +82,7 @@ final class KeeperFeed {
 
   /** Silent, or unable to store. It goes by repeats, so a leader that was paused blames nobody. */
   boolean gone() {
-    return refused || repeats >= GONE_MILLIS / REPEAT_MILLIS;
+    return refused || Math.max(repeats, failures) >= GONE_MILLIS / REPEAT_MILLIS;
   }
 
   /** Whether the keeper's copy is of this history, and has reached this index. */
@@ -96,7 +99,7 @@ final class KeeperFeed {
   }
 
   boolean worthWaitingFor() {
-    return following() && !refused && repeats < SILENT_MILLIS / REPEAT_MILLIS;
+    return following() && !refused && Math.max(repeats, failures) < SILENT_MILLIS / REPEAT_MILLIS;
   }
 
   boolean drafting() {
@@ -134,6 +137,11 @@ final class KeeperFeed {
 
     repeats = sent == null || answer.getLast().equals(sent) ? 0 : repeats;
     kept = answer;
+    if (sent != null && !answer.hasLast()) {
+      failures++;
+    } else if (!answer.getDraft()) {
+      failures = 0;
+    }
     if (base != null && sent != null && sent.getBase().equals(base.position())) {
       if (answer.getDraft() && answer.getLast().equals(sent)) {
         baseParts = sent.getNumber() + 1;
