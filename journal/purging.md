@@ -50,4 +50,4 @@ The simulator's model held that a failed job keeps purged input, and 49 of 120 s
 
 ## Left
 
-Counters' names, commands and parameters stay, and so do outputs, and kept states that were made with a shipped table. Keepers' copies are sealed with the authority's key, and are not rewritten sooner than before.
+Counters' names, commands and parameters stay, and so do outputs. Keepers' copies are sealed with the authority's key, and are not rewritten sooner than before.

@@ -25,18 +25,21 @@ import org.jspecify.annotations.Nullable;
 /** Draws up the state that an incremental job leaves, from its finished ledger. */
 public final class StateWriter {
   /** Rises with any change to the runs' format, or to the records that the same input gives. */
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** A state goes from seat to seat in one message. */
   private static final int MOST_BYTES = 128_000_000;
 
   private StateWriter() {}
 
-  /** Null if it would be too large. */
+  /** Null if it would be too large, or might outlive a file that the job shipped. */
   static @Nullable KeptState write(LoggedJob job, KeptWorkImage work, JobStorage storage) {
     KeptState state = write(job, work, storage.states());
     if (state.getSerializedSize() > MOST_BYTES) {
       job.kept.note("no state is kept, since its list of files and maps would be too large");
+      return null;
+    } else if (state.getShippedCount() > 0 && job.history.inputPurged()) {
+      job.kept.note("no state is kept, since a file that the job read has been purged");
       return null;
     }
     return state;
@@ -59,6 +62,7 @@ public final class StateWriter {
                     .addAllBandRanges(shuffle.getBandRangesList())
                     .addAllFloors(shuffle.getFloorsList()))
             .addAllSplitHashes(work.getSplitHashesList());
+    job.spec.getShippedList().forEach(file -> state.addAllShipped(file.getCopiedFromList()));
     state.addAllCounterNames(new TreeSet<>(job.history.counterNames()));
     List<Winner> inBase = new ArrayList<>();
     for (Winner map : job.winners.maps()) {

@@ -126,6 +126,7 @@ final class CodeShelf {
     return file.toBuilder()
         .setPath(put.getPath())
         .setUsed(clock.elapsed)
+        .setSourcesKnown(true)
         .clearCopiedFrom()
         .addAllCopiedFrom(sources);
   }

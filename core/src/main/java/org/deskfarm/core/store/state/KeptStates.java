@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * So it is owned, moved, removed, checked and repaired as any file is, but can't be read as one.
  */
 public final class KeptStates {
+  /** Among a state's sources, this stands for every file. */
+  private static final long ANY_FILE = 0;
+
   private final StoreClock clock;
   private final ObjectTable table;
   private final ObjectLifecycle holdings;
@@ -143,12 +147,17 @@ public final class KeptStates {
         .flatMap(Inode::files)
         .filter(file -> sources.remove(file) == null && file.packed().chunkCount() > 0)
         .forEach(file -> contents.add(file.packed().start()));
+    if (!contents.isEmpty()) {
+      contents.add(ANY_FILE);
+    }
     if (sources.values().stream()
         .anyMatch(each -> contents.longStream().anyMatch(each::contains))) {
       shrink(
-          state ->
-              StateRuns.withoutFiles(
-                  state, file -> contents.contains(state.getFiles(file).getContent())),
+          state -> {
+            boolean all = shipped(state).anyMatch(contents::contains);
+            return StateRuns.withoutFiles(
+                  state, file -> all || contents.contains(state.getFiles(file).getContent()));
+          },
           "a file that kept runs held was purged");
     }
   }
@@ -182,9 +191,18 @@ public final class KeptStates {
   }
 
   private void enter(Inode node, KeptState state) {
-    sources.put(
-        node,
-        LongOpenHashSet.toSet(StateRuns.filesWithRuns(state).mapToLong(KeptFile::getContent)));
+    LongStream mapped = StateRuns.filesWithRuns(state).mapToLong(KeptFile::getContent);
+    sources.put(node, LongOpenHashSet.toSet(LongStream.concat(mapped, shipped(state))));
+  }
+
+  /** The files whose rows may be in any of its runs. Version 1, which no job reuses, noted none. */
+  private static LongStream shipped(KeptState state) {
+    if (StateRuns.isEmpty(state)) {
+      return LongStream.empty();
+    }
+    return state.getVersion() == 1
+        ? LongStream.of(ANY_FILE)
+        : state.getShippedList().stream().mapToLong(Long::longValue);
   }
 
   private static Manifest manifest(KeptState state) {

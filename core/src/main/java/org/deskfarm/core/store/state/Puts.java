@@ -292,9 +292,10 @@ public final class Puts {
 
   /** Job code is in no listing, so nobody could remove a copy that outlived its source. */
   private void forgetCopiesOf(List<Inode> destroyed) {
-    if (destroyed.isEmpty()) {
+    if (destroyed.stream().flatMap(Inode::files).allMatch(Inode::isKeptState)) {
       return;
     }
+    code.forget(file -> !file.getSourcesKnown());
     LongSet sources = code.sources();
     byLease.values().forEach(put -> sources.addAll(put.request.getCopiedFromList()));
     if (sources.isEmpty()) {

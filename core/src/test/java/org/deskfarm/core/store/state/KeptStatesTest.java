@@ -6,6 +6,7 @@ import static org.deskfarm.core.store.leader.FakeOffice.ANN;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.placement.TrashedData;
 import org.deskfarm.format.ObjectIds;
@@ -56,6 +57,24 @@ class KeptStatesTest {
     KeptState rest = requireNonNull(states.find("/state"));
     assertThat(rest.getMapsList()).containsExactly(state.getMaps(FILES));
     assertThat(rest.getRevision()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, /shipped, 0", "2, /other, 1", "1, /other, 0"})
+  void aStateLosesAllItsRunsWithAFileThatItsJobMayHaveShipped(int version, String purged, int maps) {
+    office.put("/shipped", 1);
+    office.put("/other", 1);
+    var state = KeptState.newBuilder().setVersion(version);
+    state.addShipped(office.catalogue.select(List.of("/shipped")).files().manifest(0).start());
+    state.addFilesBuilder().setContent(7).setSplits(1);
+    state.addMapsBuilder().getTaskBuilder().addSplits(0);
+    KeptStates states = office.catalogue.states();
+    states.reserve("/state", 1, ANN.name());
+    states.publish("/state", state.build());
+
+    office.purge(purged);
+
+    assertThat(requireNonNull(states.find("/state")).getMapsList()).hasSize(maps);
   }
 
   @Test

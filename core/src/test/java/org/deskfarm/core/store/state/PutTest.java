@@ -2,11 +2,13 @@ package org.deskfarm.core.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.format.ObjectIds;
@@ -239,5 +241,30 @@ class PutTest {
     assertThat(large.copiesOnDisks()).isZero();
     assertThatThrownBy(() -> large.begin(copy))
         .hasMessageContaining("changed since it was fetched");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPurgeDropsOtherCodeOnlyIfAnEarlierReleaseShippedIt(boolean earlier) {
+    var large = new FakeOffice(12, 2);
+    large.put("/table", 1);
+    int lease = large.begin(to("/.code/ann/beef").setCode(true)).getLease();
+    large.send(lease, 0, 1);
+    large.commit(lease, 1);
+    var in = new Snapshot.Reader(large.catalogue.snapshot());
+    var out = new Snapshot.Writer();
+    while (!in.at(StoreFact.KindCase.CODE)) {
+      out.add(in.next().toBuilder());
+    }
+    StoreFact.Builder code = in.next().toBuilder();
+    if (earlier) {
+      code.getCodeBuilder().clearSourcesKnown();
+    }
+    out.add(code);
+    Catalogue restored = Catalogue.restore(out.finish());
+
+    restored.names.purge("/table");
+
+    assertThat(catchThrowable(() -> restored.code("/.code/ann/beef")) instanceof Refused).isEqualTo(earlier);
   }
 }
