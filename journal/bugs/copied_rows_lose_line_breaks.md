@@ -6,10 +6,11 @@
 
 **Cause.** A script gets that sign, and nothing turned it back.
 
-**Fix.** A map reports that it gave the sign, or read lines that have it, and the output's manifests say so. Every reader of their fields gets LF.
+**Fix.** A map reports that it gave the sign, or read lines that have it, and the output's manifests say so. They also say whether it stood for LF, CRLF or CR, and every reader of their fields gets that.
 
-**Test.** `TablesIT.rowsThatAreOnlyCopiedKeepTheirLineBreaks`
+**Test.** `TablesIT.rowsThatAreOnlyCopiedKeepTheirLineBreaks`, `TablesIT.copiedLineBreaksKeepTheirSpelling`
 
-**Cost.** Such an output is read as text, not straight from its tables. CRLF in a field comes back as LF, and so does a real `␊` in a job that also met line breaks.
+**Cost.** Such an output is read as text, not straight from its tables. A job that met several spellings gives LF for all. A real `␊` becomes a line break in a job that also met some.
 
 **On the way.** Turning it back as the part is written would need the delimiter, which is known only once every task has ended, and a row would no longer be a line.
+A second sign, `␍`, would keep mixed spellings too. But a script that splits at `␊`, as the manual allows, would then find `␍` in its words, and only in files saved on Windows.

@@ -95,6 +95,18 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
+  void copiedLineBreaksKeepTheirSpelling() throws Exception {
+    for (String lineBreak : List.of("\r\n", "\r")) {
+      String name = "spelt" + lineBreak.length();
+      String notes = "id,note\nA,\"roof" + lineBreak + "then cellar\"\n";
+      farm.ok("put", write(name, notes), "/" + name);
+      String copy = "deskfarm stream --reducers 0 --mapper cat --csv --output-columns id,note";
+      bash(copy + " --input /" + name + " --output /" + name + ".out").expect(0);
+      assertThat(farm.ok("cat", "--table", "/" + name + ".out").out()).isEqualTo(notes);
+    }
+  }
+
+  @Test
   void aSignThatStoodForNoLineBreakStays() throws Throwable {
     assertTable("signs", "id,note", "A\t\u240a\n", "A,\u240a");
   }

@@ -110,7 +110,7 @@ public final class PutReadings {
                   + " the same way, or else --drop-options")
               .formatted(origin, dropped));
     }
-    return before.getLineBreakSigns() ? OptionsInForce.SIGNS_ALONE : null;
+    return before.getLineBreakSigns() != 0 ? OptionsInForce.signsAlone(before) : null;
   }
 
   /** Without those whose loss can only cause a refusal, and what a job found out by itself. */

@@ -52,15 +52,15 @@ public final class Readers {
               + ": the file is a Parquet file, which has rows and no lines; read it with"
               + " --csv-columns, or with a Java CsvJob");
     }
-    if (optionsOf(source).getLineBreakSigns()) {
-      reportLineBreakSigns();
-    }
+    reportLineBreakSigns(optionsOf(source).getLineBreakSigns());
     return new LineReader(source, this);
   }
 
   /** Notes that the job was given a {@link LineBreakSign}, which it may pass on to its output. */
-  public void reportLineBreakSigns() {
-    report(InputTraits.newBuilder().setLineBreakSigns(true).build());
+  public void reportLineBreakSigns(int spellings) {
+    if (spellings != 0) {
+      report(InputTraits.newBuilder().setLineBreakSigns(spellings).build());
+    }
   }
 
   /** For counting records: the header is taken unseen. */

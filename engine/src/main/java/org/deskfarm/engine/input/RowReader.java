@@ -192,8 +192,8 @@ public final class RowReader extends RecordReader implements RowInput {
     splitter.value(index, value);
     if (!window.ascii) {
       noteEncoding(value);
-      if (options.getLineBreakSigns()) {
-        LineBreakSign.restore(value);
+      if (options.getLineBreakSigns() != 0) {
+        LineBreakSign.restore(value, options.getLineBreakSigns());
       }
     }
     return header.padded() ? withoutSpaces(value) : value;
@@ -360,7 +360,7 @@ public final class RowReader extends RecordReader implements RowInput {
         && table.columnCount() == header.width()
         && (header.width() == fieldCount || isEmptyPastNames(table))
         && !header.padded()
-        && !options.getLineBreakSigns()
+        && options.getLineBreakSigns() == 0
         && quotedAlike
         && guesses.holdFor(table)
         && unproven == null

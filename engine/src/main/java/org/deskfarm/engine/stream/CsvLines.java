@@ -23,7 +23,7 @@ final class CsvLines {
 
   private final List<Column> columns;
   private final boolean headersMayDiffer;
-  private boolean wroteSign;
+  private int lineBreaks;
 
   /** With no columns, every field is written, and the files' headers must as a rule agree. */
   CsvLines(List<String> columns, boolean headersMayDiffer) {
@@ -42,9 +42,11 @@ final class CsvLines {
         columns.isEmpty() ? rows.columnNames() : columns.stream().map(Column::name).toList();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     LineWriter out = new LineWriter(bytes, context);
+    int inRows = lineBreaks;
     for (int field = 0; field < names.size(); field++) {
       writeField(Text.of(names.get(field)), field, names.size(), out);
     }
+    lineBreaks = inRows;
     out.flush();
     return bytes.toString(UTF_8).replace("\0", "");
   }
@@ -57,8 +59,9 @@ final class CsvLines {
     }
   }
 
-  boolean wroteSign() {
-    return wroteSign;
+  /** The spellings that signs have stood for, as {@link LineBreakSign}'s bits. */
+  int lineBreaks() {
+    return lineBreaks;
   }
 
   private void writeField(Text value, int field, int count, LineWriter out) throws IOException {
@@ -90,9 +93,12 @@ final class CsvLines {
     for (int at = start; at < end; at++) {
       byte next = bytes[at];
       if (next == '\r' || next == '\n') {
-        if (next == '\r' || at == start || bytes[at - 1] != '\r') {
-          out.write(LINE_BREAK);
-          wroteSign = true;
+        out.write(LINE_BREAK);
+        if (next == '\r' && at + 1 < end && bytes[at + 1] == '\n') {
+          lineBreaks |= LineBreakSign.CRLF;
+          at++;
+        } else {
+          lineBreaks |= next == '\r' ? LineBreakSign.CR : LineBreakSign.LF;
         }
       } else {
         out.write(next);

@@ -189,9 +189,7 @@ final class MapperInput {
       }
     } finally {
       // Also for a mapper that may stop reading early.
-      if (csv.wroteSign()) {
-        readers.reportLineBreakSigns();
-      }
+      readers.reportLineBreakSigns(csv.lineBreaks());
     }
     bytesDone += part.length();
   }

@@ -31,7 +31,7 @@ public final class InputAgreement {
 
   /** Takes in what a reader found, and returns a message for the user if the files disagree. */
   public @Nullable String add(InputTraits found) {
-    known.setLineBreakSigns(known.getLineBreakSigns() || found.getLineBreakSigns());
+    known.setLineBreakSigns(known.getLineBreakSigns() | found.getLineBreakSigns());
     utf8Lines.addAll(found.getUtf8LinesList());
     undecodedLines.addAll(found.getUndecodedLinesList());
     for (GuessedDelimiter guess : found.getGuessedList()) {

@@ -13,15 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Settles between a file's own options and those of the job, or the get, that reads it. */
 public final class OptionsInForce {
-  /** Of an output that has no named columns, but line breaks in its fields. */
-  public static final TextOptions SIGNS_ALONE =
-      TextOptions.newBuilder().setLineBreakSigns(true).build();
-
   private OptionsInForce() {}
+
+  /** All that an output has if it has no named columns, but line breaks in its fields. */
+  public static TextOptions signsAlone(TextOptions own) {
+    return TextOptions.newBuilder().setLineBreakSigns(own.getLineBreakSigns()).build();
+  }
 
   /** Whether a file's own options hold any that a user could give. */
   public static boolean any(TextOptions own) {
-    return own.getSerializedSize() > 0 && !own.equals(SIGNS_ALONE);
+    return !own.equals(signsAlone(own));
   }
 
   /**
@@ -31,8 +32,8 @@ public final class OptionsInForce {
   public static TextOptions of(@Nullable TextOptions own, TextOptions reader) {
     if (own == null) {
       return reader;
-    } else if (own.equals(SIGNS_ALONE)) {
-      return reader.toBuilder().setLineBreakSigns(true).build();
+    } else if (own.getLineBreakSigns() != 0 && !any(own)) {
+      return reader.toBuilder().setLineBreakSigns(own.getLineBreakSigns()).build();
     }
     TextOptions.Builder options = own.toBuilder().addAllAllowed(reader.getAllowedList());
     if (own.getDateFormat().isEmpty()) {
