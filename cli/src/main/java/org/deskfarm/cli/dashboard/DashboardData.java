@@ -34,6 +34,7 @@ final class DashboardData implements Server.Source {
   private final Rationed<List<JobStatus>> jobs;
   private final Rationed<CensusTotals> census;
   private final Rationed<JsonElement> reach = new Rationed<>(THOROUGH, this::checkInputs);
+  private final Rationed<List<String>> problems = new Rationed<>(THOROUGH, this::checkOtherFiles);
 
   DashboardData(Cluster cluster, List<String> inputs) {
     this.cluster = cluster;
@@ -58,6 +59,7 @@ final class DashboardData implements Server.Source {
   public JsonElement data() throws IOException, InterruptedException {
     JsonObject data = new Gson().toJsonTree(census.get()).getAsJsonObject();
     data.add("inputs", reach.get());
+    data.add("problems", JsonOption.strings(problems.get()));
     return data;
   }
 
@@ -88,11 +90,18 @@ final class DashboardData implements Server.Source {
     }
   }
 
+  /** The census counts the trash and knows no names, but is enough to show that all is well. */
+  private boolean anyOutOfReach() throws IOException, InterruptedException {
+    return census.get().chunks().getOrDefault(Margin.OUT_OF_REACH, 0L) > 0;
+  }
+
+  private List<String> checkOtherFiles() throws IOException, InterruptedException {
+    return !inputs.isEmpty() && anyOutOfReach() ? cluster.names().fsck("/").getProblemsList() : List.of();
+  }
+
   private JsonElement checkInputs() throws IOException, InterruptedException {
     var checked = new JsonObject();
-    // The census counts the trash and knows no names, but is enough to show that all is well.
-    boolean doubt = census.get().chunks().getOrDefault(Margin.OUT_OF_REACH, 0L) > 0;
-    for (String path : inputs.isEmpty() && doubt ? List.of("/") : inputs) {
+    for (String path : inputs.isEmpty() && anyOutOfReach() ? List.of("/") : inputs) {
       var input = new JsonObject();
       try {
         FsckReport report =

@@ -91,6 +91,15 @@ final class Explanation {
               + duration(figures.getQueuedMillis())
               + " lost while other jobs had the slots.");
     }
+    long after = job.getWaiting() ? job.getElapsedMillis() : figures.getAfterMillis();
+    if (after >= LEAST_WAIT_MILLIS) {
+      findings.add("Waiting: " + duration(after) + " for " + JobText.earlierJobs(job) + ".");
+    }
+    if (figures.getAbsentMillis() >= LEAST_WAIT_MILLIS) {
+      findings.add(
+          "Absence: about %s lost with up to %s away or without slots."
+              .formatted(duration(figures.getAbsentMillis()), count(figures.getMostAbsentPeers(), "PC")));
+    }
     if (figures.getRetries() > 0) {
       findings.add(
           "Retries: %s passed between %s and `job retry`."
@@ -115,7 +124,7 @@ final class Explanation {
     addCount(findings, "Reruns", figures.getFinishedMapsRerun(), "finished map", "ran again");
     addCount(
         findings, "Reruns", figures.getFinishedReducesRerun(), "finished reducer", "ran again");
-    addCount(findings, "Coordinator", figures.getLeaderChanges(), "change", "of leader");
+    addCount(findings, "Coordinator", figures.getLeaderChanges(), "change", "of leader. PCs and attempts that went with a leader are not counted");
     if (figures.getOutageMillis() > 0) {
       findings.add("Outage: no leader for about " + duration(figures.getOutageMillis()) + ".");
     }

@@ -3,7 +3,7 @@
 import {byId, bytes, count, element, naturally, write} from './text.js';
 
 const LABELLED_UP_TO = 64;
-const WORDS = {working: 'running tasks', free: 'free', busy: 'busy', away: 'away', lost: 'lost',
+const WORDS = {working: 'running tasks', free: 'free', busy: 'busy', paused: 'paused', away: 'away', lost: 'lost',
   uncallable: 'can\'t be called',
   quarantined: 'quarantined', draining: 'draining', removed: 'removed'};
 
@@ -17,7 +17,7 @@ function stateOf(peer) {
   if (peer.draining) return 'draining';
   if (office.quarantined.some(held => held.name === peer.name)) return 'quarantined';
   if (peer.state !== 'present') return peer.state;
-  if (peer.slots === 0) return 'busy';
+  if (peer.slots === 0) return office.paused ? 'paused' : 'busy';
   return peer.running_attempts > 0 ? 'working' : 'free';
 }
 
@@ -28,7 +28,9 @@ function roleOf(peer) {
 
 function activityOf(peer) {
   const state = stateOf(peer);
-  return state === 'working' ? count(peer.running_attempts, 'task') : WORDS[state];
+  if (state === 'working') return count(peer.running_attempts, 'task');
+  const alsoAbsent = !peer.removed && peer.state !== 'present' && peer.state !== state;
+  return alsoAbsent ? `${WORDS[peer.state]}, ${WORDS[state]}` : WORDS[state];
 }
 
 function describe(peer) {

@@ -1,12 +1,13 @@
 // Reads the cluster over and over, and fills in the page.
 
 import {showFloors} from './floors.js';
-import {byId, bytes, count, duration, element, fill, meter, number, sum, write} from './text.js';
+import {byId, bytes, count, duration, element, escaped, fill, meter, number, sum, write} from './text.js';
 import {showTimeline} from './timeline.js';
 
 const NAMED = 8;
 const COPIES = 3;
 const CHUNK_BYTES = 22e6;
+const SMALL_PART_BYTES = 1e6;
 const DEFAULT_TASK_BYTES = 1e9;
 const MARGINS = {
   OUT_OF_REACH: ['Out of reach', 'bad'],
@@ -23,6 +24,7 @@ let jobs = [];
 let picked = null;
 let told = null;
 let obstacles = [];
+let doubts = [];
 
 async function read(name, seconds = 30) {
   const response = await fetch(name, {signal: AbortSignal.timeout(1000 * seconds)}).catch(error => {
@@ -31,7 +33,7 @@ async function read(name, seconds = 30) {
       : '`deskfarm dashboard` is no longer running.');
   });
   if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  return JSON.parse(await response.text(), (_, value) => typeof value === 'string' ? escaped(value) : value);
 }
 
 /** Repeats a reading. While any fails, the page says why and greys out what it last knew. */
@@ -68,9 +70,10 @@ async function readOffice() {
   const members = office.peers.filter(peer => !peer.removed);
   const inState = state => members.filter(peer => peer.state === state);
   const here = inState('present');
-  obstacles = obstaclesTo(here.filter(peer => !peer.draining), office.jobs);
+  const removed = office.peers.length - members.length;
+  ({obstacles, doubts} = prospects(here.filter(peer => !peer.draining), office));
   showFigure('present', '', `${number(here.length)} of ${number(members.length)}`,
-    `${number(inState('away').length)} away, ${number(inState('lost').length)} lost · `
+    `${number(inState('away').length)} away, ${number(inState('lost').length)} lost${removed > 0 ? `, ${number(removed)} removed` : ''} · `
     + `${bytes(sum(here, peer => peer.used_bytes))} on their disks`);
   showFigure('tasks', '', number(sum(here, peer => peer.running_attempts)),
     `${count(office.running_jobs, 'job')} sharing ${count(sum(here, peer => peer.slots), 'slot')}`);
@@ -82,18 +85,26 @@ async function readOffice() {
   showJobs();
 }
 
-/** What would keep a job from committing, though its input can be read. */
-function obstaclesTo(here, allJobs) {
-  const roomy = here.filter(peer => peer.free_bytes >= CHUNK_BYTES).length;
+/** What would keep any job from committing, though its input can be read, and what may only hold some up. */
+function prospects(here, office) {
+  const withRoom = least => here.filter(peer => peer.free_bytes >= least).length;
   const working = here.filter(peer => peer.slots > 0);
-  const memory = Math.max(...working.map(peer => peer.task_memory_bytes ?? Infinity));
-  return [
-    roomy < COPIES && `An output needs ${COPIES} PCs that are present and have room, and there are ${roomy}.`,
-    working.length === 0 && 'No PC that is present has a slot for tasks.',
-    working.length > 0 && memory < 2 * DEFAULT_TASK_BYTES && `No PC that is present allows tasks more than ${bytes(memory)}. `
-      + `Without --memory, a Java task may need ${bytes(DEFAULT_TASK_BYTES)} and a script ${bytes(2 * DEFAULT_TASK_BYTES)}.`,
-    ...allJobs.filter(job => job.stall?.chunks === 0).slice(0, 1).map(job => `Job ${job.id} is ${job.stall.reason}.`),
-  ].filter(Boolean);
+  const memory = working.length === 0 ? Infinity : Math.max(...working.map(peer => peer.task_memory_bytes ?? Infinity));
+  const littleMemory = `No PC that is present allows tasks more than ${bytes(memory)}. `
+    + `Without --memory, a Java task may need ${bytes(DEFAULT_TASK_BYTES)} and a script ${bytes(2 * DEFAULT_TASK_BYTES)}.`;
+  const writable = withRoom(SMALL_PART_BYTES);
+  return {
+    obstacles: [
+      writable < COPIES && `An output needs ${COPIES} PCs that are present and have room, and there are ${writable}.`,
+      memory < DEFAULT_TASK_BYTES && littleMemory,
+    ].filter(Boolean),
+    doubts: [
+      writable >= COPIES && withRoom(CHUNK_BYTES) < COPIES && `Fewer than ${COPIES} PCs have ${bytes(CHUNK_BYTES)} free, so only a small output fits.`,
+      office.paused ? 'The office is paused.' : working.length === 0 && 'No PC has a slot for tasks now.',
+      memory >= DEFAULT_TASK_BYTES && memory < 2 * DEFAULT_TASK_BYTES && littleMemory,
+      ...office.jobs.filter(job => job.stall?.chunks === 0).slice(0, 1).map(job => `Job ${job.id} is ${job.stall.reason}.`),
+    ].filter(Boolean),
+  };
 }
 
 function showQuarantine(peers) {
@@ -139,6 +150,13 @@ function rowOf(job) {
   return row;
 }
 
+/** A leader takes its count with it. */
+function departures(job) {
+  const counted = `${count(job.departed_attempts, 'attempt')} lost to departures`;
+  if (job.leader_changes === 0) return counted;
+  return job.departed_attempts > 0 ? `at least ${counted}` : 'losses to departures unknown';
+}
+
 function showJobs() {
   const rows = jobs.length > 0 ? jobs.map(rowOf) : [element('p', 'note', 'No job has run yet.')];
   const list = byId('jobs');
@@ -157,7 +175,7 @@ function showJobs() {
   ];
   story.push(element('p', 'note', [
     `${count(job.maps, 'map')} and ${number(job.reducers_done)} of ${count(job.reducers, 'reducer')} done`,
-    `${job.leader_changes > 0 ? 'at least ' : ''}${count(job.departed_attempts, 'attempt')} lost to departures`,
+    departures(job),
     `${count(job.finished_maps_rerun, 'finished map')} run again`,
     count(job.leader_changes, 'change') + ' of leader',
   ].join(' · ')));
@@ -169,6 +187,7 @@ function showJobs() {
   }
   if (job.failure) story.push(element('pre', 'bad', job.failure));
   if (job.stall) story.push(element('p', 'warn', `It is ${job.stall.reason}.`));
+  if (job.warning) story.push(element('p', 'warn', `Warning: ${job.warning}.`));
   if (queued(job)) story.push(element('p', 'warn', 'It is waiting for slots that other jobs have.'));
   if (told?.id === job.id) {
     if (told.last_words) story.push(element('pre', '', told.last_words));
@@ -193,25 +212,28 @@ function advise(advice, holders) {
 
 const destroyed = problem => /no copy is left(, unless on a PC that .*)?$/.test(problem);
 
-function showInputs(checked, total) {
+function showInputs(checked, elsewhere, total) {
   const notes = checked.flatMap(([path, input]) => input.refusal ? [input.refusal] : [
     `${path}: ${number(input.chunks - input.unreachable)} of ${count(input.chunks, 'chunk')} readable`,
     ...(input.unreachable > 0 ? input.problems.toSorted((a, b) => destroyed(b) - destroyed(a)).slice(0, 2) : []),
   ]);
   if (checked.length === 0 && total > 0) notes.push('Every stored file can be read.');
-  notes.push(...obstacles);
+  const lostElsewhere = elsewhere.filter(problem => destroyed(problem) && !notes.includes(problem)).slice(0, 2);
+  notes.push(...lostElsewhere, ...obstacles, ...doubts);
   if (checked.some(([, input]) => input.refusal)) showFigure('tonight', 'bad', 'Not found', ...notes);
   else if (checked.some(([, input]) => input.problems.some(destroyed))) showFigure('tonight', 'bad', 'Data lost', ...notes);
   else if (checked.some(([, input]) => input.unreachable > 0)) showFigure('tonight', 'bad', 'Out of reach', ...notes);
   else if (obstacles.length > 0) showFigure('tonight', 'bad', 'Cannot commit', ...notes);
+  else if (lostElsewhere.length > 0) showFigure('tonight', 'bad', 'Other data lost', ...notes);
   else if (total === 0 || checked.some(([, input]) => input.chunks === 0)) showFigure('tonight', 'warn', 'Empty', ...notes);
+  else if (doubts.length > 0) showFigure('tonight', 'warn', 'May have to wait', ...notes);
   else showFigure('tonight', 'good', 'In reach', ...notes);
 }
 
 async function readData() {
   const data = await read('data', 120);
   const total = sum(Object.values(data.chunks), chunks => chunks);
-  showInputs(Object.entries(data.inputs), total);
+  showInputs(Object.entries(data.inputs), data.problems, total);
   fill(byId('margins'),
     ...Object.entries(MARGINS).map(([margin, [words, tone]]) => {
       const chunks = data.chunks[margin];

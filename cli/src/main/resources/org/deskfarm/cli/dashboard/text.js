@@ -24,6 +24,10 @@ export function fill(parent, ...children) {
   old.slice(children.length).forEach(child => child.remove());
 }
 
+/** Spells out control characters, and those that would reverse the text after them. */
+export const escaped = text => text.replace(/(?!\r?\n|\t)[\p{Cc}\p{Bidi_Control}]/gu,
+  found => `\\u${found.charCodeAt(0).toString(16).padStart(4, '0')}`);
+
 export const write = (parent, text) => fill(parent, new Text(text));
 
 export function meter(className, fraction) {

@@ -3,6 +3,7 @@
 import {byId, count, duration, naturally, write} from './text.js';
 
 const AXIS = 22;
+const JOBS_KEPT = 8;
 const TALLEST = 360;
 const STEPS = [0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
 const OUTCOMES = {
@@ -11,14 +12,16 @@ const OUTCOMES = {
 };
 
 const canvas = byId('timeline');
-const spans = new Map();
-let shownJob = null;
+const spansByJob = new Map();
+let spans = new Map();
 let boxes = [];
 
 /** A new leader doesn't know the old one's attempts, so the page keeps those that it has seen. */
 export function showTimeline(job, latest) {
-  if (job !== shownJob) spans.clear();
-  shownJob = job;
+  spans = spansByJob.get(job) ?? new Map();
+  spansByJob.delete(job);
+  spansByJob.set(job, spans);
+  if (spansByJob.size > JOBS_KEPT) spansByJob.delete(spansByJob.keys().next().value);
   for (const span of spans.values()) {
     if (span.outcome === 'running') span.outcome = 'unknown';
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.jobs.JobJson;
@@ -27,6 +28,7 @@ final class BigOffice implements Server.Source {
 
   final AtomicInteger readings = new AtomicInteger();
   volatile boolean hung;
+  volatile boolean paused;
 
   /** A new leader knows no attempts. */
   volatile boolean newLeader;
@@ -35,6 +37,9 @@ final class BigOffice implements Server.Source {
   volatile long taskMemoryBytes = 4_000_000_000L;
 
   volatile boolean dataLost = true;
+  volatile List<String> otherProblems = List.of();
+  volatile Consumer<ClusterStatus.Builder> statusChange = _ -> {};
+  volatile String warning = "";
 
   private final Random random = new Random(1);
   private final JobStatus job =
@@ -96,8 +101,10 @@ final class BigOffice implements Server.Source {
       peer.getInfoBuilder().setTaskMemoryBytes(taskMemoryBytes);
       peer.getDiskBuilder().setFreeBytes(1_000_000_000);
     }
+    statusChange.accept(now);
     JsonObject office = StatusJson.of(now.build());
-    office.add("jobs", JsonOption.array(List.of(job), JobJson::of));
+    office.addProperty("paused", paused);
+    office.add("jobs", JsonOption.array(List.of(job.toBuilder().setWarning(warning).build()), JobJson::of));
     return office;
   }
 
@@ -116,6 +123,7 @@ final class BigOffice implements Server.Source {
       inputs.add("/", input);
     }
     data.add("inputs", inputs);
+    data.add("problems", JsonOption.strings(otherProblems));
     return data;
   }
 

@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import org.deskfarm.format.wire.Presence;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,43 @@ class ServerTest {
 
       office.taskMemoryBytes = 900_000_000;
       browser.awaitText("tonight", "Cannot commit", "900 MB", "--memory");
+    }
+  }
+
+  @Test
+  void whatOnlyHoldsUpSomeJobsIsAWarningAndALossAnywhereIsNot(@TempDir Path folder) throws Exception {
+    office.dataLost = false;
+    office.taskMemoryBytes = 1_500_000_000;
+    office.statusChange = status -> status.getPeersBuilderList().forEach(peer -> peer.getDiskBuilder().setFreeBytes(17_000_000));
+    try (var browser = new Browser(folder)) {
+      browser.open(link);
+      browser.awaitText("tonight", "May have to wait", "1.5 GB", "only a small output fits");
+
+      office.statusChange = status -> status.getPeersBuilderList().forEach(peer -> peer.getInfoBuilder().setSlots(0));
+      browser.awaitText("tonight", "May have to wait", "No PC has a slot");
+      office.paused = true;
+      browser.awaitText("tonight", "The office is paused");
+      browser.awaitText("floors", "PCs paused");
+
+      office.otherProblems = List.of("/june.csv can't be read: no copy is left");
+      browser.awaitText("tonight", "Other data lost", "/june.csv");
+    }
+  }
+
+  @Test
+  void thePageShowsWarningsHiddenCharactersAndWhoHasGone(@TempDir Path folder) throws Exception {
+    office.warning = "it may not fit" + Character.toString(0x1b) + Character.toString(0x202e);
+    office.statusChange =
+        status -> {
+          status.getPeersBuilder(3_999).setPresence(Presence.AWAY);
+          status.addQuarantinedBuilder().setPeer("pc-3999");
+        };
+    try (var browser = new Browser(folder)) {
+      browser.open(link);
+      browser.awaitText("story", "it may not fit\\u001b\\u202e");
+      browser.awaitText("present", "0 lost, 1 removed");
+      browser.evaluate("document.querySelector('[data-name=pc-3999]').dispatchEvent(new Event('pointerover', {bubbles: true}))");
+      browser.awaitText("pc", "away, quarantined");
     }
   }
 

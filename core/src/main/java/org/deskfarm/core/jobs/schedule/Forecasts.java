@@ -122,7 +122,9 @@ public final class Forecasts {
     entry.shutOut = slots == 0;
     // With no slot there is no forecast, but the job is late if even all of them wouldn't do.
     entry.forecast.update(run.attempts(), entry.shutOut ? all : slots, context.now());
-    long usable = Math.min(all, own + entry.forecast.pendingTasks());
+    long wanted = own + (long) entry.forecast.pendingTasks();
+    noteAbsence(run, wanted, passed);
+    long usable = Math.min(all, wanted);
     boolean queued = usable > slots;
     entry.queuedMillis += queued ? (double) passed * (usable - slots) / usable : 0;
     if (entry.queuedMillis >= (queued ? TALLY_MILLIS : 1)) {
@@ -130,6 +132,17 @@ public final class Forecasts {
       entry.queuedMillis = 0;
       context.records.append(
           JobRecord.newBuilder().setJob(run.job.id()).setTally(tally), false, _ -> changed.run());
+    }
+  }
+
+  /** Supposes that the PCs which can't work have as many slots as those which can. */
+  private void noteAbsence(JobExecution run, long wantedSlots, long passed) {
+    int working = context.everyWorker().size();
+    int members = context.store.members();
+    if (working > 0 && working < members && context.sessionManager.settled()) {
+      double usable = Math.min((double) wantedSlots, (double) context.slots() * members / working);
+      double share = usable > context.slots() ? 1 - context.slots() / usable : 0;
+      run.noteAbsence(members - working, Math.round(passed * share));
     }
   }
 

@@ -294,6 +294,11 @@ public final class JobExecution implements Winners.Listener {
     feeds.forEach(feed -> feed.left(peer.name()));
   }
 
+  void noteAbsence(int peers, long lostMillis) {
+    tally.setMostAbsentPeers(Math.max(tally.getMostAbsentPeers(), peers));
+    tally.setAbsentMillis(tally.getAbsentMillis() + lostMillis);
+  }
+
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */
   void left(WorkerState worker) {
     orders.left(worker);

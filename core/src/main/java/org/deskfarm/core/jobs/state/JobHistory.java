@@ -257,6 +257,8 @@ public final class JobHistory {
         .setWastedTaskMillis(figures.getWastedTaskMillis() + tally.getWastedTaskMillis())
         .setStalledMillis(figures.getStalledMillis() + tally.getStalledMillis())
         .setQueuedMillis(figures.getQueuedMillis() + tally.getQueuedMillis())
+        .setAbsentMillis(figures.getAbsentMillis() + tally.getAbsentMillis())
+        .setMostAbsentPeers(Math.max(figures.getMostAbsentPeers(), tally.getMostAbsentPeers()))
         .setLargestRangeBytes(
             Math.max(figures.getLargestRangeBytes(), tally.getLargestRangeBytes()));
   }

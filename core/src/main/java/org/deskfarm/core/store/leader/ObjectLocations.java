@@ -63,6 +63,9 @@ public interface ObjectLocations {
   /** Those of the peers that the log has as present. */
   int loggedSlots();
 
+  /** How many PCs are present or away. */
+  int members();
+
   /** The largest memory allowance of a peer that may be given tasks, present or away. */
   long mostTaskMemory();
 

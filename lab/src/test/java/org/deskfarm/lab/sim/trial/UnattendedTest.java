@@ -131,6 +131,21 @@ class UnattendedTest {
   }
 
   @EverySeed
+  void timeLostToAbsentPcsIsReported(long seed) {
+    var scene = new Scene(seed, 6);
+    assertThat(scene.awaitCommit(scene.submit(scene.generator(2_000, 80))).getAbsentMillis()).isZero();
+    scene.office.pcs.subList(4, 6).forEach(pc -> pc.crash());
+    scene.office.runFor(30_000);
+
+    long job = scene.submit(scene.generator(2_000, 80).setOutput("/second"));
+    JobFigures figures = scene.awaitCommit(job);
+
+    long third = scene.status(job).getElapsedMillis() / 3;
+    assertThat(figures.getMostAbsentPeers()).isEqualTo(2);
+    assertThat(figures.getAbsentMillis()).isBetween(third / 2, third + 250);
+  }
+
+  @EverySeed
   void aJobThatWillMissItsDeadlineIsLateLongBefore(long seed) {
     var scene = new Scene(seed, 4);
     long job = scene.submit(scene.generator(4_000, 80).setDeadlineMillis(50_000));
