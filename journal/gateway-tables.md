@@ -17,6 +17,17 @@ The manual teaches reading `part-*` with the names given, and that must keep wor
 
 A reader of a bare part still loses a row, and S3 has no way to tell it. The gateway prints the table's key when that happens.
 
+### A second look, for a way that needs no new key
+
+| What loses a row | What the manual taught | Their requests |
+|---|---|---|
+| `read_csv(PART)` | `read_csv(PART, names=...)` | The same |
+| `ds.dataset(FOLDER)` | The same, with `column_names` | The same |
+
+The names never reach the server, so any answer that cures the left column adds a row to the right one. That holds for the output's own name too:
+pyarrow asks for it first, and so does s3fs's `info`, by its source. Telling clients apart by `User-Agent` doesn't help, since both columns have the same clients.
+This was argued, not built. The only cure is to break the right column: refuse such parts under their present keys, and serve them under others.
+
 ## Its bytes
 
 A header before the parts would cost nothing, but is right only for plain commas: scripts write tabs, trailing tabs, and signs for line breaks.
@@ -29,3 +40,5 @@ So there is one path, that of `get --table`, into a temporary file. On three loc
 | 4 GB | Over 21 s. pyarrow gave up after 10, twice | |
 
 If such tables are wanted, the next step is to note at commit that an output is plain CSV, and to serve those without the file.
+Streaming the first answer wouldn't do: pyarrow begins with a `HEAD`, which needs the size. A task would have to rule out quotes, blank rows, repeated headers and mixed line ends,
+or better, count the bytes that its part has as a table, so that each part can be converted when it is asked for.
