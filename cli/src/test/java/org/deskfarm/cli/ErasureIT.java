@@ -50,13 +50,21 @@ class ErasureIT extends OnOneFarm {
   void aPurgedTableLeavesTheStateThatWasMadeWithIt() throws Exception {
     farm.ok("put", write("day", "1\n"), "/day");
     farm.ok("put", write("names", "LongValueSum:P5556667\t1\n"), "/names");
-    farm.ok("stream", "--input=/day", "--output=/joined", "--files=store:/names",
-        "--mapper=sh -c 'cat >/dev/null; cat names'", "--reducer=aggregate", "--incremental=/joined.state");
-    assertThat(farm.ok("ls", "--json", "/joined.state").out()).containsPattern("\"(size|bytes)\": ?[1-9]");
+    farm.ok(
+        "stream",
+        "--input=/day",
+        "--output=/joined",
+        "--files=store:/names",
+        "--mapper=sh -c 'cat >/dev/null; cat names'",
+        "--reducer=aggregate",
+        "--incremental=/joined.state");
+    assertThat(farm.ok("ls", "--json", "/joined.state").out())
+        .containsPattern("\"(size|bytes)\": ?[1-9]");
 
     farm.ok("rm", "--purge", "/names");
 
-    assertThat(farm.ok("ls", "--json", "/joined.state").out()).containsPattern("\"(size|bytes)\": ?0");
+    assertThat(farm.ok("ls", "--json", "/joined.state").out())
+        .containsPattern("\"(size|bytes)\": ?0");
   }
 
   @Test

@@ -96,7 +96,9 @@ final class DashboardData implements Server.Source {
   }
 
   private List<String> checkOtherFiles() throws IOException, InterruptedException {
-    return !inputs.isEmpty() && anyOutOfReach() ? cluster.names().fsck("/").getProblemsList() : List.of();
+    return !inputs.isEmpty() && anyOutOfReach()
+        ? cluster.names().fsck("/").getProblemsList()
+        : List.of();
   }
 
   private JsonElement checkInputs() throws IOException, InterruptedException {

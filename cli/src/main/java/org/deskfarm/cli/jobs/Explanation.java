@@ -98,7 +98,8 @@ final class Explanation {
     if (figures.getAbsentMillis() >= LEAST_WAIT_MILLIS) {
       findings.add(
           "Absence: about %s lost with up to %s away or without slots."
-              .formatted(duration(figures.getAbsentMillis()), count(figures.getMostAbsentPeers(), "PC")));
+              .formatted(
+                  duration(figures.getAbsentMillis()), count(figures.getMostAbsentPeers(), "PC")));
     }
     if (figures.getRetries() > 0) {
       findings.add(
@@ -124,7 +125,12 @@ final class Explanation {
     addCount(findings, "Reruns", figures.getFinishedMapsRerun(), "finished map", "ran again");
     addCount(
         findings, "Reruns", figures.getFinishedReducesRerun(), "finished reducer", "ran again");
-    addCount(findings, "Coordinator", figures.getLeaderChanges(), "change", "of leader. PCs and attempts that went with a leader are not counted");
+    addCount(
+        findings,
+        "Coordinator",
+        figures.getLeaderChanges(),
+        "change",
+        "of leader. PCs and attempts that went with a leader are not counted");
     if (figures.getOutageMillis() > 0) {
       findings.add("Outage: no leader for about " + duration(figures.getOutageMillis()) + ".");
     }

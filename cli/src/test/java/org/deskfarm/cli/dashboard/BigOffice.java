@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.Consumer;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.jobs.JobJson;
 import org.deskfarm.cli.jobs.JobStory;
@@ -104,7 +104,9 @@ final class BigOffice implements Server.Source {
     statusChange.accept(now);
     JsonObject office = StatusJson.of(now.build());
     office.addProperty("paused", paused);
-    office.add("jobs", JsonOption.array(List.of(job.toBuilder().setWarning(warning).build()), JobJson::of));
+    office.add(
+        "jobs",
+        JsonOption.array(List.of(job.toBuilder().setWarning(warning).build()), JobJson::of));
     return office;
   }
 

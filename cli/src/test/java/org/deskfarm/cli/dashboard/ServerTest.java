@@ -112,15 +112,21 @@ class ServerTest {
   }
 
   @Test
-  void whatOnlyHoldsUpSomeJobsIsAWarningAndALossAnywhereIsNot(@TempDir Path folder) throws Exception {
+  void whatOnlyHoldsUpSomeJobsIsAWarningAndALossAnywhereIsNot(@TempDir Path folder)
+      throws Exception {
     office.dataLost = false;
     office.taskMemoryBytes = 1_500_000_000;
-    office.statusChange = status -> status.getPeersBuilderList().forEach(peer -> peer.getDiskBuilder().setFreeBytes(17_000_000));
+    office.statusChange =
+        status ->
+            status
+                .getPeersBuilderList()
+                .forEach(peer -> peer.getDiskBuilder().setFreeBytes(17_000_000));
     try (var browser = new Browser(folder)) {
       browser.open(link);
       browser.awaitText("tonight", "May have to wait", "1.5 GB", "only a small output fits");
 
-      office.statusChange = status -> status.getPeersBuilderList().forEach(peer -> peer.getInfoBuilder().setSlots(0));
+      office.statusChange =
+          status -> status.getPeersBuilderList().forEach(peer -> peer.getInfoBuilder().setSlots(0));
       browser.awaitText("tonight", "May have to wait", "No PC has a slot");
       office.paused = true;
       browser.awaitText("tonight", "The office is paused");
@@ -143,7 +149,9 @@ class ServerTest {
       browser.open(link);
       browser.awaitText("story", "it may not fit\\u001b\\u202e");
       browser.awaitText("present", "0 lost, 1 removed");
-      browser.evaluate("document.querySelector('[data-name=pc-3999]').dispatchEvent(new Event('pointerover', {bubbles: true}))");
+      browser.evaluate(
+          "document.querySelector('[data-name=pc-3999]').dispatchEvent(new Event('pointerover',"
+              + " {bubbles: true}))");
       browser.awaitText("pc", "away, quarantined");
     }
   }

@@ -72,7 +72,11 @@ final class JobReportsTest {
   @Test
   void theExplanationNamesAbsentPcsEarlierJobsAndWhatALeaderTookWithIt() {
     JobStatus.Builder job = JobStatus.newBuilder().setState(JobState.COMMITTED).addAfter(7);
-    job.getFiguresBuilder().setAfterMillis(50_000).setAbsentMillis(23_000).setMostAbsentPeers(3).setLeaderChanges(1);
+    job.getFiguresBuilder()
+        .setAfterMillis(50_000)
+        .setAbsentMillis(23_000)
+        .setMostAbsentPeers(3)
+        .setLeaderChanges(1);
 
     assertThat(String.join("\n", new Explanation(job.build()).findings()))
         .contains("50.0 s for job 7", "23.0 s lost with up to 3 PCs away", "are not counted");

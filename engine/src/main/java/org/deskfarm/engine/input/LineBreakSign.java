@@ -22,7 +22,10 @@ public final class LineBreakSign {
 
   private LineBreakSign() {}
 
-  /** Points the value at a copy that has a line break for each sign, if it has any. Signs that stood for several spellings all become LF. */
+  /**
+   * Points the value at a copy that has a line break for each sign, if it has any. Signs that stood
+   * for several spellings all become LF.
+   */
   static void restore(Text value, int spellings) {
     byte[] bytes = value.bytes();
     int start = value.offset();

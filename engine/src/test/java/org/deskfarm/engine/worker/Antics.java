@@ -25,6 +25,7 @@ public final class Antics extends GeneratorJob {
   static final int HOLD_150_MB = 10;
   static final int LEAVE_STATE = 11;
   static final int THROW_MANY_CAUSES = 12;
+  static final int WORK_THROUGH_A_STOP = 13;
 
   private static boolean halfDone;
 
@@ -64,11 +65,14 @@ public final class Antics extends GeneratorJob {
         System.out.println("x".repeat(1 << 20) + " the end, and input " + System.in.read());
         new FileOutputStream(FileDescriptor.out).write("raw".getBytes(StandardCharsets.UTF_8));
       }
-      case WORK_FOR_A_SECOND -> {
-        for (int step = 0; step < 20; step++) {
-          Thread.sleep(50);
-          status("process " + ProcessHandle.current().pid());
-        }
+      case WORK_FOR_A_SECOND -> workForASecond();
+      case WORK_THROUGH_A_STOP -> {
+        long start;
+        do {
+          start = System.nanoTime();
+          workForASecond();
+        } while (System.nanoTime() - start < 3_000_000_000L);
+        workForASecond();
       }
       case LOOK_AROUND -> {
         out.output().append(Files.readString(Path.of("rates.txt"))).endLine();
@@ -104,6 +108,13 @@ public final class Antics extends GeneratorJob {
       return true;
     } catch (ClassNotFoundException e) {
       return false;
+    }
+  }
+
+  private void workForASecond() throws InterruptedException {
+    for (int step = 0; step < 20; step++) {
+      Thread.sleep(50);
+      status("process " + ProcessHandle.current().pid());
     }
   }
 }

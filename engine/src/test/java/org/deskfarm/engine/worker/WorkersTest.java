@@ -270,7 +270,7 @@ class WorkersTest {
   @Test
   void aWorkerThatGetsNoProcessorIsNotAHang() throws Exception {
     program.setTimeoutMillis(2000);
-    Running starved = new Running(antic(Antics.WORK_FOR_A_SECOND));
+    Running starved = new Running(antic(Antics.WORK_THROUGH_A_STOP));
     signal("STOP", starved.processes.getFirst());
     Thread.sleep(3000);
     signal("CONT", starved.processes.getFirst());

@@ -156,7 +156,7 @@ public final class KeptStates {
           state -> {
             boolean all = shipped(state).anyMatch(contents::contains);
             return StateRuns.withoutFiles(
-                  state, file -> all || contents.contains(state.getFiles(file).getContent()));
+                state, file -> all || contents.contains(state.getFiles(file).getContent()));
           },
           "a file that kept runs held was purged");
     }

@@ -6,7 +6,6 @@ import static org.deskfarm.core.store.leader.FakeOffice.ANN;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.placement.TrashedData;
 import org.deskfarm.format.ObjectIds;
@@ -21,6 +20,7 @@ import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeptStatesTest {
@@ -61,7 +61,8 @@ class KeptStatesTest {
 
   @ParameterizedTest
   @CsvSource({"2, /shipped, 0", "2, /other, 1", "1, /other, 0"})
-  void aStateLosesAllItsRunsWithAFileThatItsJobMayHaveShipped(int version, String purged, int maps) {
+  void aStateLosesAllItsRunsWithAFileThatItsJobMayHaveShipped(
+      int version, String purged, int maps) {
     office.put("/shipped", 1);
     office.put("/other", 1);
     var state = KeptState.newBuilder().setVersion(version);

@@ -8,7 +8,6 @@ import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.format.ObjectIds;
@@ -24,6 +23,7 @@ import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 import org.junit.jupiter.api.Test;
@@ -265,6 +265,7 @@ class PutTest {
 
     restored.names.purge("/table");
 
-    assertThat(catchThrowable(() -> restored.code("/.code/ann/beef")) instanceof Refused).isEqualTo(earlier);
+    assertThat(catchThrowable(() -> restored.code("/.code/ann/beef")) instanceof Refused)
+        .isEqualTo(earlier);
   }
 }

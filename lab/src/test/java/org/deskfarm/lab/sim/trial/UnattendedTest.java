@@ -133,7 +133,8 @@ class UnattendedTest {
   @EverySeed
   void timeLostToAbsentPcsIsReported(long seed) {
     var scene = new Scene(seed, 6);
-    assertThat(scene.awaitCommit(scene.submit(scene.generator(2_000, 80))).getAbsentMillis()).isZero();
+    assertThat(scene.awaitCommit(scene.submit(scene.generator(2_000, 80))).getAbsentMillis())
+        .isZero();
     scene.office.pcs.subList(4, 6).forEach(pc -> pc.crash());
     scene.office.runFor(30_000);
 
