@@ -9,6 +9,9 @@ import org.deskfarm.format.wire.Winner;
 /**
  * Tells repair which objects a running job's finished tasks wrote, so that it replaces a holder as
  * soon as that stops answering. Stored files can wait for theirs to return, and a job can't.
+ *
+ * <p>A fourth copy is off by default. It spares most reruns when many PCs go in the same second, so
+ * it suits costly maps, but it costs a calm job about a tenth (journal/renewal.md).
  */
 public final class LiveCopies {
   private final LoggedJob job;
