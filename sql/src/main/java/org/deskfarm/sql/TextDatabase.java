@@ -13,6 +13,18 @@ public interface TextDatabase extends AutoCloseable {
    */
   List<List<String>> run(String statement);
 
+  /**
+   * From now on it can open no file, address or extension, never spills, and keeps its settings.
+   */
+  default void lockDown(long memoryBytes) {
+    run("SET memory_limit = '" + memoryBytes + "B'");
+    run("SET temp_directory = ''");
+    run("SET autoinstall_known_extensions = false");
+    run("SET autoload_known_extensions = false");
+    run("SET enable_external_access = false");
+    run("SET lock_configuration = true");
+  }
+
   @Override
   void close();
 }

@@ -243,7 +243,7 @@ final class ExpressionReader {
     }
   }
 
-  /** The argument has become a DOUBLE, by which 0.07 of 100 rows is the 8th and not the 7th. */
+  /** The argument has become a DOUBLE, whose rounding can pick the next row. */
   private static PlanExpression fractions(PlanJson bound, PlanExpression argument) {
     bound.ignore("order");
     String sign = bound.flag("desc") ? "-" : "";

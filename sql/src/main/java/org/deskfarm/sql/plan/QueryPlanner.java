@@ -20,10 +20,11 @@ public final class QueryPlanner implements AutoCloseable {
       "A table is a path or a pattern in the store, in single quotes, as in FROM '/claims'.";
 
   private static final int LONGEST_STATEMENT = 1_000_000;
+  private static final long MEMORY_BYTES = 256_000_000;
 
   /**
    * Only those that a good cut needs. Some others go by the stand-ins' statistics, make operators
-   * that suit only one process, or are wrong over a stand-in. See journal/sql-front-end.md.
+   * that suit only one process, or give wrong answers. See journal/sql-front-end.md.
    */
   private static final String PASSES =
       """
@@ -35,18 +36,11 @@ public final class QueryPlanner implements AutoCloseable {
 
   private static final List<String> SETTINGS =
       List.of(
-          "SET threads = 1",
-          "SET memory_limit = '256MB'",
-          "SET temp_directory = ''",
 
           // Without it, DuckDB 2.0.0 fails to serialise half of its optimised plans.
           "SET debug_verify_column_bindings = true",
           // A wide PIVOT would otherwise be an operator of its own, and not filtered totals.
-          "SET pivot_filter_threshold = 100000",
-          "SET autoinstall_known_extensions = false",
-          "SET autoload_known_extensions = false",
-          "SET enable_external_access = false",
-          "SET lock_configuration = true");
+          "SET pivot_filter_threshold = 100000");
 
   private final TextDatabase database;
 
@@ -55,6 +49,7 @@ public final class QueryPlanner implements AutoCloseable {
     this.database = database;
     FragmentSettings.withOnly(PASSES).forEach(database::run);
     SETTINGS.forEach(database::run);
+    database.lockDown(MEMORY_BYTES);
   }
 
   /**

@@ -7,6 +7,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.deskfarm.format.wire.SqlFragment;
+import org.deskfarm.format.wire.SqlProgram;
+import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.query.Cutter;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Named;
@@ -52,7 +55,7 @@ class CutRulesTest {
           """)
   void failsWhereDuckDbFails(String statement, String message) {
     assertThatThrownBy(() -> TWINS.plain().run(statement)).hasMessageContaining(message);
-    for (Twins.Limits limits : Twins.Limits.values()) {
+    for (Twins.Limits limits : Twins.Limits.FINE) {
       assertThatThrownBy(TWINS.chain(TWINS.plan(statement, Map.of(), limits))::run)
           .hasMessageContaining(message);
     }
@@ -103,6 +106,32 @@ class CutRulesTest {
     List<Long> shares =
         TWINS.assertEqual(statement, Twins.Limits.SHUFFLED).reduceRows.reversed().subList(0, 3);
     assertThat(Collections.max(shares)).isLessThan(2 * Collections.min(shares));
+  }
+
+  @Test
+  void aSumOfDoublesThatIsReadTwiceIsAddedUpOnce() {
+    String statement =
+        """
+        WITH totals AS (SELECT k, sum(sqrt(id)) AS total FROM '/a' GROUP BY k)
+        SELECT k FROM totals WHERE total = (SELECT max(total) FROM totals)
+        """;
+    assertThat(TWINS.assertEqual(statement, Twins.Limits.SHUFFLED).jobs)
+        .flatExtracting(SqlProgram::getMapsList)
+        .flatExtracting(SqlFragment::getSourcesList)
+        .filteredOn(SqlSource::hasTable)
+        .hasSize(1);
+  }
+
+  /** With all its passes, DuckDB 2.0.0 finds none. */
+  @Test
+  void aLeftJoinThatLooksForMissesKeepsTheRestOfItsCondition() {
+    String misses =
+        """
+        SELECT count(*) FROM '/c' a LEFT JOIN (FROM '/c' LIMIT 100) b
+        ON a.id = b.id AND b.m IS NULL WHERE b.id IS NULL
+        """;
+    assertThat(TWINS.chain(TWINS.plan(misses, Map.of(), Twins.Limits.SHUFFLED)).run())
+        .isEqualTo(TWINS.plain().run("SELECT count(m) FROM '/c'"));
   }
 
   @Test

@@ -11,9 +11,6 @@ import org.deskfarm.sql.TextDatabase;
 
 /** DuckDB through its own driver, which shares no code with the runtime. */
 final class JdbcDatabase implements TextDatabase {
-  /** Each cell is null, a Double or text. */
-  record Answer(List<String> types, List<List<Object>> rows) {}
-
   private final Connection connection;
 
   JdbcDatabase() {
@@ -29,41 +26,26 @@ final class JdbcDatabase implements TextDatabase {
     }
   }
 
-  Answer answer(String statement) {
-    var answer = new Answer(new ArrayList<>(), new ArrayList<>());
+  @Override
+  public List<List<String>> run(String statement) {
+    List<List<String>> rows = new ArrayList<>();
     try (var running = connection.createStatement()) {
-      if (running.execute(statement)) {
-        ResultSet result = running.getResultSet();
-        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-          answer.types.add(
-              result.getMetaData().getColumnTypeName(column).replace("\"NULL\"", "INTEGER"));
+      ResultSet result = running.execute(statement) ? running.getResultSet() : null;
+      while (result != null && result.next()) {
+        List<String> row = new ArrayList<>();
+        while (row.size() < result.getMetaData().getColumnCount()) {
+          row.add(result.getString(row.size() + 1));
         }
-        while (result.next()) {
-          List<Object> row = new ArrayList<>();
-          for (String type : answer.types) {
-            row.add(
-                type.equals("DOUBLE")
-                    ? result.getObject(row.size() + 1)
-                    : result.getString(row.size() + 1));
-          }
-          answer.rows.add(row);
-        }
+        rows.add(row);
       }
     } catch (SQLException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
-    return answer;
+    return rows;
   }
 
   long number(String select) {
     return Long.parseLong(run(select).getFirst().getFirst());
-  }
-
-  @Override
-  public List<List<String>> run(String statement) {
-    return answer(statement).rows.stream()
-        .map(row -> row.stream().map(String::valueOf).toList())
-        .toList();
   }
 
   @Override

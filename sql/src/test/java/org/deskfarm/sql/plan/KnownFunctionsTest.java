@@ -1,9 +1,11 @@
 package org.deskfarm.sql.plan;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.query.SqlText;
 import org.junit.jupiter.api.AutoClose;
@@ -26,22 +28,38 @@ class KnownFunctionsTest {
               FROM range(1, 8) t(n) WHERE n <> 2
               """);
 
+  private static final Set<String> SHAPES =
+      TWINS
+          .plain()
+          .run(
+              "SELECT function_name || '/' || if(varargs IS NULL, len(parameters)::VARCHAR, 'any')"
+                  + " FROM duckdb_functions()")
+          .stream()
+          .map(List::getFirst)
+          .collect(toSet());
+
   /** Each function is called with all of these that it takes. */
   private static final List<String> ARGUMENTS =
       List.of(
           """
-          ; i; m; f; s; d; ts; yes; x; encode(s); to_days(i); [i, b]; [[i], [b]]; i, b; m, 2; m, f; m, m
+          ; i; m; f; s; d; ts; yes; x; encode(s); to_days(i); [i, b]; [[i, b]]; i, b; m, 2; m, f; m, m
           ; m, 0.3; s, 'a'; s, x; s, i; d, i; ts, d; [i, 2], 2; [i], [b]; 'month', d; 'UTC', ts
           ; d, '%d/%Y'; x, '%Y'; 'day', d, ts + INTERVAL 9 DAY; INTERVAL 1 MONTH, ts; s, '(a)', 'b'
           ; s, 2, i; s, 9, '-'; s, 'z', 2; i, i, i; [i, b], 1, 1; (i, s), 2; {'p': i, 'q': s}, 1
-          ; s, 'DESC NULLS LAST'; 5, i; b, 3
+          ; s, 'DESC NULLS LAST'; 5, i; b, 3; b, 3, 4
           """
               .split(";"));
 
+  /** For the functions that may give any of the rows that tie. */
+  private static final List<String> WITHOUT_TIES =
+      List.of("i > 0", "s, i", "m, d", "[i], s", "s, f, 2");
+
+  private static final Pattern REFUSED =
+      Pattern.compile("age\\(\\w+\\)|(bin|hex|to_hex)\\(f\\)|row\\(\\)|(min|max)\\(.*, [ib]\\)");
+
   static Stream<String> functions() {
-    // One never gives a value, and every value here ties for the other.
     return Stream.concat(KnownFunctions.SCALAR.stream(), KnownFunctions.AGGREGATE.stream())
-        .filter(name -> !name.equals("error") && !name.equals("mode"))
+        .filter(name -> !name.equals("error"))
         .sorted();
   }
 
@@ -49,16 +67,23 @@ class KnownFunctionsTest {
   @MethodSource("functions")
   void givesDuckDbsValues(String function) {
     List<String> calls =
-        ARGUMENTS.stream()
-            .map(each -> SqlText.identifier(function) + "(" + each.strip() + ")")
-            .filter(KnownFunctionsTest::isValid)
-            .toList();
+        (function.matches("any_value|mode|arg.*|m.._by") ? WITHOUT_TIES : ARGUMENTS)
+            .stream()
+                .filter(
+                    each ->
+                        SHAPES.contains(function + "/any")
+                            || SHAPES.contains(function + "/" + arity(each)))
+                .map(each -> SqlText.identifier(function) + "(" + each.strip() + ")")
+                .filter(KnownFunctionsTest::isValid)
+                .toList();
     assertThat(calls).as(function).isNotEmpty();
-    // These may give any of the rows that tie.
-    boolean ties = function.matches("any_value|arg.*|m.._by");
-    TWINS.assertEqual(
-        "SELECT " + String.join(", ", calls) + " FROM '/t'",
-        ties ? Twins.Limits.ONE_TASK : Twins.Limits.SHUFFLED);
+    TWINS.assertEqual("SELECT " + String.join(", ", calls) + " FROM '/t'", Twins.Limits.SHUFFLED);
+  }
+
+  private static int arity(String arguments) {
+    return arguments.isBlank()
+        ? 0
+        : arguments.replaceAll("[(\\[{].*?[)\\]}]", "").split(",", -1).length;
   }
 
   /** DuckDB takes it, and it is not refused. */
@@ -66,8 +91,7 @@ class KnownFunctionsTest {
     try {
       String select = "SELECT " + call + " FROM '/t'";
       TWINS.plain().run(select);
-      TWINS.plan(select, Map.of(), Twins.Limits.ONE_TASK);
-      return true;
+      return !REFUSED.matcher(call.replace("\"", "")).matches();
     } catch (IllegalArgumentException e) {
       return false;
     }

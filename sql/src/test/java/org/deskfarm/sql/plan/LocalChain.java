@@ -1,164 +1,202 @@
 package org.deskfarm.sql.plan;
 
-import static java.util.stream.Collectors.joining;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryStage;
+import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.format.wire.StageSize;
 import org.deskfarm.query.Cutter;
-import org.deskfarm.query.SqlText;
 import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.block.BlockColumn;
+import org.deskfarm.sql.block.RowBlock;
+import org.deskfarm.sql.run.BlockSource;
+import org.deskfarm.sql.run.FragmentRunner;
+import org.deskfarm.sql.run.PackedRows;
 
 /**
- * Runs a query's jobs in one database, and takes each liberty that {@code SqlProgram} gives the
- * runtime: rows are dealt out among tasks, a task with no rows doesn't run, and stages commit in
+ * Runs a query's jobs on one thread, and takes each liberty that {@code SqlProgram} gives a
+ * cluster: rows are dealt out among tasks, a task with no rows doesn't run, and stages commit in
  * any order.
  */
 final class LocalChain {
-  private static final int TASKS = 3;
-
-  private final JdbcDatabase database;
+  private final FragmentRunner runner;
   private final QueryPlan plan;
+  private final Map<String, DealtRows> tables;
+  private final Map<Integer, DealtRows> intermediates = new HashMap<>();
   final List<SqlProgram> jobs = new ArrayList<>();
 
   /** The rows that each run of a reduce was sent. */
   final List<Long> reduceRows = new ArrayList<>();
 
-  LocalChain(JdbcDatabase database, QueryPlan plan) {
-    this.database = database;
+  LocalChain(FragmentRunner runner, QueryPlan plan, Map<String, DealtRows> tables) {
+    this.runner = runner;
     this.plan = plan;
+    this.tables = tables;
   }
 
-  JdbcDatabase.Answer run() {
+  /** Gives the answer's rows as text. */
+  List<List<String>> run() {
     var random = new Random(plan.getNodesCount());
     Map<Integer, StageSize> committed = new HashMap<>();
     List<QueryStage> started = new ArrayList<>();
-    database.run("BEGIN");
-    try {
-      while (true) {
-        List<QueryStage> ready = Cutter.ready(plan, committed);
-        assertThat(ready.containsAll(started)).as("started stages stay as they were").isTrue();
-        started = new ArrayList<>(ready);
-        QueryStage stage = started.remove(random.nextInt(started.size()));
-        committed.put(stage.getNumber(), job(stage));
-        if (stage.getProgram().getAnswer()) {
-          assertThat(Cutter.ready(plan, committed)).isEmpty();
-          return database.answer("FROM stage" + stage.getNumber() + " ORDER BY rowid");
-        }
+    while (true) {
+      List<QueryStage> ready = Cutter.ready(plan, committed);
+      assertThat(ready.containsAll(started)).as("started stages stay as they were").isTrue();
+      started = new ArrayList<>(ready);
+      QueryStage stage = started.remove(random.nextInt(started.size()));
+      SqlProgram program = stage.getProgram();
+      List<SqlColumn> columns =
+          (program.hasReduce() ? program.getReduce() : program.getMaps(0)).getColumnsList();
+      if (program.getAnswer()) {
+        var answer = new PackedRows(columns);
+        job(program, answer::add);
+        committed.put(stage.getNumber(), StageSize.getDefaultInstance());
+        assertThat(Cutter.ready(plan, committed)).isEmpty();
+        return texts(answer, columns);
       }
-    } finally {
-      database.run("ROLLBACK");
+      var output = new DealtRows(columns);
+      job(program, output::add);
+      intermediates.put(stage.getNumber(), output);
+      committed.put(
+          stage.getNumber(),
+          StageSize.newBuilder()
+              .setRows(output.rows)
+              .setBytes(output.rows * Long.BYTES * columns.size())
+              .build());
     }
   }
 
-  private StageSize job(QueryStage stage) {
-    SqlProgram program = stage.getProgram();
+  private void job(SqlProgram program, Consumer<RowBlock> output) {
     jobs.add(program);
-    String output = "stage" + stage.getNumber();
-    SqlFragment last = program.hasReduce() ? program.getReduce() : program.getMaps(0);
-    create(output, last, "");
+    // For each run of the reduce, what each map fragment sent it.
+    Map<Long, List<PackedRows>> exchange = new TreeMap<>();
+    Function<Long, List<PackedRows>> inbox =
+        run ->
+            exchange.computeIfAbsent(
+                run,
+                _ ->
+                    program.getMapsList().stream()
+                        .map(map -> new PackedRows(map.getColumnsList()))
+                        .toList());
     for (int place = 0; place < program.getMapsCount(); place++) {
-      if (program.hasReduce()) {
-        create(output + "_" + place, program.getMaps(place), ", route UBIGINT NOT NULL");
-      }
-      map(program.getMaps(place), program.hasReduce() ? output + "_" + place : output);
+      int map = place;
+      map(
+          program.getMaps(map),
+          program.hasReduce(),
+          program.hasReduce()
+              ? block -> route(program, block, run -> inbox.apply(run).get(map))
+              : output);
     }
-    if (program.hasReduce()) {
-      reduce(program, output);
+    for (long run = 0; run < program.getPartitions(); run++) {
+      var _ = inbox.apply(run);
     }
-    long rows = database.number("SELECT count(*) FROM " + output);
-    return StageSize.newBuilder()
-        .setRows(rows)
-        .setBytes(rows * Long.BYTES * last.getColumnsCount())
-        .build();
+    assertThat(program.getPartitions()).isIn(0, exchange.size());
+    assertThat(program.getReduce().getSourcesList())
+        .allMatch(each -> each.getBroadcast() != each.hasExchange());
+    for (List<PackedRows> sent : exchange.values()) {
+      task(
+          program.getReduce(),
+          false,
+          source ->
+              source.hasExchange()
+                  ? sent.get(source.getExchange()).source()
+                  : stored(source).read(source, 0),
+          output);
+      reduceRows.add(sent.stream().mapToLong(each -> each.rows).sum());
+    }
   }
 
-  private void map(SqlFragment map, String into) {
+  private void map(SqlFragment map, boolean routed, Consumer<RowBlock> output) {
     List<SqlSource> shared =
         map.getSourcesList().stream().filter(each -> !each.getBroadcast()).toList();
     assertThat(shared).hasSizeLessThan(2).noneMatch(SqlSource::hasExchange);
-    long tasks =
-        shared.isEmpty()
-            ? 1
-            : Math.min(
-                TASKS, database.number("SELECT count(*) FROM " + table(shared.getFirst(), into)));
-    for (long task = tasks - 1; task >= 0; task--) {
-      task(map, "rowid % " + tasks + " = " + task, into);
+    int tasks =
+        shared.isEmpty() ? 1 : (int) Math.min(DealtRows.SHARES, stored(shared.getFirst()).rows);
+    IntStream.rangeClosed(1, tasks)
+        .forEach(
+            task -> task(map, routed, source -> stored(source).read(source, tasks - task), output));
+  }
+
+  private static void route(SqlProgram program, RowBlock block, Function<Long, PackedRows> inbox) {
+    long[] runs =
+        Arrays.stream(block.columns().getLast().low, 0, block.rows())
+            .map(
+                route ->
+                    program.getPartitions() == 0
+                        ? new SplittableRandom(route).nextInt(DealtRows.SHARES)
+                        : route)
+            .toArray();
+    Arrays.stream(runs)
+        .distinct()
+        .forEach(
+            run ->
+                inbox
+                    .apply(run)
+                    .add(
+                        block,
+                        IntStream.range(0, runs.length).filter(at -> runs[at] == run).toArray()));
+  }
+
+  private void task(
+      SqlFragment fragment,
+      boolean routed,
+      Function<SqlSource, BlockSource> sources,
+      Consumer<RowBlock> output) {
+    try {
+      runner.run(
+          fragment, routed, fragment.getSourcesList().stream().map(sources).toList(), output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  private void reduce(SqlProgram program, String into) {
-    assertThat(program.getReduce().getSourcesList())
-        .allMatch(each -> each.getBroadcast() != each.hasExchange());
-    String partition = program.getPartitions() == 0 ? "hash(route) % " + TASKS : "route";
-    Map<Long, Long> sizes = new TreeMap<>();
-    IntStream.range(0, program.getPartitions()).forEach(each -> sizes.put((long) each, 0L));
-    String sent =
-        IntStream.range(0, program.getMapsCount())
-            .mapToObj(map -> "SELECT route FROM " + into + "_" + map)
-            .collect(joining(" UNION ALL "));
-    database
-        .run("SELECT " + partition + ", count(*) FROM (" + sent + ") GROUP BY 1")
-        .forEach(row -> sizes.put(Long.valueOf(row.get(0)), Long.valueOf(row.get(1))));
-    assertThat(program.getPartitions()).isIn(0, sizes.size());
-    sizes.keySet().forEach(each -> task(program.getReduce(), partition + " = " + each, into));
-    reduceRows.addAll(sizes.values());
+  private DealtRows stored(SqlSource source) {
+    return source.hasTable()
+        ? tables.get(plan.getTables(source.getTable()).getPath())
+        : intermediates.get(source.getStage());
   }
 
-  private void task(SqlFragment fragment, String share, String into) {
-    String select = fragment.getSelect();
-    for (int place = 0; place < fragment.getSourcesCount(); place++) {
-      SqlSource source = fragment.getSources(place);
-      String columns =
-          IntStream.range(0, source.getColumnsCount())
-              .mapToObj(
-                  at ->
-                      source.hasTable()
-                          ? SqlText.identifier(source.getColumns(at).getName())
-                          : "k" + at)
-              .collect(joining(", "));
-      String call = "source(" + place + ")";
-      assertThat(select).containsOnlyOnce(call);
-      select =
-          select.replace(
-              call,
-              "(SELECT %s FROM %s WHERE %s)"
-                  .formatted(columns, table(source, into), source.getBroadcast() ? "true" : share));
-    }
-    if (share.endsWith("= 0")) {
-      // An INSERT would convert a wrong type, where the runtime would misread it.
-      assertThat(types(select)).as(select).isEqualTo(types("FROM " + into));
-    }
-    database.run("INSERT INTO " + into + " SELECT * FROM (" + select + ")");
+  private List<List<String>> texts(PackedRows answer, List<SqlColumn> columns) {
+    var fragment =
+        SqlFragment.newBuilder()
+            .setSelect("SELECT COLUMNS(*)::VARCHAR FROM source(0)")
+            .addSources(SqlSource.newBuilder().addAllColumns(columns));
+    columns.forEach(_ -> fragment.addColumnsBuilder().setType(SqlTypes.of(Kind.VARCHAR)));
+    List<List<String>> rows = new ArrayList<>();
+    task(
+        fragment.build(),
+        false,
+        _ -> answer.source(),
+        block ->
+            IntStream.range(0, block.rows())
+                .forEach(
+                    row ->
+                        rows.add(block.columns().stream().map(each -> text(each, row)).toList())));
+    return rows;
   }
 
-  private List<String> types(String select) {
-    return database.run("DESCRIBE " + select).stream().map(row -> row.get(1)).toList();
-  }
-
-  private String table(SqlSource source, String output) {
-    return switch (source.getOriginCase()) {
-      case TABLE -> SqlText.identifier(plan.getTables(source.getTable()).getPath());
-      case STAGE -> "stage" + source.getStage();
-      default -> output + "_" + source.getExchange();
-    };
-  }
-
-  private void create(String table, SqlFragment fragment, String more) {
-    database.run(
-        IntStream.range(0, fragment.getColumnsCount())
-            .mapToObj(at -> "k" + at + " " + SqlTypes.spell(fragment.getColumns(at).getType()))
-            .collect(joining(", ", "CREATE TABLE " + table + " (", more + ")")));
+  private static String text(BlockColumn column, int row) {
+    return column.nulls[row] == 1
+        ? null
+        : new String(column.text, (int) column.high[row], (int) column.low[row], UTF_8);
   }
 }

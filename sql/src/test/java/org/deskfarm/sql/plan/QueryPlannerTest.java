@@ -13,6 +13,7 @@ import java.util.Map;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.query.Explanation;
+import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.SqlText;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -163,6 +164,16 @@ class QueryPlannerTest {
   }
 
   @Test
+  void aTaskIsInUtcWhateverItsPcsZone() {
+    try (var database = new JdbcDatabase()) {
+      database.run("SET TimeZone = 'Asia/Tokyo'; SET Calendar = 'japanese'");
+      FragmentSettings.STATEMENTS.forEach(database::run);
+      assertThat(database.run("SELECT year(t), hour(t) FROM (SELECT to_timestamp(0) t)").getFirst())
+          .containsExactly("1970", "0");
+    }
+  }
+
+  @Test
   void explainsItsJobs() {
     QueryPlan plan =
         plan(
@@ -194,8 +205,8 @@ class QueryPlannerTest {
         .hasMessageContaining(reason);
   }
 
-  private static List<Object> answer(String statement, Map<String, String> parameters) {
-    return TWINS.chain(plan(statement, parameters)).run().rows().getFirst();
+  private static List<String> answer(String statement, Map<String, String> parameters) {
+    return TWINS.chain(plan(statement, parameters)).run().getFirst();
   }
 
   private static QueryPlan plan(String statement, Map<String, String> parameters) {

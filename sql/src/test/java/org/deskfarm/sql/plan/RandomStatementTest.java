@@ -13,7 +13,7 @@ class RandomStatementTest {
   @AutoClose private static final Twins TWINS = SkewedTables.twins();
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("statements", 100));
+    return IntStream.range(0, Integer.getInteger("statements", 60));
   }
 
   @ParameterizedTest

@@ -45,7 +45,10 @@ class TpcDsTest {
     tables.twins.assertEqual(
         tables.statement("/tpcds/q" + query + ".sql"),
         Boolean.getBoolean("slow")
-            ? List.of(Twins.Limits.values())
-            : List.of(query.hashCode() % 2 == 0 ? Twins.Limits.SHUFFLED : Twins.Limits.BROADCAST));
+            ? Twins.Limits.FINE
+            : List.of(
+                query.hashCode() % 3 == 0
+                    ? Twins.Limits.COARSELY_SHUFFLED
+                    : Twins.Limits.COARSELY_BROADCAST));
   }
 }

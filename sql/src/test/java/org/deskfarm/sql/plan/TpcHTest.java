@@ -2,6 +2,7 @@ package org.deskfarm.sql.plan;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,6 +27,8 @@ class TpcHTest {
   @ParameterizedTest
   @MethodSource("queries")
   void givesDuckDbsAnswer(int query) {
-    tables.twins.assertEqual(tables.statement("/tpch/q" + query + ".sql"));
+    tables.twins.assertEqual(
+        tables.statement("/tpch/q" + query + ".sql"),
+        List.of(Twins.Limits.SHUFFLED, Twins.Limits.BROADCAST));
   }
 }

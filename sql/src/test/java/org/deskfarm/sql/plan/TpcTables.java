@@ -31,6 +31,9 @@ import org.deskfarm.query.SqlText;
 
 /** The tables of TPC-H or TPC-DS, from Trino's generators. */
 final class TpcTables implements AutoCloseable {
+  /** There are 1.9 million at any scale. Keys are folded into the first ones, to save time. */
+  private static final int DEMOGRAPHICS = 19_600;
+
   final Twins twins = new Twins();
   private final List<String> names = new ArrayList<>();
   private final Path folder;
@@ -62,16 +65,14 @@ final class TpcTables implements AutoCloseable {
       if (!table.isChild() && table != Table.DBGEN_VERSION) {
         // Each sale comes with its return, if it has one.
         List<List<String>> lines = List.of(new ArrayList<>(), new ArrayList<>());
-        for (List<List<String>> rows : Results.constructResults(table, session)) {
+        Results all =
+            table == Table.CUSTOMER_DEMOGRAPHICS
+                ? Results.constructResults(table, 1, DEMOGRAPHICS, session)
+                : Results.constructResults(table, session);
+        for (List<List<String>> rows : all) {
           IntStream.range(0, rows.size())
               .forEach(
-                  at ->
-                      lines
-                          .get(at)
-                          .add(
-                              rows.get(at).stream()
-                                  .map(cell -> Objects.toString(cell, ""))
-                                  .collect(joining("|"))));
+                  at -> lines.get(at).add(line(at == 0 ? table : table.getChild(), rows.get(at))));
         }
         tables.addDs(table, lines.getFirst());
         if (table.hasChild()) {
@@ -125,6 +126,17 @@ final class TpcTables implements AutoCloseable {
         "/" + name,
         "FROM read_csv(%s, delim = '|', header = false, auto_detect = false, columns = {%s})"
             .formatted(SqlText.literal(file.toString()), columns.collect(joining(", "))));
+  }
+
+  private static String line(Table table, List<String> cells) {
+    Column[] columns = table.getColumns();
+    return IntStream.range(0, cells.size())
+        .mapToObj(
+            at ->
+                cells.get(at) != null && columns[at].getName().endsWith("cdemo_sk")
+                    ? "" + (Long.parseLong(cells.get(at)) % DEMOGRAPHICS + 1)
+                    : Objects.toString(cells.get(at), ""))
+        .collect(joining("|"));
   }
 
   private static String declared(TpchColumn<?> column) {

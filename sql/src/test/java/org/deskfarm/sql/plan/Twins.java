@@ -1,5 +1,6 @@
 package org.deskfarm.sql.plan;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -10,15 +11,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
-import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.SqlText;
 import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.run.DuckDbDatabase;
+import org.deskfarm.sql.run.FragmentRunner;
+import org.deskfarm.sql.run.TestLibrary;
 
 /** The same tables twice: one copy for plain DuckDB, and one for a chain of jobs. */
 final class Twins implements AutoCloseable {
@@ -28,7 +30,12 @@ final class Twins implements AutoCloseable {
     BROADCAST(Long.MAX_VALUE, 1000, 0),
     /** Some sides are broadcast and some shuffled, and some parts run in one task. */
     MIXED(6000, 12_000, 6000),
-    ONE_TASK(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    ONE_TASK(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE),
+    /** For tables that the first two would cut into thousands of tasks. */
+    COARSELY_SHUFFLED(0, 100_000, 0),
+    COARSELY_BROADCAST(Long.MAX_VALUE, 100_000, 0);
+
+    static final List<Limits> FINE = List.of(SHUFFLED, BROADCAST, MIXED, ONE_TASK);
 
     final CutLimits limits;
 
@@ -46,19 +53,18 @@ final class Twins implements AutoCloseable {
   private static final Pattern ENDS_WITH_ORDER = Pattern.compile("(?i)order\\s+by[^)]*$");
 
   private final JdbcDatabase plain = new JdbcDatabase();
-  private final JdbcDatabase tasks = new JdbcDatabase();
-  private final QueryPlanner planner = new QueryPlanner(new JdbcDatabase());
+  private final FragmentRunner tasks = new FragmentRunner(TestLibrary.DUCKDB, 2_000_000_000);
+  private final Map<String, DealtRows> rows = new HashMap<>();
+  private final QueryPlanner planner = new QueryPlanner(new DuckDbDatabase(TestLibrary.DUCKDB));
   private final Map<String, QueryTable> tables = new HashMap<>();
 
   Twins() {
     plain.run("SET TimeZone = 'UTC'");
-    tasks.run("SET TimeZone = 'Asia/Tokyo'");
-    FragmentSettings.STATEMENTS.forEach(tasks::run);
   }
 
   Twins with(String path, String select) {
     String name = SqlText.identifier(path);
-    Stream.of(plain, tasks).forEach(each -> each.run("CREATE TABLE " + name + " AS " + select));
+    plain.run("CREATE TABLE " + name + " AS " + select);
     var table = QueryTable.newBuilder().setRows(plain.number("SELECT count(*) FROM " + name));
     for (List<String> column : plain.run("DESCRIBE " + name)) {
       table
@@ -67,6 +73,10 @@ final class Twins implements AutoCloseable {
           .setType(SqlTypes.of(ColumnTypes.parse("x " + column.get(1)).getFirst()));
     }
     tables.put(path, table.build());
+    rows.put(path, new DealtRows(table.getColumnsList()));
+    try (var maker = new DuckDbDatabase(TestLibrary.DUCKDB)) {
+      maker.select(select, table.getColumnsList(), rows.get(path)::add);
+    }
     return this;
   }
 
@@ -91,11 +101,11 @@ final class Twins implements AutoCloseable {
   }
 
   LocalChain chain(QueryPlan plan) {
-    return new LocalChain(tasks, plan);
+    return new LocalChain(tasks, plan, rows);
   }
 
   void assertEqual(String statement) {
-    assertEqual(statement, List.of(Limits.values()));
+    assertEqual(statement, Limits.FINE);
   }
 
   LocalChain assertEqual(String statement, Limits limits) {
@@ -103,27 +113,50 @@ final class Twins implements AutoCloseable {
   }
 
   List<LocalChain> assertEqual(String statement, List<Limits> settings) {
-    JdbcDatabase.Answer expected = plain.answer(statement);
+    List<String> types = types(statement);
+    List<List<Object>> expected =
+        values(
+            types,
+            plain.run("SELECT COLUMNS(*)::VARCHAR FROM query(" + SqlText.literal(statement) + ")"));
+    QueryPlan plan = plan(statement, Map.of(), settings.getFirst());
+    String declared =
+        plan.getResultsList().stream()
+            .map(each -> "NULL::" + SqlTypes.spell(each.getType()))
+            .collect(joining(", "));
+    assertThat(types("SELECT " + declared)).as(statement).isEqualTo(types);
     List<LocalChain> chains = new ArrayList<>();
     for (Limits limits : settings) {
       String label = limits + ": " + statement;
-      try {
-        QueryPlan plan = plan(statement, Map.of(), limits);
-        chains.add(chain(plan));
-        JdbcDatabase.Answer actual = chains.getLast().run();
-        assertThat(actual.types()).as(label).isEqualTo(expected.types());
-        assertRows(label, sorted(actual.rows()), sorted(expected.rows()));
-        if (plan.getOrderCount() > 0 || ENDS_WITH_ORDER.matcher(statement).find()) {
-          assertRows(
-              "the order, " + label,
-              sortKeys(plan, actual.rows()),
-              sortKeys(plan, expected.rows()));
-        }
-      } catch (IllegalArgumentException e) {
-        throw new AssertionError(label + "\n" + e.getMessage(), e);
+      chains.add(chain(plan.toBuilder().setLimits(limits.limits).build()));
+      List<List<Object>> actual = values(types, chains.getLast().run());
+      assertRows(label, sorted(actual), sorted(expected));
+      if (plan.getOrderCount() > 0 || ENDS_WITH_ORDER.matcher(statement).find()) {
+        assertRows("the order, " + label, sortKeys(plan, actual), sortKeys(plan, expected));
       }
     }
     return chains;
+  }
+
+  private List<String> types(String statement) {
+    return plain.run("DESCRIBE " + statement).stream()
+        .map(row -> row.get(1).replace("\"NULL\"", "INTEGER"))
+        .toList();
+  }
+
+  /** Doubles are compared as numbers, and all else as text. */
+  private static List<List<Object>> values(List<String> types, List<List<String>> rows) {
+    return rows.stream()
+        .map(
+            row ->
+                IntStream.range(0, row.size())
+                    .<Object>mapToObj(
+                        at ->
+                            types.get(at).equals("DOUBLE")
+                                    && String.valueOf(row.get(at)).matches("-?\\d.*")
+                                ? Double.valueOf(row.get(at))
+                                : row.get(at))
+                    .toList())
+        .toList();
   }
 
   /** Rows that tie may come in any order. If the keys aren't in the answer, none may tie. */

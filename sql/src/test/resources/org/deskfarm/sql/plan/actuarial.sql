@@ -46,7 +46,7 @@ SELECT layer, count_if(loss > excess), sum(least(greatest(loss - excess, 0), cov
 -- the ten largest policies, and their share
 SELECT policy_id, sum(paid_cents) AS paid, paid / sum(paid) OVER () FROM '/claims' GROUP BY 1 ORDER BY paid DESC LIMIT 10;
 -- parts of dates
-SELECT quarter(loss_date), strftime(loss_date, '%Y-%m'), extract(isodow FROM txn_date), last_day(loss_date), age(txn_date, loss_date), count(*)
+SELECT quarter(loss_date), strftime(loss_date, '%Y-%m'), extract(isodow FROM txn_date), last_day(loss_date), month(age(txn_date, loss_date)), count(*)
 FROM '/claims' WHERE txn_date < current_date + INTERVAL 99 YEAR GROUP BY ALL;
 -- claims with no policy
 SELECT count(DISTINCT claim_id) FROM '/claims' WHERE policy_id NOT IN (SELECT policy_id FROM '/policies');

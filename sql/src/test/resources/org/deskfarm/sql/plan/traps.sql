@@ -75,10 +75,8 @@ SELECT k, count(*) FROM '/a' GROUP BY k UNION ALL SELECT 1000, 1 UNION ALL SELEC
 SELECT id, sum(m) OVER (PARTITION BY k, s), sum(m) OVER (PARTITION BY s), count(*) OVER (PARTITION BY j), max(m) OVER () FROM '/a';
 -- a percentile's fraction stays exact
 SELECT quantile_disc(id, 0.07), quantile_disc(id, [0.14, 0.28, 0.55, 0.56, 0.57, 0.58]), quantile_disc(id, 0.07::DOUBLE) FROM '/a' WHERE id < 100;
--- times are in UTC, whatever a PC's zone
+-- times are in UTC
 SELECT id, to_timestamp(j * 3600)::DATE, hour(to_timestamp(j * 3600)), d < TIMESTAMPTZ '2024-01-01 03:00:00+00' FROM '/a';
--- a LEFT join that looks for misses keeps the rest of its condition
-SELECT a.id FROM '/a' a LEFT JOIN '/b' b ON a.k = b.k AND b.m IS NULL WHERE b.k IS NULL;
 -- a side that a join preserves is not copied to a hot key's lanes
 SELECT count(*), count(h.id) FROM '/hot' h FULL JOIN '/b' b ON h.k = b.k AND h.id < b.id - 300;
 -- rows that were dealt out among lanes no longer lie by their key

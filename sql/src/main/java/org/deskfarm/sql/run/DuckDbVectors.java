@@ -1,0 +1,216 @@
+package org.deskfarm.sql.run;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.deskfarm.sql.run.DuckDbLibrary.MEMORY;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.deskfarm.format.scan.Words;
+import org.deskfarm.sql.block.BlockColumn;
+import org.deskfarm.sql.block.BlockColumn.Layout;
+import org.deskfarm.sql.block.RowBlock;
+
+/**
+ * Copies rows between blocks and DuckDB's chunks. Each vector is copied whole and the loops run
+ * over arrays, since those over native memory are slow until they are compiled.
+ */
+final class DuckDbVectors {
+  /**
+   * A text starts with its length. Its bytes follow, or if it is longer, four of them and a
+   * pointer.
+   */
+  private static final int LONGEST_INLINE_TEXT = 12;
+
+  /** In place of a field of a STRUCT that is NULL. */
+  private static final int ABSENT = -1;
+
+  private final DuckDbLibrary library;
+  private byte[] raw = {};
+
+  DuckDbVectors(DuckDbLibrary library) {
+    this.library = library;
+  }
+
+  void read(long chunk, RowBlock into) {
+    int rows = (int) library.call("data_chunk_get_size", chunk);
+    int[] all = IntStream.range(0, rows).toArray();
+    for (int place = 0; place < into.columns().size(); place++) {
+      read(
+          library.call("data_chunk_get_vector", chunk, place),
+          rows,
+          all,
+          into.columns().get(place));
+    }
+  }
+
+  private void read(long vector, int size, int[] places, BlockColumn into) {
+    into.resize(places.length);
+    long validity = library.call("vector_get_validity", vector);
+    BitSet valid =
+        validity == 0
+            ? null
+            : BitSet.valueOf(
+                MEMORY.asSlice(validity, Math.ceilDiv(size, Byte.SIZE)).toArray(JAVA_BYTE));
+    int width = into.width;
+    if (into.layout != Layout.STRUCT) {
+      MemorySegment.copy(
+          MEMORY,
+          JAVA_BYTE,
+          library.call("vector_get_data", vector),
+          room(size, width),
+          0,
+          size * width);
+    }
+    int unused =
+        Long.SIZE
+            - Byte.SIZE
+                * (into.layout == Layout.TEXT ? Integer.BYTES : Math.min(width, Long.BYTES));
+    for (int at = 0; at < places.length; at++) {
+      boolean isNull = places[at] == ABSENT || (valid != null && !valid.get(places[at]));
+      into.nulls[at] = isNull ? 1 : 0;
+      into.low[at] =
+          isNull || width == 0 ? 0 : (Words.at(raw, places[at] * width) << unused) >> unused;
+      into.high[at] =
+          isNull || width <= Long.BYTES ? 0 : Words.at(raw, places[at] * width + Long.BYTES);
+    }
+    switch (into.layout) {
+      case NARROW, WIDE -> {}
+      case TEXT -> readTexts(places, into);
+      case LIST -> {
+        // DuckDB has a list's start before its length.
+        long[] starts = into.low;
+        into.low = into.high;
+        into.high = starts;
+        int[] elements = into.elements(IntStream.range(0, into.count).toArray());
+        into.layOut(0);
+        read(
+            library.call("list_vector_get_child", vector),
+            Math.toIntExact(library.call("list_vector_get_size", vector)),
+            elements,
+            into.members.getFirst());
+      }
+      case STRUCT -> {
+        int[] present =
+            IntStream.range(0, into.count)
+                .map(at -> into.nulls[at] == 0 ? places[at] : ABSENT)
+                .toArray();
+        for (int field = 0; field < into.members.size(); field++) {
+          read(
+              library.call("struct_vector_get_child", vector, field),
+              size,
+              present,
+              into.members.get(field));
+        }
+      }
+    }
+  }
+
+  private void readTexts(int[] places, BlockColumn into) {
+    into.layOut(0);
+    for (int at = 0; at < places.length; at++) {
+      int length = (int) into.low[at];
+      int entry = places[at] * into.width;
+      if (length > LONGEST_INLINE_TEXT) {
+        MemorySegment.copy(
+            MEMORY,
+            JAVA_BYTE,
+            Words.at(raw, entry + Long.BYTES),
+            into.text,
+            (int) into.high[at],
+            length);
+      } else if (length > 0) {
+        System.arraycopy(raw, entry + Integer.BYTES, into.text, (int) into.high[at], length);
+      }
+    }
+  }
+
+  void write(RowBlock block, long chunk) {
+    for (int place = 0; place < block.columns().size(); place++) {
+      write(block.columns().get(place), library.call("data_chunk_get_vector", chunk, place));
+    }
+    library.call("data_chunk_set_size", chunk, block.rows());
+  }
+
+  private void write(BlockColumn column, long vector) {
+    if (column.layout == Layout.STRUCT) {
+      for (int field = 0; field < column.members.size(); field++) {
+        write(column.members.get(field), library.call("struct_vector_get_child", vector, field));
+      }
+    } else if (column.count > 0) {
+      writeValues(column, vector);
+    }
+    if (column.layout == Layout.LIST) {
+      BlockColumn elements = column.members.getFirst();
+      if (!library.succeeds("list_vector_reserve", vector, elements.count)) {
+        throw new IllegalStateException("DuckDB has no room for a block's lists");
+      }
+      library.call("list_vector_set_size", vector, elements.count);
+      write(elements, library.call("list_vector_get_child", vector));
+    }
+    if (column.hasNull()) {
+      long[] valid = new long[Math.ceilDiv(column.count, Long.SIZE)];
+      Arrays.fill(valid, -1);
+      for (int at = 0; at < column.count; at++) {
+        valid[at / Long.SIZE] ^= column.nulls[at] << at;
+      }
+      library.call("vector_ensure_validity_writable", vector);
+      MemorySegment.copy(
+          valid, 0, MEMORY, JAVA_LONG, library.call("vector_get_validity", vector), valid.length);
+    }
+  }
+
+  private void writeValues(BlockColumn column, long vector) {
+    long data = library.call("vector_get_data", vector);
+    byte[] bytes = room(column.count, column.width);
+    long texts = column.textBytes > LONGEST_INLINE_TEXT ? keep(column, vector, data) : 0;
+    long[] firsts = column.layout == Layout.LIST ? column.high : column.low;
+    long[] seconds = column.layout == Layout.LIST ? column.low : column.high;
+    for (int at = 0; at < column.count; at++) {
+      long first = firsts[at];
+      long second = seconds[at];
+      if (column.layout == Layout.TEXT) {
+        int length = (int) first;
+        int start = (int) second;
+        first |=
+            Words.first(Words.at(column.text, start), Math.min(length, Integer.BYTES))
+                << Integer.SIZE;
+        second =
+            length > LONGEST_INLINE_TEXT
+                ? texts + start
+                : Words.first(
+                    Words.at(column.text, start + Integer.BYTES),
+                    Math.max(0, length - Integer.BYTES));
+      }
+      // What runs past a narrower value is overwritten by the next.
+      Words.put(bytes, at * column.width, first);
+      Words.put(bytes, at * column.width + Long.BYTES, second);
+    }
+    MemorySegment.copy(bytes, 0, MEMORY, JAVA_BYTE, data, column.count * column.width);
+  }
+
+  /**
+   * Copies all the texts as one into the vector's own heap, which lasts as long as it needs them.
+   */
+  private long keep(BlockColumn column, long vector, long data) {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment copy =
+          arena.allocateFrom(
+              JAVA_BYTE, MemorySegment.ofArray(column.text), JAVA_BYTE, 0, column.textBytes);
+      library.call(
+          "unsafe_vector_assign_string_element_len", vector, 0, copy.address(), column.textBytes);
+      return MEMORY.get(JAVA_LONG, data + Long.BYTES);
+    }
+  }
+
+  private byte[] room(int values, int width) {
+    int bytes = Math.toIntExact((long) values * width + 2 * Long.BYTES);
+    if (raw.length < bytes) {
+      raw = new byte[bytes];
+    }
+    return raw;
+  }
+}

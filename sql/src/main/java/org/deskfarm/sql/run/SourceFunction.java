@@ -1,0 +1,166 @@
+package org.deskfarm.sql.run;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandles;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.sql.block.RowBlock;
+import org.jspecify.annotations.Nullable;
+
+/** The table function {@code source(N)}, through which DuckDB pulls a fragment's rows. */
+final class SourceFunction implements AutoCloseable {
+  /** A {@code duckdb_type}. */
+  private static final int INTEGER = 4;
+
+  private record Input(DuckDbStatement model, RowBlock block, BlockSource rows) {}
+
+  private interface Step {
+    void take() throws IOException;
+  }
+
+  private final DuckDbLibrary library;
+  private final DuckDbDatabase database;
+  private final DuckDbVectors vectors;
+  private final Arena stubs = Arena.ofShared();
+  private final List<Input> inputs = new ArrayList<>();
+  private final Set<Long> started = new HashSet<>();
+  private @Nullable Throwable failure;
+
+  SourceFunction(DuckDbLibrary library, DuckDbDatabase database) {
+    this.library = library;
+    this.database = database;
+    vectors = new DuckDbVectors(library);
+    long function = library.call("create_table_function");
+    long parameter = library.call("create_logical_type", INTEGER);
+    library.call("table_function_set_name", function, stubs.allocateFrom("source").address());
+    library.call("table_function_add_parameter", function, parameter);
+    library.call(
+        "table_function_set_bind", function, stub("bind", FunctionDescriptor.ofVoid(JAVA_LONG)));
+    library.call(
+        "table_function_set_init", function, stub("start", FunctionDescriptor.ofVoid(JAVA_LONG)));
+    library.call(
+        "table_function_set_function",
+        function,
+        stub("fill", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG)));
+    library.call("register_table_function", database.connection, function);
+    library.release("destroy_logical_type", parameter);
+    library.release("destroy_table_function", function);
+  }
+
+  /** Gives the next N. */
+  void add(List<SqlColumn> columns, BlockSource rows) {
+    inputs.add(new Input(database.model(columns), RowBlock.of(columns), rows));
+  }
+
+  /** Throws what a source threw, if one did. DuckDB knows only that it failed. */
+  void rethrow() throws IOException {
+    switch (failure) {
+      case IOException e -> throw e;
+      case RuntimeException e -> throw e;
+      case Error e -> throw e;
+      case null, default -> {}
+    }
+  }
+
+  void clear() {
+    inputs.forEach(each -> each.model.close());
+    inputs.clear();
+    started.clear();
+    failure = null;
+  }
+
+  /** Call it once the database is closed. */
+  @Override
+  public void close() {
+    stubs.close();
+  }
+
+  void bind(long info) {
+    guarded(
+        "bind_set_error",
+        info,
+        () -> {
+          long argument = library.call("bind_get_parameter", info, 0);
+          int number = (int) library.call("get_int32", argument);
+          library.release("destroy_value", argument);
+          if (number < 0 || number >= inputs.size()) {
+            throw new DuckDbException("The fragment has no source " + number + ".");
+          }
+          List<Long> types = inputs.get(number).model.types();
+          try (var arena = Arena.ofConfined()) {
+            for (int place = 0; place < types.size(); place++) {
+              library.call(
+                  "bind_add_result_column",
+                  info,
+                  arena.allocateFrom("column" + place).address(),
+                  types.get(place));
+            }
+          }
+          library.call("bind_set_bind_data", info, number, 0);
+        });
+  }
+
+  void start(long info) {
+    guarded(
+        "init_set_error",
+        info,
+        () -> {
+          long number = library.call("init_get_bind_data", info);
+          // Two scans would each get only some of its rows.
+          if (!started.add(number)) {
+            throw new DuckDbException("The fragment reads source " + number + " twice.");
+          }
+          library.call("init_set_init_data", info, number, 0);
+        });
+  }
+
+  void fill(long info, long chunk) {
+    guarded(
+        "function_set_error",
+        info,
+        () -> {
+          Input input = inputs.get((int) library.call("function_get_init_data", info));
+          if (input.rows.next(input.block)) {
+            int rows = input.block.rows();
+            // DuckDB would take no rows for the end, and more would overrun its vectors.
+            if (rows < 1
+                || rows > RowBlock.MOST_ROWS
+                || input.block.columns().stream().anyMatch(each -> each.count != rows)) {
+              throw new IllegalStateException(
+                  "a source gave a block of " + rows + " rows, or of uneven columns");
+            }
+            vectors.write(input.block, chunk);
+          }
+        });
+  }
+
+  /** Anything that is thrown into native code ends the process. */
+  private void guarded(String report, long info, Step step) {
+    try {
+      step.take();
+    } catch (Throwable e) {
+      failure = e;
+      try (var arena = Arena.ofConfined()) {
+        library.call(report, info, arena.allocateFrom("a source failed").address());
+      }
+    }
+  }
+
+  private long stub(String method, FunctionDescriptor shape) {
+    try {
+      return Linker.nativeLinker()
+          .upcallStub(MethodHandles.lookup().bind(this, method, shape.toMethodType()), shape, stubs)
+          .address();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(method, e);
+    }
+  }
+}
