@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
-import org.deskfarm.query.Explanation;
 import org.deskfarm.query.FragmentSettings;
+import org.deskfarm.query.QueryExplanation;
 import org.deskfarm.query.SqlText;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -180,7 +180,7 @@ class QueryPlannerTest {
             "SELECT c.s, sum(a.m) FROM '/a' a JOIN '/c' c USING (k) WHERE c.j > 9 GROUP BY 1",
             Map.of());
     assertThat(
-            Explanation.of(plan)
+            QueryExplanation.of(plan)
                 .lines()
                 .filter(line -> !line.contains("SELECT"))
                 .collect(joining("\n")))

@@ -11,7 +11,7 @@ import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.QueryPlan;
-import org.deskfarm.query.Explanation;
+import org.deskfarm.query.QueryExplanation;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +34,7 @@ class QueryTablesTest {
   @Test
   void namesThatDifferInCaseAreTwoColumns() {
     assertThat(plan("FROM '/t'").getNamesList()).containsExactly("code", "Code_1");
-    assertThat(Explanation.of(plan("SELECT Code_1 FROM '/t'"))).contains("/t (Code)");
+    assertThat(QueryExplanation.of(plan("SELECT Code_1 FROM '/t'"))).contains("/t (Code)");
   }
 
   @Test

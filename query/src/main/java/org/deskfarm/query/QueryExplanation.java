@@ -15,19 +15,19 @@ import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageSize;
 
 /** Tells in words which jobs a query would run. */
-public final class Explanation {
+public final class QueryExplanation {
   private final QueryPlan plan;
   private final StringBuilder text = new StringBuilder();
 
   /** The stages' numbers, in the order in which they start. */
   private final List<Integer> started = new ArrayList<>();
 
-  private Explanation(QueryPlan plan) {
+  private QueryExplanation(QueryPlan plan) {
     this.plan = plan;
   }
 
   public static String of(QueryPlan plan) {
-    return new Explanation(plan).write();
+    return new QueryExplanation(plan).write();
   }
 
   private String write() {
