@@ -162,7 +162,7 @@ final class TagWalk {
     return file.setName(named.name())
         .setParent(named.folder().id())
         .setOwner(named.file().owner)
-        .setUnnumbered(named.file().birth == 0)
+        .setUnnumbered(named.file().birth == 0 && named.file().preparation == 0)
         .setCreatedMillis(named.file().createdMillis)
         .setManifest(manifest)
         .build();

@@ -158,6 +158,17 @@ class TagsTest {
     assertThat(catalogue.leases.isUndecided(ObjectIds.first(5_999_999))).isTrue();
   }
 
+  /** A gap in such a put holds back fewer files. */
+  @Test
+  void onlyAnEarlierReleasesFileIsUnnumbered() throws Exception {
+    name("/file", chunk(OBJECT, 0));
+    assertThat(tags().getFirst().getFiles(0).getUnnumbered()).isTrue();
+
+    catalogue.names.get("/file").preparation = 7;
+
+    assertThat(tags().getFirst().getFiles(0).getUnnumbered()).isFalse();
+  }
+
   private Salvage salvage(Salvage.Builder salvage) {
     catalogue.recovered(new Random(1));
     catalogue.apply(StoreRecord.newBuilder().setSalvage(salvage).build(), ADMIN, 1);
