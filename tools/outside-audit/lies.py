@@ -37,6 +37,13 @@ def doctored_report(**fields: object) -> Lie:
     return lie
 
 
+def still_running(call: Call, words: Words) -> Answer:
+    answer = call(*words)
+    if words[:2] == ("job", "list"):
+        answer.out = json.dumps([job | {"state": "running"} for job in answer.json()]).encode()
+    return answer
+
+
 def both_win(call: Call, words: Words) -> Answer:
     answer = call(*words)
     if words[0] == "put" and "/race" in words[2]:
@@ -77,6 +84,7 @@ LIES: list[tuple[str, Lie, str]] = [
     ("an output in part", doctored_get("latest", "_SUCCESS", lambda old: None), "output is whole"),
     ("two jobs' output mixed", doctored_get("latest", "part-00003", lambda old: old.replace(b"\t", b"\t9")), "one job"),
     ("an old output", stale_output, "never older"),
+    ("the output of a running job", still_running, "has committed"),
     ("a rerun with nobody out", doctored_report(finished_maps_rerun=1), "runs again"),
     ("a failed job", doctored_report(state="failed"), "outlasts"),
     ("a wrong sum", doctored_get("risk", "part-00003", lambda old: old[:-1] + b"0\n"), "answer is exact")]

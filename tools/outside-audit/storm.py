@@ -164,6 +164,9 @@ class Storm:
                               f"jobs {jobs}: {len(pairs)} of {len(self.records)}")
             self.client.check("3: output is whole, of one job, and never older than the last one seen",
                               len(tree) == LEDGER_PARTS + 1 and len(jobs) == 1 and min(jobs) >= oldest, (jobs, oldest))
+            listed = self.client.call("job", "list", "--json", "--token", f"{self.top}{min(jobs, default=0)}")
+            self.client.check("3: a job whose output can be read has committed",
+                              listed.status or any(job["state"] == "committed" for job in listed.json()), listed)
             self.committed = max([self.committed, *jobs])
         elif oldest:
             self.client.check("3: a replaced output is never missing",

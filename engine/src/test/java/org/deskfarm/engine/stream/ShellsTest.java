@@ -73,7 +73,8 @@ class ShellsTest {
   @ValueSource(
       strings = {
         "(echo half; exit 1) & sleep 1",
-        "(sleep 1; echo half; exit 3) &",
+        "(sleep 3; echo half; exit 3) &",
+        "echo half | { cat; sleep 3; exit 1; } &",
         "cat >rows; { sleep 1; echo errors; grep -c ERROR rows; } &",
         "cat | { sleep 1; echo errors; grep -c ERROR; } &"
       })

@@ -76,6 +76,24 @@ class RenewalTest {
         .doesNotHaveDuplicates();
   }
 
+  /** A job can't commit a part while the log counts only two copies of it. */
+  @Test
+  void aCopyThatACommitAwaitsGoesAheadOfABacklog() {
+    var small = new FakeOffice(6, 1);
+    for (int file = 0; file < 10; file++) {
+      small.put("/old" + file, 200);
+    }
+    long part = small.store(Purpose.FILE, small.peers.subList(0, 3));
+    small.leader().keepLive(part, 3);
+    small.peers.getFirst().wipe();
+    small.peers.getFirst().join();
+
+    small.run(5_000);
+
+    assertThat(small.holders(part)).hasSize(3);
+    assertThat(small.fsck().getUnderReplicated()).as("the backlog").isGreaterThan(100);
+  }
+
   @Test
   void aLastCopyGoesAheadOfManyRenewals() {
     office.leader().shuffling(true);

@@ -105,16 +105,18 @@ class NamespaceTest {
 
   @Test
   void aReservationBlocksItsNameAndThoseAboveAndBelow() {
+    share("/out");
     put(ANN, "/file", "");
     assertThat(FakeOffice.reserve(catalogue, "out/risk/", ANN, false)).isEqualTo("/out/risk");
-    FakeOffice.reserve(catalogue, "/out-2", ANN, false);
+    FakeOffice.reserve(catalogue, "/new-2", ANN, false);
+    FakeOffice.reserve(catalogue, "/new/risk", ANN, false);
     refused("reserved", () -> begin(ANN, "/out/risk"));
     refused("reserved", () -> begin(ANN, "/out/risk/part"));
-    refused("reserved", () -> move(ANN, "/file", "/out"));
+    refused("reserved", () -> move(ANN, "/file", "/new"));
     refused("reserved", () -> FakeOffice.reserve(catalogue, "/out/risk", BOB, true));
-    put(ANN, "/out/other", "");
+    put(BOB, "/out/other", "");
     catalogue.unreserve("/out/risk");
-    put(ANN, "/out/risk", "");
+    put(BOB, "/out/risk", "");
     assertThat(list("/out", false)).hasSize(2);
   }
 

@@ -182,6 +182,7 @@ final class Disasters {
     return pc.disk
             .tags
             .objects()
+            .filter(receipts::promises)
             .allMatch(id -> office.pcs.stream().filter(any -> Receipts.tagged(any, id)).count() > 1)
         && pc.disk.intact().stream()
             .filter(office.contents::precious)

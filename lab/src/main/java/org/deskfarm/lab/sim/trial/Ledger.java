@@ -165,6 +165,7 @@ final class Ledger {
       if (put.request.getCode()) {
         code.addAll(put.chunks);
       } else {
+        requireTagged(name, put.chunks);
         names.create(name, put.chunks);
       }
     } else {
@@ -205,6 +206,7 @@ final class Ledger {
         "the job's figures miscount its records:",
         figures);
     requireSafe("promise 1: the output " + name, chunks);
+    requireTagged(name, chunks);
     names.create(name, chunks);
     return chunks;
   }
@@ -227,6 +229,14 @@ final class Ledger {
 
   private void requireSafe(String what, List<Long> chunks) {
     trace.require(chunks.stream().allMatch(contents::safe), what, "is short of copies");
+  }
+
+  private void requireTagged(String name, List<Long> chunks) {
+    trace.require(
+        !office.keepsTags || chunks.stream().allMatch(id -> contents.tags(id) >= 3),
+        "promise 1:",
+        name,
+        "got its name before three PCs had each tag");
   }
 
   private boolean vacant(String name) {

@@ -53,8 +53,12 @@ final class Receipts {
     receipt.settled = true;
     office.trace.require(
         receipt.chunks.stream().allMatch(id -> office.contents.tags(id) >= 3),
-        "promise 1: three holders have no tag for each chunk of the acknowledged",
+        "promise 1: fewer than three PCs have a tag for some chunk of the acknowledged",
         receipt);
+  }
+
+  boolean promises(long chunk) {
+    return all.stream().anyMatch(receipt -> receipt.promised && receipt.chunks.contains(chunk));
   }
 
   /** What only tags can bring back is lost if faults have taken every copy, or every tag. */

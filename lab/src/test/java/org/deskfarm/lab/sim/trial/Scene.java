@@ -70,12 +70,7 @@ final class Scene {
 
   JobStatus awaitEnd(long job) {
     office.await("the job ends", 300_000, () -> office.ledger.outcome(job) != null);
-    JobStatus status = status(job);
-    for (long until = office.now() + 60_000;
-        status.getState() == JobState.RUNNING && office.now() < until; ) {
-      status = status(job);
-    }
-    return status;
+    return status(job);
   }
 
   /** Also reads the output back. */
