@@ -18,7 +18,7 @@ In 0.3.0 a job committed once every part had three present holders at one instan
 4. The tags are sealed again without the mark. Answers wait for one PC to have each, and for half a second at most.
 
 Each part had its three copies when it won, and the log knows it. So steps 1 and 2 need no particular PC and no repair. A new leader begins them again, which costs one round trip: there is no progress worth logging.
-A stand-in keeps its tag until three holders have been seen to have it (`LooseTags`).
+A stand-in keeps its tag until three holders have been seen to have it (`LooseTags`). [One of the three must be a holder](bugs/stand_ins_alone_guard_no_copy.md).
 
 | Option | Verdict |
 |---|---|

@@ -67,7 +67,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
     planner = new ParityPlanner(catalogue, recorder);
     this.members = members;
     this.moreCopiesCount = moreCopiesCount;
-    tagger = new Tagger(catalogue, sessionManager, members, recorder, placer);
+    tagger = new Tagger(catalogue, sessionManager, members, recorder, placer, this::copy);
     repairer =
         new Repairer(
             recorder.loop(),
@@ -207,6 +207,10 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
             logIfChanged(name);
           }
         });
+  }
+
+  private void copy(long object, List<PeerRecord> toOneOf) {
+    repairer.orderAtOnce(object, member -> toOneOf.contains(member.peer));
   }
 
   private void screenAgain(Session session) {

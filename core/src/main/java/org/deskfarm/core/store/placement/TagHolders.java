@@ -16,17 +16,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Says which peers are to keep a tag. */
 public final class TagHolders {
+  /** Orders another copy, unless one is on its way. */
+  public interface CopyOrderer {
+    void order(long object, List<PeerRecord> toOneOf);
+  }
+
   /** As many as a small file has copies. */
   private static final int OF_OBJECTLESS = 5;
 
   private final Catalogue catalogue;
   private final Members members;
   private final Placer placer;
+  private final CopyOrderer copy;
 
   /** Every peer, by a hash of its number. */
   private final NavigableMap<Long, PeerRecord> circle = new TreeMap<>();
 
-  public TagHolders(Catalogue catalogue, Members members, Placer placer) {
+  public TagHolders(Catalogue catalogue, Members members, Placer placer, CopyOrderer copy) {
+    this.copy = copy;
     this.catalogue = catalogue;
     this.members = members;
     this.placer = placer;
@@ -54,6 +61,23 @@ public final class TagHolders {
             .filter(peer -> peer.info.getMayHoldSeat() || !desktopsSuffice)
             .limit(OF_OBJECTLESS)
             .toList());
+  }
+
+  /** Whether none of these holds the object, and a present peer does. */
+  public boolean lackAHolder(List<PeerRecord> peers, long id) {
+    ObjectTable table = catalogue.objects;
+    return table.contains(id)
+        && peers.stream().noneMatch(peer -> table.heldBy(id, peer))
+        && !present(id).isEmpty();
+  }
+
+  /** Makes one of these stand-ins a holder, if holders answer but none is able to write a tag. */
+  public void promoteOneOf(List<PeerRecord> standIns, long id, Predicate<Member> able) {
+    List<Member> answering =
+        present(id).stream().filter(holder -> members.answers(holder.peer)).toList();
+    if (!answering.isEmpty() && answering.stream().noneMatch(able)) {
+      copy.order(id, standIns);
+    }
   }
 
   /** A peer that keeps a tag in place of a holder that can't, beside the others that have it. */

@@ -220,16 +220,19 @@ public final class Repairer {
 
   /** That is a job's own work, so it is neither queued nor held to repair's share of the links. */
   public boolean restore(long id) {
-    if (!table.contains(id) || !locator.rebuildable(id)) {
-      return false;
-    } else if (underway.busy(id)) {
+    return table.contains(id) && locator.rebuildable(id) && orderAtOnce(id, _ -> true);
+  }
+
+  /** For an object that something waits for. Returns whether a copy is on its way. */
+  public boolean orderAtOnce(long id, Predicate<Member> eligible) {
+    if (underway.busy(id)) {
       return true;
     }
     Member target =
         targets.forCopy(
             id,
             true,
-            member -> mayTake(member, id, Need.LAST_COPY),
+            eligible.and(member -> mayTake(member, id, Need.LAST_COPY)),
             member -> member.acquiring == 0);
     if (target != null) {
       var repairTask = new RepairTask(table, locator, id, target);

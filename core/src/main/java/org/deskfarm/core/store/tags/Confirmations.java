@@ -151,7 +151,7 @@ public final class Confirmations {
             .map(PeerRecord::name)
             .limit(NAMED)
             .toList();
-    return "fewer than three PCs can sync its tags"
+    return "fewer than three PCs, or no holder, can sync its tags"
         + (unable.isEmpty()
             ? ""
             : ". These are away, or can't write: " + String.join(", ", unable));

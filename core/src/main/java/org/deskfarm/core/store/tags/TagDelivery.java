@@ -14,13 +14,15 @@ import org.deskfarm.core.store.placement.Recorder;
 import org.deskfarm.core.store.placement.TagHolders;
 import org.deskfarm.core.store.repair.TagCourier;
 import org.deskfarm.core.store.state.Eras;
+import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.wire.SealedTag;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gets each tag of one walk synced on so many peers. Those are its object's holders, but any other
- * peer stands in for one that is away, suspected or late. So it needs no particular peer and no
- * repair, and a peer that has answered counts though it leaves.
+ * peer stands in for one that is away, suspected or late. So it needs no particular peer, and one
+ * that has answered counts though it leaves. One of them must be a holder, since only its own tag
+ * keeps a copy from seats that were put back to a backup.
  */
 final class TagDelivery {
   private static final int CHUNKS_PER_STEP = 2_000;
@@ -37,12 +39,16 @@ final class TagDelivery {
     /** Those of them whose answers are still counted on. */
     final List<Member> expected = new ArrayList<>(COPIES);
 
-    int synced;
+    final List<PeerRecord> synced = new ArrayList<>(COPIES);
     int timesLate;
     long lateAt;
 
     Awaited(SealedTag tag) {
       this.tag = tag;
+    }
+
+    int counted() {
+      return synced.size() + expected.size();
     }
 
     int bytes() {
@@ -108,7 +114,11 @@ final class TagDelivery {
     noStandIn = false;
     if (reviewDue) {
       reviewDue = false;
-      awaited.values().forEach(this::review);
+      for (Awaited tag : List.copyOf(awaited.values())) {
+        if (!endIfDone(tag)) {
+          review(tag);
+        }
+      }
     }
     if (canStep()) {
       walk.step(CHUNKS_PER_STEP, this::begin);
@@ -136,25 +146,33 @@ final class TagDelivery {
       tag.expected.clear();
       tag.timesLate++;
     }
-    if (tag.synced + tag.expected.size() >= copies) {
+    if (tag.synced.size() >= copies) {
+      askHolders(tag);
+      holders.promoteOneOf(tag.synced, tag.tag.getObject(), courier::serves);
+    }
+    if (tag.counted() >= copies) {
       return;
     }
     tag.lateAt = loop.now() + (long) Math.scalb((double) FIRST_PATIENCE_MILLIS, tag.timesLate);
+    askHolders(tag);
+    // Where one peer has been late, another may well be.
+    int enough = copies + Math.min(tag.timesLate, 1);
+    while (tag.counted() < enough && !noStandIn) {
+      Member standIn = standInFor(tag);
+      if (standIn == null) {
+        noStandIn = tag.counted() < copies;
+        return;
+      }
+      ask(standIn, tag);
+    }
+  }
+
+  private void askHolders(Awaited tag) {
     for (Member holder : holders.present(tag.tag.getObject())) {
       if (courier.serves(holder)
           && tag.asked.stream().noneMatch(one -> one.peer.equals(holder.peer))) {
         ask(holder, tag);
       }
-    }
-    // Where one peer has been late, another may well be.
-    int enough = copies + Math.min(tag.timesLate, 1);
-    while (tag.synced + tag.expected.size() < enough && !noStandIn) {
-      Member standIn = standInFor(tag);
-      if (standIn == null) {
-        noStandIn = tag.synced + tag.expected.size() < copies;
-        return;
-      }
-      ask(standIn, tag);
     }
   }
 
@@ -190,11 +208,21 @@ final class TagDelivery {
       tag.expected.remove(peer);
       if (!synced) {
         tag.asked.remove(peer);
-      } else if (++tag.synced == copies) {
-        awaited.remove(object);
-        awaitedBytes -= tag.bytes();
-        progressAt = loop.now();
+      } else {
+        tag.synced.add(peer.peer);
+        endIfDone(tag);
       }
     }
+  }
+
+  private boolean endIfDone(Awaited tag) {
+    long object = tag.tag.getObject();
+    boolean done = tag.synced.size() >= copies && !holders.lackAHolder(tag.synced, object);
+    if (done) {
+      awaited.remove(object);
+      awaitedBytes -= tag.bytes();
+      progressAt = loop.now();
+    }
+    return done;
   }
 }

@@ -34,12 +34,13 @@ public final class Tagger {
       SessionManager sessionManager,
       Members members,
       Recorder recorder,
-      Placer placer) {
+      Placer placer,
+      TagHolders.CopyOrderer copy) {
     this.sessionManager = sessionManager;
     this.recorder = recorder;
     courier = new TagCourier(recorder.loop());
     reader = new TagReader(catalogue, recorder);
-    var holders = new TagHolders(catalogue, members, placer);
+    var holders = new TagHolders(catalogue, members, placer, copy);
     relay = new TagRelay(holders, reader, courier);
     unnamed = new UnnamedObjects(catalogue, sessionManager, members, reader);
     confirmations =

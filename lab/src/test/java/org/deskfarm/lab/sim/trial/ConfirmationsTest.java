@@ -260,6 +260,30 @@ class ConfirmationsTest {
         .isEqualTo(office.contents.holders(part));
   }
 
+  /** To the restored history, which still runs the job, the part is a late attempt's garbage. */
+  @EverySeed
+  void aPartWhoseHoldersCannotWriteTagsOutlivesSeatsThatArePutBack(long seed) {
+    var scene = new Scene(seed, PCS);
+    Office office = scene.office;
+    office.pcs.forEach(pc -> pc.disk.failsTags = true);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 300, PCS));
+    office.runFor(100);
+    var backups = Salvaging.backUp(office);
+    scene.awaitWinners(job, true, PCS);
+    office.pcs.subList(0, 3).forEach(pc -> pc.disk.failsTags = false);
+    assertThat(scene.awaitEnd(job).getState()).isEqualTo(JobState.COMMITTED);
+    List<Long> acknowledged = office.ledger.names.chunks("/output0");
+
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+    Salvaging.putBack(office, backups, List.of());
+    office.runFor(4 * CALM_MILLIS);
+
+    assertThat(acknowledged).noneMatch(id -> office.contents.holders(id).isEmpty());
+    var admin = new Rescuer(office);
+    admin.salvage(false);
+    assertThat(chunks(admin, "/recovered/output0")).isEqualTo(acknowledged);
+  }
+
   @Test
   void aPutWhoseTagsCannotBeWrittenIsRefusedAndLeavesNoName() {
     var scene = new Scene(1, PCS);
