@@ -25,7 +25,7 @@ The player now follows one peer's descendants. It still runs 1 to 3 s late, and 
 | The last map's host was asleep, and the cores idle | 1.5 s | Near a phase's end, two missed beats earn a backup | Not timed |
 | The last maps fetched for 5 s | 2.5 s | A chunk whose holders all sleep gets a recipe at once | One such fetch recurred, so that was not the only cause. It was not traced |
 | After a change of leader, 12 stores stood still for 10 s | 5 s | Busy peers are warned of the seats that a new leader doesn't wait for. We found that by reading | Two jobs under sleepers that lost their leader: 28.3 s before, 17.8 after, of different seeds |
-| Four of seven seats slept before one was replaced | The whole nap | A silent seat is replaced sooner | 1 of 8 waves before, 0 of 10 after |
+| Four of seven seats slept before one was replaced | The whole nap | A silent seat is replaced sooner | 1 of 8 waves before, 0 of 12 after |
 
 ### How soon to suspect
 
@@ -47,9 +47,9 @@ With default options and the new limit, over calm. Some of these ran before the 
 
 | Wave | Each job | Maps run again, of 456 |
 |---|---|---|
-| Exodus | 0.82, 1.25 | 0 |
-| Sleepers | 0.92, 0.99, 1.01, 1.01, 1.07, 1.09; and 1.60, which showed that fault | 0 to 17 |
-| Storms | 0.83, 1.05, 1.41, 1.46, 1.62 | 0 to 9 |
+| Exodus | 0.82, 1.17, 1.25 | 0 to 4 |
+| Sleepers | 0.92, 0.98, 0.99, 1.01, 1.01, 1.07, 1.09; and 1.60, which showed that fault | 0 to 17 |
+| Storms | 0.83, 0.86, 1.05, 1.41, 1.46, 1.62 | 0 to 9 |
 | Churn without an exodus | 1.01 | 0 |
 
 In the slow storms the cores are now full: they take 240 to 260 CPU seconds, against 160. [Renewing runs](renewal.md) accounts for 35 to 50 of those. We put the rest down to gathering again and to peers that have just started, but have no profile.
