@@ -284,6 +284,19 @@ public final class Consensus {
     if (!message.hasSnapshotPull() || leading()) {
       handle(from, message);
     }
+    if (message.getAppended().getSuccess()) {
+      sendHeldEntries(from);
+    }
+  }
+
+  /** The library holds entries back for any answer, but sends them only after one that has news. */
+  private void sendHeldEntries(Member member) {
+    FollowerState follower = follower(member);
+    if (follower != null
+        && !follower.isRequestBackoffSet()
+        && follower.nextIndex() <= lastIndex()) {
+      resend(member);
+    }
   }
 
   private void handle(Member from, SeatMessage message) {

@@ -67,6 +67,17 @@ class ConsensusTest {
   }
 
   @Test
+  void anEntryThatIsProposedDuringAReadNeedsNoHeartbeat() {
+    Consensus leader = elect(3, 0, 1, 2);
+    leader.confirm(_ -> {});
+    leader.propose(NOTHING);
+
+    deliverAmong(0, 1, 2);
+
+    assertThat(leader.commitIndex()).isEqualTo(leader.lastIndex());
+  }
+
+  @Test
   void aVoteCountsOnlyOnceItIsSynced() {
     holdSyncs(1);
     Consensus candidate = elect(3, 0, 1);
