@@ -71,3 +71,39 @@ These are not as strict as before:
 - `BookmarkTest`: a log that went on without its bookmark passes for the original only under 0.2.0. With another cache folder it is a copy.
 - `HeadersTest.otherRowsMayEndWithADelimiter`: distinct quoted ids with a trailing comma look like R's row names, and now need `--allow trailing`.
 - The simulator's `User` accepts a stall or a failure for a commit that is logged and lacks its tags, and `Scene.awaitEnd` waits 60 s longer for it. This hid [a bug](bugs/failed_job_turns_committed.md), which a tester found.
+
+## Tests that changed after 0.3.0
+
+A model that wrote none of them read each change to an existing test or checker, but for those among SQL's own new tests.
+
+**Strict again**
+
+| Check | Now |
+|---|---|
+| `User`'s excuse for a commit without tags, and `Scene.awaitEnd`'s extra 60 s | Gone. `Ledger` also requires each tag on three PCs at the record that gives the name |
+| The outside audit never compared an output with its job's state | A job whose output can be read must be listed as committed |
+| `Disasters` spared a disk with the last tag of anything | Only with that of an acknowledged chunk |
+| `AwaitedCopiesTest` was deleted, though a commit still awaits a third copy in the log | `RenewalTest` has that case |
+| `RecoveredFoldersTest` can no longer make an old release's put, and its replacement makes the tags by hand | `TagsTest` checks the leader's half. It found that prepared files were marked as old too |
+| `SameRowsTest`'s odd rows met only the rules for old files; `NamespaceTest` had lost its second user | Both are back |
+| `KeptStateIT`'s keeper case passed over the last change | 0.3.0's last put must be there, under some name |
+
+**As strict, or replaced by one as strict under a changed rule**
+
+- The two tests of the two-minute wait gained only `--holder-wait`, and the simulator's check of promise 4 is untouched. Three bugs were planted: a rerun with one holder left, a wait of 30 s, and no wait. Each failed `LostRunsTest` on five seeds of five.
+- `ShellsTest` and `MistakesTest` really run the plain pipeline and `main`, require status 0 and some lines of them, and compare. In each case the program itself drops the status or the exception, so equality is the right claim.
+- `NarrowTrunkRepairTest` scales its 120 s by the bytes that it draws. On 0.3.0 it drew 454.6 MB, so it demands the same rate. `IncrementalTest`'s input had been small only by chance. `FloorsTest` asks for more, and `NightTest`'s limits are unchanged.
+- `JobLedger` works out by itself which jobs a purge must erase. `ConfirmationsTest`, `TagHandoverTest`, `MajoritiesTest` and `WorkersTest` ask as much as before, or more.
+
+**Still looser**
+
+| Test | What it lets pass | Why |
+|---|---|---|
+| `ScriptRunTest` | Two background subshells that fail late now commit | They do on one PC, and `ShellsTest` holds both to that |
+| `Disasters`, `Receipts` | An unfinished put's tags; a second, whole output of a job that a restored history runs again | Tags now come first. The other was always possible |
+| `BookmarkTest` | A log that 0.2.0 last wrote needs `peer moved` | Nothing tells it from its backup |
+| `SameRowsTest`, `AwkwardParquetTest` | Two files of words need `--has-header`. In a new file, a `Total` in the middle that is no sum is a record | [The new verdict](totals.md) |
+| `StreamingContractTest` | A script with no `#!` no longer runs | It is refused, with the cure |
+| `KeptStateIT`'s keeper case | It skips 0.1.0, and 0.2.0's last put | They have no tags |
+| `EndlessChurnIT` | After it had failed once, each departure came to wait for a return too, so its churn is slower | The old pace ran ahead of a slow machine. That run left no logs, so nothing shows that this was its cause. The simulator's churn waits for nobody |
+| The seeds | None changes release while jobs run and faults strike, as `Upgrade` did | `SwitchTest` has the faults with no jobs. That gap could be closed |

@@ -94,6 +94,18 @@ final class KeptStateIT {
     assumeThat(archive.toString()).doesNotContain("0.1.0");
     try (var farm = new Farm(folder, unpack(archive))) {
       recoverWithout(farm, "*/seat/log");
+
+      if (!archive.toString().contains("0.2.0")) {
+        var found = new StringBuilder();
+        for (String name : List.of("/last-change", "/moved-*")) {
+          found
+              .append(farm.run("cat", name).out())
+              .append(farm.run("cat", "/recovered" + name).out());
+        }
+        assertThat(found.toString().strip())
+            .as("the last put, which has tags")
+            .isEqualTo(expected("last-change"));
+      }
       requireFiles(farm);
     }
   }
