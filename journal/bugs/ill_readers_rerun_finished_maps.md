@@ -25,5 +25,6 @@ Repair has up to five other PCs copy the run (`TrialCopies`), and the holders ar
 The trial starts after 30 s of standing still, so it adds no wait. Doubted holders get no tasks, since the rerun had gone to those very PCs. `CutOffFloorTest.norDoTheyIfEachFloorHasOne` failed without this.
 
 **What failed.** With the trial in place we deleted the rules on which readers to believe. On six PCs of which three are ill, every PC that could try a copy is ill, so sound holders were doubted. The rules went back in, and both must now agree.
+Giving doubted holders no tasks then left an ill floor with no reader to agree about its other PCs, and `aJobOutlastsAWholeFloorOfThem` stalled. Once a floor has failed one trial, the trial alone decides for its runs.
 
 **A wrong guess.** A job that took over 300 s was put down to two ill PCs passing its reduce back and forth. It was slow because they and a PC that had crashed held one run, and a new leader waits two minutes for that PC.

@@ -60,6 +60,9 @@ public final class StalledFetchDetector {
   /** The runs that readers have missed, while other PCs try to copy them. */
   private final Set<Long> disputed = new LinkedHashSet<>();
 
+  /** Some holders there have failed a trial and get no tasks, so it may have no reader to agree. */
+  private final Set<String> doubtedFloors = new HashSet<>();
+
   /** The floor of the last attempt that succeeded. */
   private String lastSuccessOn = "";
 
@@ -81,6 +84,9 @@ public final class StalledFetchDetector {
   }
 
   public void wanted(String peer, int band, List<Long> objects) {
+    if (!doubtedFloors.isEmpty()) {
+      objects.stream().filter(this::heldOnDoubtedFloors).forEach(disputed::add);
+    }
     var reader = new Reader(peer, band);
     if (objects.isEmpty()) {
       wants.remove(reader);
@@ -136,6 +142,7 @@ public final class StalledFetchDetector {
     stillSince.remove(success.task);
     lastSuccessOn = success.worker.session.floor();
     stuckOn.remove(lastSuccessOn);
+    doubtedFloors.remove(lastSuccessOn);
     if (stuckOn.isEmpty()) {
       return List.of();
     }
@@ -164,6 +171,7 @@ public final class StalledFetchDetector {
   private boolean judgeHolders(long run) {
     TrialCopies.Finding finding = context.store.tryCopy(run);
     if (finding == TrialCopies.Finding.NOT_COPIED) {
+      context.store.presentHolders(run).forEach(holder -> doubtedFloors.add(holder.floor()));
       doubt.accept(context.store.presentHolders(run));
     }
     return finding != TrialCopies.Finding.PENDING;
@@ -191,6 +199,12 @@ public final class StalledFetchDetector {
         .max(Comparator.comparing(each -> each.worker.session.floor().equals(lastSuccessOn)))
         .stream()
         .flatMap(each -> wantsOf(each).objects.stream());
+  }
+
+  private boolean heldOnDoubtedFloors(long run) {
+    List<Session> holders = context.store.presentHolders(run);
+    return !holders.isEmpty()
+        && holders.stream().allMatch(holder -> doubtedFloors.contains(holder.floor()));
   }
 
   private Wants wantsOf(Attempt reduce) {
