@@ -31,7 +31,7 @@ This was argued, not built. The only cure is to break the right column: refuse s
 ## Its bytes
 
 A header before the parts would cost nothing, but is right only for plain commas: scripts write tabs, trailing tabs, and signs for line breaks.
-So there is one path, that of `get --table`, into a temporary file. On three local peers, at a load of 200 on 32 cores:
+So the general path is that of `get --table`, into a temporary file. On three local peers, at a load of 200 on 32 cores:
 
 | Table | First answer | Later ones |
 |---|---|---|
@@ -39,6 +39,10 @@ So there is one path, that of `get --table`, into a temporary file. On three loc
 | 1 GB of claims | 8.0 s | 0.03 s |
 | 4 GB | Over 21 s. pyarrow gave up after 10, twice | |
 
-If such tables are wanted, the next step is to note at commit that an output is plain CSV, and to serve those without the file.
-Streaming the first answer wouldn't do: pyarrow begins with a `HEAD`, which needs the size. A task would have to rule out quotes, blank rows, repeated headers and mixed line ends,
-or better, count the bytes that its part has as a table, so that each part can be converted when it is asked for.
+Streaming the first answer wouldn't do: pyarrow begins with a `HEAD`, which needs the size. So each task now notes whether its rows are CSV byte for byte (`PlainRows`),
+and such an output is served straight from its parts. A tab between fields becomes a comma. The tab that ends a script's line becomes CR, which keeps every offset.
+A row must have a field that starts as a figure does, which rules out blank rows and a repeated header without knowing the names. A property test holds these bytes to those of `get --table`.
+The note travels among a part's options, so a put drops it: the copy may have been edited.
+
+It costs a task one more pass over its output, which was not timed. Outputs with quotes, and files that were put, still wait for the temporary file.
+For them, the next step is to store each file's size as a table, and to convert a file when it is asked for.

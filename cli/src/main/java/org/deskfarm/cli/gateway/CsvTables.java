@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stored files and folders as {@code get --table} gives them, under keys that no listing shows: a
  * reader of a whole tree would otherwise get each row twice. S3 needs a size and ranges, so a table
- * is first written to a temporary file that has no name.
+ * is first written to a temporary file that has no name, unless it is a {@link PlainOutput}.
  */
 final class CsvTables implements AutoCloseable {
   private static final Pattern KEY = Pattern.compile("(?s)/\\.tables(/.*[^/])\\.csv");
@@ -38,9 +38,11 @@ final class CsvTables implements AutoCloseable {
 
   private final Names names;
   private final Store store;
+  private final RangeReader reader;
   private final Map<Version, Spool> spools = new HashMap<>();
 
-  CsvTables(Names names, Store store) {
+  CsvTables(Names names, Store store, RangeReader reader) {
+    this.reader = reader;
     this.names = names;
     this.store = store;
   }
@@ -93,6 +95,7 @@ final class CsvTables implements AutoCloseable {
     private final Version version;
     private final long madeMillis = System.currentTimeMillis();
     private volatile @Nullable FileChannel file;
+    private volatile @Nullable PlainOutput plain;
     private int readers;
     private long usedNanos;
 
@@ -103,13 +106,17 @@ final class CsvTables implements AutoCloseable {
     Entry entry() throws IOException {
       return Entry.newBuilder()
           .setPath(pathOf(version.path))
-          .setSize(requireNonNull(file).size())
+          .setSize(plain != null ? plain.size() : requireNonNull(file).size())
           .setStart(version.opened)
           .setNaming(Naming.newBuilder().setMillis(madeMillis).setPredecessorMillis(madeMillis))
           .build();
     }
 
-    void read(long from, long to, RangeReader.Target target) throws IOException {
+    void read(long from, long to, RangeReader.Target target) throws IOException, InterruptedException {
+      if (plain != null) {
+        plain.read(reader, from, to, target.open());
+        return;
+      }
       WritableByteChannel out = Channels.newChannel(target.open());
       for (long at = from; at < to; ) {
         at += requireNonNull(file).transferTo(at, to - at, out);
@@ -120,7 +127,11 @@ final class CsvTables implements AutoCloseable {
      * A client that tires of waiting and asks again waits here, while the first request works on.
      */
     private synchronized void fill(OpenedFiles opened) throws IOException, InterruptedException {
-      if (file != null) {
+      if (file != null || plain != null) {
+        return;
+      }
+      plain = PlainOutput.of(opened);
+      if (plain != null) {
         return;
       }
       FileChannel draft =

@@ -65,10 +65,17 @@ public final class PutReadings {
     for (SourceFile file : source.files) {
       TextOptions staying = staying(file, old);
       if (staying != null) {
-        settled.kept.put(file.name(), shared.computeIfAbsent(staying, this::underGiven));
+        settled.kept.put(file.name(), shared.computeIfAbsent(forAnyBytes(staying), this::underGiven));
       }
     }
     return settled;
+  }
+
+  /** Without what nobody checks when reading, since a copy of an output may have been edited. */
+  private static TextOptions forAnyBytes(TextOptions reading) {
+    return reading.hasOutput()
+        ? reading.toBuilder().setOutput(reading.getOutput().toBuilder().clearTabInCsv()).build()
+        : reading;
   }
 
   private @Nullable TextOptions staying(SourceFile file, Replaced old) throws IOException {

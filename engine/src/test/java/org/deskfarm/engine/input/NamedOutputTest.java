@@ -1,6 +1,7 @@
 package org.deskfarm.engine.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.io.ByteArrayOutputStream;
+import java.util.HashSet;
+import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.text.Misfits;
 import org.deskfarm.format.text.OptionsInForce;
@@ -126,6 +130,32 @@ class NamedOutputTest {
       assertThat(Records.plainRows(told, parts))
           .containsExactly("a" + mark + "b|5", "c" + mark + "d|6", "e" + mark + "f|");
     }
+  }
+
+  @Test
+  void anOutputThatIsCalledPlainIsItsOwnTable() throws IOException {
+    List<String> fields = List.of("1", "-2", "3", "4.5", "6", "7", "x", "", " é ", "c0", "c1", "\"q\"", ",", "\t", "\r", "--", "\u001a", "Total");
+    var plain = new HashSet<String>();
+    for (int round = 0; round < 5_000; round++) {
+      String delimiter = random.nextBoolean() ? "," : "\t";
+      List<String> lines = new ArrayList<>();
+      for (int left = random.nextInt(3); left >= 0; left--) {
+        String row = random.ints(2, 0, fields.size()).mapToObj(fields::get).collect(joining(delimiter));
+        lines.add((random.nextInt(20) == 0 ? "" : row) + (random.nextInt(3) == 0 ? "\t" : ""));
+      }
+      Source[] parts = written(2, lines, random.nextBoolean());
+      String forTab = requireNonNull(parts[0].reading).getOutput().getTabInCsv();
+      if (!forTab.isEmpty()) {
+        var table = new ByteArrayOutputStream();
+        var export = new CsvExport(TextOptions.getDefaultInstance(), table);
+        export.addAll(List.of(parts));
+        export.finish();
+        String rows = (String.join("\n", lines) + "\n").replace("\t", forTab).replace("\r\n", "\n");
+        assertThat(table.toString(UTF_8)).isEqualTo("c0,c1\n" + rows);
+        plain.add(delimiter + forTab);
+      }
+    }
+    assertThat(plain).containsExactlyInAnyOrder(",,", "\t,", ",\r");
   }
 
   @Test

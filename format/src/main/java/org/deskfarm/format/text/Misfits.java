@@ -40,6 +40,10 @@ public final class Misfits {
   /** From this bit on, by way: a row has tabs enough, outside quotes, to be split by them. */
   private static final int TABBED = 2 * WAYS + 2;
 
+  /** From this bit on are those of {@link PlainRows}. */
+  private static final int PLAIN = TABBED + WAYS;
+
+  private final PlainRows plain = new PlainRows();
   private final int columns;
   private final List<Way> fitting = new ArrayList<>();
   private int bits;
@@ -58,11 +62,13 @@ public final class Misfits {
   /** Text may come in pieces of any size. */
   public void feed(byte[] bytes, int from, int to) {
     previous = from < to ? bytes[to - 1] : previous;
+    plain.feed(bytes, from, to);
     fitting.removeIf(way -> !way.fits(bytes, from, to));
   }
 
   /** {@code TaskOutput.misfits}. */
   public int finish() {
+    bits |= plain.finish() << PLAIN;
     if (previous != '\n') {
       feed(new byte[] {'\n'}, 0, 1);
     }
@@ -126,7 +132,9 @@ public final class Misfits {
     if (has(tabs, 0) != has(tabs, BARE)) {
       options.setQuoting(has(tabs, BARE) ? Quoting.UNQUOTED : Quoting.DOUBLED);
     }
-    return options.setDelimiter(likely.length() == 1 ? likely : "").build();
+    options.setDelimiter(likely.length() == 1 ? likely : "");
+    options.getOutputBuilder().setTabInCsv(PlainRows.tabInCsv(bits >> PLAIN, options));
+    return options.build();
   }
 
   private static boolean has(int bits, int way) {
