@@ -72,7 +72,14 @@ final class GatewayReadersIT extends OnOneFarm {
   void aPlainOutputIsATableInAnyRangeWithoutBeingReadFirst() throws Exception {
     farm.ok("put", write("plain-a", "A,1\nB,2\n"), "/plain/");
     farm.ok("put", write("plain-b", "C,3\nD,4\n"), "/plain/");
-    farm.ok("stream", "--input=/plain", "--mapper=cat", "--reducer=cat", "--reducers=3", "--output=/plain.out", "--output-columns=id,paid");
+    farm.ok(
+        "stream",
+        "--input=/plain",
+        "--mapper=cat",
+        "--reducer=cat",
+        "--reducers=3",
+        "--output=/plain.out",
+        "--output-columns=id,paid");
     String key = "/deskfarm/.tables/plain.out.csv";
     String table = reader.read(key);
     assertThat(table).startsWith("id,paid\r\n");
@@ -81,10 +88,17 @@ final class GatewayReadersIT extends OnOneFarm {
       int to = Math.min(table.length(), from + 7);
       HttpURLConnection range = reader.request(key);
       range.setRequestProperty("Range", "bytes=" + from + "-" + (to - 1));
-      assertThat(range.getInputStream().readAllBytes()).asString().isEqualTo(table.substring(from, to));
+      assertThat(range.getInputStream().readAllBytes())
+          .asString()
+          .isEqualTo(table.substring(from, to));
     }
 
-    farm.ok("put", write("edited", "\"E\tF\",5\n"), "/plain.out/part-00000", "--replace", "--keep-options");
+    farm.ok(
+        "put",
+        write("edited", "\"E\tF\",5\n"),
+        "/plain.out/part-00000",
+        "--replace",
+        "--keep-options");
     assertThat(reader.read("/deskfarm-2/.tables/plain.out.csv")).contains("E\tF,5\n");
   }
 

@@ -112,7 +112,8 @@ final class CsvTables implements AutoCloseable {
           .build();
     }
 
-    void read(long from, long to, RangeReader.Target target) throws IOException, InterruptedException {
+    void read(long from, long to, RangeReader.Target target)
+        throws IOException, InterruptedException {
       if (plain != null) {
         plain.read(reader, from, to, target.open());
         return;

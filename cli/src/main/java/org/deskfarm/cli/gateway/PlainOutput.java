@@ -41,8 +41,11 @@ final class PlainOutput {
   /** Null if the files have to be read to make a table. */
   static @Nullable PlainOutput of(OpenedFiles opened) throws NotATable {
     List<NamedFile> parts =
-        InputFiles.of(opened).files().stream().filter(file -> file.getManifest().getSize() > 0).toList();
-    List<TextOptions> readings = parts.stream().map(part -> part.getManifest().getReading()).distinct().toList();
+        InputFiles.of(opened).files().stream()
+            .filter(file -> file.getManifest().getSize() > 0)
+            .toList();
+    List<TextOptions> readings =
+        parts.stream().map(part -> part.getManifest().getReading()).distinct().toList();
     // The names of folders below may hold a column.
     int below = opened.getBase().length() + 1;
     return readings.size() == 1
@@ -57,7 +60,8 @@ final class PlainOutput {
     return header.length + parts.stream().mapToLong(part -> part.getManifest().getSize()).sum();
   }
 
-  void read(RangeReader reader, long from, long to, OutputStream out) throws IOException, InterruptedException {
+  void read(RangeReader reader, long from, long to, OutputStream out)
+      throws IOException, InterruptedException {
     if (from < header.length) {
       out.write(header, (int) from, (int) (Math.min(to, header.length) - from));
     }

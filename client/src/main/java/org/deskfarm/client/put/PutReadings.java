@@ -65,7 +65,8 @@ public final class PutReadings {
     for (SourceFile file : source.files) {
       TextOptions staying = staying(file, old);
       if (staying != null) {
-        settled.kept.put(file.name(), shared.computeIfAbsent(forAnyBytes(staying), this::underGiven));
+        settled.kept.put(
+            file.name(), shared.computeIfAbsent(forAnyBytes(staying), this::underGiven));
       }
     }
     return settled;

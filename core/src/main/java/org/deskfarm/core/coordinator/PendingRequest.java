@@ -105,12 +105,16 @@ final class PendingRequest implements Call {
   /** A change's refusal is logged, so that every copy of the request gets the same answer. */
   private void orRefuse(Runnable step) {
     boolean heard = false;
+    boolean allowed = false;
     try {
-      leader.authorizer().screen(link, request);
+      leader.authorizer().requireUnrevoked(link);
       heard = true;
+      // A role never changes, so its refusal holds for every copy without being logged.
+      leader.authorizer().requireRole(link, request);
+      allowed = true;
       step.run();
     } catch (Refused refused) {
-      if (heard && request.getStamp() != 0) {
+      if (allowed && request.getStamp() != 0) {
         change(
             LogRecord.newBuilder()
                 .setStore(StoreRecord.newBuilder().setRefusal(refused.toMessage())));

@@ -134,6 +134,7 @@ class RevocationsTest {
 
     assertThat(seat.ask(LoneSeat.ANN, Request.newBuilder()).getRefusal().getMessage())
         .contains("revoked");
+    assertThat(seat.ask(LoneSeat.ANN, revoke("4")).getUnheard()).isTrue();
   }
 
   @Test
@@ -183,7 +184,9 @@ class RevocationsTest {
 
   @Test
   void onlyARequestThatIsTurnedAwayUnreadIsMarkedSo() {
-    assertThat(seat.ask(LoneSeat.ANN, revoke("4")).getUnheard()).isTrue();
+    Reply forRole = seat.ask(LoneSeat.ANN, revoke("4"));
+    assertThat(forRole.getRefusal().getMessage()).contains("only an administrator");
+    assertThat(forRole.getUnheard()).isFalse();
     assertThat(seat.ask(ADMIN, Request.newBuilder()).getUnheard()).isFalse();
   }
 

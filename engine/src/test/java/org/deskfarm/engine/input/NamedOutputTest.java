@@ -7,15 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.engine.input.Records.DEFAULTS;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.io.ByteArrayOutputStream;
-import java.util.HashSet;
-import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.format.text.Misfits;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Manifest;
@@ -134,13 +134,17 @@ class NamedOutputTest {
 
   @Test
   void anOutputThatIsCalledPlainIsItsOwnTable() throws IOException {
-    List<String> fields = List.of("1", "-2", "3", "4.5", "6", "7", "x", "", " é ", "c0", "c1", "\"q\"", ",", "\t", "\r", "--", "\u001a", "Total");
+    List<String> fields =
+        List.of(
+            "1", "-2", "3", "4.5", "6", "7", "x", "", " é ", "c0", "c1", "\"q\"", ",", "\t", "\r",
+            "--", "\u001a", "Total");
     var plain = new HashSet<String>();
     for (int round = 0; round < 5_000; round++) {
       String delimiter = random.nextBoolean() ? "," : "\t";
       List<String> lines = new ArrayList<>();
       for (int left = random.nextInt(3); left >= 0; left--) {
-        String row = random.ints(2, 0, fields.size()).mapToObj(fields::get).collect(joining(delimiter));
+        String row =
+            random.ints(2, 0, fields.size()).mapToObj(fields::get).collect(joining(delimiter));
         lines.add((random.nextInt(20) == 0 ? "" : row) + (random.nextInt(3) == 0 ? "\t" : ""));
       }
       Source[] parts = written(2, lines, random.nextBoolean());

@@ -3,8 +3,8 @@ package org.deskfarm.format.text;
 import org.deskfarm.format.wire.TextOptionsOrBuilder;
 
 /**
- * Follows a task's output, to find whether it can be made CSV byte for byte. A table's size and
- * any range of it are then known without reading the rest.
+ * Follows a task's output, to find whether it can be made CSV byte for byte. A table's size and any
+ * range of it are then known without reading the rest.
  */
 final class PlainRows {
   private static final int COMMA = 1;
@@ -48,7 +48,10 @@ final class PlainRows {
     boolean tabEnded = options.getOutput().getTabEnded().contains(",");
     return switch (options.getDelimiter()) {
       case "\t" -> seen == (INNER_TAB | ENDS_OTHERWISE) ? "," : "";
-      case "," -> seen == (COMMA | ENDS_OTHERWISE) ? "," : tabEnded && seen == (COMMA | ENDS_IN_TAB) ? "\r" : "";
+      case "," ->
+          seen == (COMMA | ENDS_OTHERWISE)
+              ? ","
+              : tabEnded && seen == (COMMA | ENDS_IN_TAB) ? "\r" : "";
       default -> "";
     };
   }

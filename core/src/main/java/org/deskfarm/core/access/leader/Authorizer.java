@@ -94,8 +94,7 @@ public final class Authorizer {
   }
 
   /** Throws {@link Refused} unless the caller may make some request of this kind. */
-  public void screen(Link from, Request request) {
-    requireUnrevoked(from);
+  public void requireRole(Link from, Request request) {
     Identity caller = from.remote();
     boolean allowed =
         switch (caller.role()) {
@@ -359,7 +358,7 @@ public final class Authorizer {
   }
 
   /** A recovered catalogue may have a name's revocation, and lack its next admission. */
-  private void requireUnrevoked(Link from) {
+  public void requireUnrevoked(Link from) {
     Identity caller = from.remote();
     if (!register.isRevoked(caller)) {
       return;
