@@ -15,6 +15,9 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [A bed that can time two builds in turn](desks-bed.md)
 - [Generating claims](claims-generator.md) one file at a time
 - [Names from the field](names.md), and the old ones that earlier entries use
+- [Packages that say where code runs](layout.md)
+- [Tiers of tests](test-tiers.md)
+- [One model of a PC](one-model-of-a-pc.md)
 
 ## A right answer
 
@@ -37,6 +40,12 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Suspicions that had only been read](suspicions-tried.md), and what trying them showed
 - [Tests that had been loosened](loosened-tests.md), and [where the manual disagreed with itself](disagreements.md)
 - [What the code assumes of its libraries](library-assumptions.md), and where it was wrong
+- [How a file is read travels with it](options-travel.md)
+- [Judging a file in its put](schemas.md)
+- [Finding totals by adding up](totals.md)
+- [A program means what it means on one PC](one-pc.md)
+- [Tables through the gateway](gateway-tables.md)
+- [What a purge must reach](purging.md)
 
 ## The coordinator
 
@@ -56,6 +65,10 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [A job's input](job-input.md), by reference, and what fits in a seat
 - [Snapshots](catalogue-snapshots.md) that don't stop the leader
 - [A leader with 4,000 peers](crowds.md), and a peer with nothing to do
+- [One release at a time](one-release.md)
+- [Opening old logs without old rules](frozen-converter.md)
+- [Why leaders change, and what that costs](leader-changes.md)
+- [PCs that can't be called](dial-backs.md)
 
 ## The store
 
@@ -75,6 +88,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [A night at full size](full-size-night.md), and what it found in the scheduler
 - [The coarse office model](office-model.md): its formula, other policies, and its errors
 - The finer rules of [the scheduler](scheduling-rules.md) and [the seats](seat-rules.md), with their numbers
+- [The leader plans parity](planning-parity.md)
 
 ## Moving bytes under churn
 
@@ -94,6 +108,9 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [One bulk connection](transport.md) for each pair of peers
 - [How long a transfer waits](silent-holders.md) for a silent peer
 - [PCs that answer pings but move no data](gray-failures.md), and one failure detector at every size
+- [When to copy a running job's output again](renewal.md)
+- [How long to wait for a run that no holder gives](lost-runs.md)
+- [What a job still waited for in a storm](storm-waits.md)
 
 ## The engine
 
@@ -112,6 +129,11 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [The Open target](open-target.md): a flat profile, fewer tiny maps, and a slowdown after a put
 - [Checking records](shuffle-checks.md) while they are in the clear
 - [Emitting in batches](emitting.md), and small things that didn't pay
+- [Parquet within a task's memory](parquet-memory.md)
+- [Counting all of a task's memory](task-memory.md)
+- [Diverting /dev/shm without disturbing a script](diverting-shared-memory.md)
+- [SQL's front end: whose plan, and how much of the optimiser](sql-front-end.md)
+- [SQL's cutter, and its seam with the runtime](sql-cutter.md)
 
 ## Cold JVMs
 
