@@ -89,4 +89,4 @@ No threshold on all lateness would do. The price is that a leader which other pr
 Its first version took 4 to 19 in 17 runs, and reached 30 once, on two cores of a machine with a load of 270. It put PCs to sleep again before they had rejoined, and so ran at up to three departures a second however slow the machine was.
 Each step now waits for the return too.
 
-Those traces show a limit. While the leader changes every two seconds, and somebody leaves during each change, no leader becomes settled, and lost work waits.
+**A wrong guess:** that this was why it had failed. It failed again, in one run of four, and the cause was [in the product](bugs/new_leader_restarts_wait_for_lost_run.md).

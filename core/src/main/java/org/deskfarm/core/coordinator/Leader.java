@@ -134,8 +134,8 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   }
 
   @Override
-  public void turnedAway(String peer) {
-    store.turnedAway(peer);
+  public void stayedAway(String peer, Departure how) {
+    store.stayedAway(peer, how);
   }
 
   private void greet(Link from, Hello hello) {

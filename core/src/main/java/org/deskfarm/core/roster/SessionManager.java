@@ -45,8 +45,8 @@ public final class SessionManager {
 
     void left(Session peer);
 
-    /** A peer, with a session or without, has been found uncallable. */
-    default void turnedAway(String peer) {}
+    /** A peer has been found uncallable, or has not come to this new leader. */
+    default void stayedAway(String peer, Departure how) {}
   }
 
   /** A gap this long between ticks means that the leader itself was stopped. */
@@ -239,6 +239,7 @@ public final class SessionManager {
     missing.addAll(arrivals.takeMissing(present.size()));
     missing.removeIf(present::containsKey);
     for (; silentCalls < SILENT_CALLS_PER_TICK && !missing.isEmpty(); silentCalls++) {
+      listener.stayedAway(missing.element(), Departure.SILENT);
       warnOf(missing.remove());
     }
     for (Session session : List.copyOf(present.values())) {
@@ -348,7 +349,7 @@ public final class SessionManager {
     if (session != null) {
       evict(session, Departure.TOOK_NO_CALLS, "it can't be called");
     }
-    listener.turnedAway(name);
+    listener.stayedAway(name, Departure.TOOK_NO_CALLS);
   }
 
   private static String whyUncallable(Contact address) {

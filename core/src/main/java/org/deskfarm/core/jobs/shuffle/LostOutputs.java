@@ -215,13 +215,20 @@ public final class LostOutputs {
     Winner winner = loss.winner;
     List<Long> missed = loss.missed;
     long again = Math.max(LEAST_GRACE_MILLIS, winner.getMillis());
-    long grace = Math.max(0, again - loss.silentMillis);
+    long grace = Math.max(0, again - loss.silentMillis - absenceUnderEarlierLeaders(missed));
     if (winner.getTask().hasRange() || !missed.stream().allMatch(this::mayReturn)) {
       return grace;
     }
     long free = slackMillis > 2 * again ? Timing.NAP_MILLIS : 0;
     boolean napping = winner.getKeptFrom() == 0 && missed.stream().allMatch(this::mayBeAsleep);
     return Math.max(Math.max(grace, free), napping ? job.spec.getHolderWaitMillis() : 0);
+  }
+
+  /** Without this the wait would begin again with each leader, and might never end. */
+  private long absenceUnderEarlierLeaders(List<Long> objects) {
+    return objects.stream().allMatch(id -> store.presentHolders(id).isEmpty())
+        ? awayHolders(objects).mapToLong(store::absenceUnderEarlierLeaders).min().orElse(0)
+        : 0;
   }
 
   private boolean mayReturn(long object) {

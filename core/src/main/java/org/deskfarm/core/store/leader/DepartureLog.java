@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.deskfarm.core.store.placement.Recorder;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Peers;
 import org.deskfarm.format.wire.Departure;
@@ -15,6 +16,7 @@ import org.deskfarm.format.wire.StoreRecord;
 /** Logs how peers leave, one record for all of a tick's departures. */
 final class DepartureLog {
   private final Peers peers;
+  private final long takeoverDate;
   private final Recorder recorder;
   private final Consumer<String> logged;
 
@@ -24,8 +26,9 @@ final class DepartureLog {
   private final Map<String, Departure> unlogged = new LinkedHashMap<>();
 
   /** {@code logged} hears of each peer whose record has been applied. It may be back by then. */
-  DepartureLog(Peers peers, Recorder recorder, Consumer<String> logged) {
-    this.peers = peers;
+  DepartureLog(Catalogue catalogue, Recorder recorder, Consumer<String> logged) {
+    peers = catalogue.peers;
+    takeoverDate = catalogue.clock.date;
     this.recorder = recorder;
     this.logged = logged;
   }
@@ -45,6 +48,13 @@ final class DepartureLog {
   Departure of(String name) {
     PeerRecord peer = peers.named(name);
     return seen.getOrDefault(name, peer == null ? Departure.NOT_KNOWN : peer.departure);
+  }
+
+  long absenceUnderEarlierLeaders(String name) {
+    PeerRecord peer = peers.named(name);
+    return peer == null || peer.departure == Departure.NOT_KNOWN
+        ? 0
+        : Math.max(0, takeoverDate - peer.leftMillis);
   }
 
   void flush() {

@@ -19,6 +19,12 @@ public interface ObjectLocations {
   /** How an absent peer last left, also if that was under an earlier leader. */
   Departure departure(String peer);
 
+  /**
+   * For how many milliseconds it had been absent when this leader took over. That goes by dates, so
+   * it may only shorten a wait.
+   */
+  long absenceUnderEarlierLeaders(String peer);
+
   /** Whether a holder is present, or parity can rebuild it from what is. */
   boolean readable(long object);
 

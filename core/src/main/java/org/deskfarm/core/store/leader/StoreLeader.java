@@ -108,7 +108,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     memory = new MemoryLimit(catalogue, log);
     decisions = new Decisions(catalogue, members, locator, memory);
     waitingPuts = new WaitingPuts(catalogue.puts, confirmations());
-    departureLog = new DepartureLog(catalogue.peers, recorder, replicaReports::logIfChanged);
+    departureLog = new DepartureLog(catalogue, recorder, replicaReports::logIfChanged);
     sessionManager.recall(catalogue.peers);
     catalogue.holdings.watch(replicaReports);
     tickedAt = loop.now();
@@ -264,6 +264,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     return catalogue.peers.seatable();
   }
 
+  @Override
   public int members() {
     return catalogue.peers.members();
   }
@@ -286,8 +287,15 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
-  public void turnedAway(String peer) {
-    departureLog.left(peer, Departure.TOOK_NO_CALLS);
+  public void stayedAway(String peer, Departure how) {
+    if (how == Departure.TOOK_NO_CALLS || departure(peer) == Departure.NOT_KNOWN) {
+      departureLog.left(peer, how);
+    }
+  }
+
+  @Override
+  public long absenceUnderEarlierLeaders(String peer) {
+    return departureLog.absenceUnderEarlierLeaders(peer);
   }
 
   @Override

@@ -14,6 +14,9 @@ public final class PeerRecord {
   /** How it left, until it is back. That is logged at once, and {@link #away} only later. */
   public Departure departure = Departure.NOT_KNOWN;
 
+  /** The date of that. */
+  public long leftMillis;
+
   /** Away for so long that its copies were forgotten. They are found again if it returns. */
   public boolean lost;
 

@@ -94,6 +94,7 @@ public final class Peers {
       PeerRecord peer = byName.get(each.getName());
       if (peer != null) {
         peer.departure = each.getDeparture();
+        peer.leftMillis = clock.date;
         gone.add(peer);
       }
     }
@@ -135,6 +136,7 @@ public final class Peers {
               .setInfo(peer.info)
               .setAway(peer.away)
               .setDeparture(peer.departure)
+              .setLeftMillis(peer.leftMillis)
               .setLost(peer.lost)
               .setAwaySince(peer.awaySince)
               .setSeenMillis(peer.seenMillis)
@@ -153,6 +155,7 @@ public final class Peers {
       PeerRecord peer = enter(fact.getInfo());
       peer.away = fact.getAway();
       peer.departure = fact.getDeparture();
+      peer.leftMillis = fact.getLeftMillis();
       peer.lost = fact.getLost();
       peer.awaySince = fact.getAwaySince();
       peer.seenMillis = fact.getSeenMillis();

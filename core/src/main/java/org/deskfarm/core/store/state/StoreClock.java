@@ -8,7 +8,7 @@ public final class StoreClock {
   public long elapsed;
 
   /** Milliseconds since 1970, as of the record being applied. */
-  long date;
+  public long date;
 
   /** The date of a commit's files. Where no peer keeps tags, commits are not prepared. */
   long dateOf(Preparation preparation) {

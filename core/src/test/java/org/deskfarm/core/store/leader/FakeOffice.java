@@ -31,6 +31,7 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.Location;
@@ -436,8 +437,8 @@ public final class FakeOffice {
     }
 
     @Override
-    public void turnedAway(String peer) {
-      leader.turnedAway(peer);
+    public void stayedAway(String peer, Departure how) {
+      leader.stayedAway(peer, how);
     }
   }
 

@@ -1,0 +1,32 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+
+@Tag("slow")
+class ShortReignsTest {
+  @EverySeed
+  void aLostMapRunsAgainThoughNoLeaderLastsAsLongAsItsGrace(long seed) {
+    var scene = new Scene(seed, 12);
+    Office office = scene.office;
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 30_000, 6));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+    long run = Books.objects(scene.winners(job, false).getFirst()).getFirst();
+    List<Pc> others =
+        office.pcs.stream().filter(pc -> !office.contents.holders(run).contains(pc)).toList();
+    office.pcs.forEach(Pc::crash);
+    others.forEach(Pc::start);
+
+    for (int reign = 0; reign < 15; reign++) {
+      office.runFor(8_000);
+      Pc leader = office.leader();
+      leader.crash();
+      leader.start();
+    }
+
+    assertThat(scene.status(job).getFigures().getFinishedMapsRerun()).isPositive();
+    scene.awaitCommit(job);
+  }
+}
