@@ -62,7 +62,7 @@ public final class ObjectVerifier {
     ByteBuffer bytes = buffer.duplicate();
     while (bytes.position() < buffer.limit()) {
       if (part == Part.END) {
-        throw new DamagedObjectException(id, "there are bytes after its end");
+        throw new DamagedObjectException.TrailingBytes(id, position);
       }
       int wanted = part == Part.BODY ? bodyLeft : field.remaining();
       int count = Math.min(wanted, buffer.limit() - bytes.position());

@@ -217,6 +217,12 @@ final class ObjectStore implements LocalStore {
         return Condition.ABSENT;
       }
       IOException fault = faultOf(new Examination(id, aside.sealOf(id), null), file);
+      if (fault instanceof DamagedObjectException.TrailingBytes grown) {
+        // None of the object's bytes goes. The next reading says whether the copy counts again.
+        try (FileChannel copy = FileChannel.open(file, WRITE)) {
+          volume.syncFile(copy.truncate(grown.end()));
+        }
+      }
       if (fault != null) {
         return conditionFor(fault);
       }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -73,6 +74,27 @@ class DiskFaultsTest extends OfficeTest {
     }
     assertThat(events(peer(0))).map(StoreEvent::getDamaged).hasSameElementsAs(ids());
     assertAllComeBack(restart ? restart() : peer(0));
+  }
+
+  @Test
+  void copiesThatHaveGrownPastTheirEndAreCutBackAndCountAgain() throws Exception {
+    for (Sample sample : samples) {
+      Files.write(peer(0).fileOf(sample.id()), new byte[4096], StandardOpenOption.APPEND);
+      peer(0).storage.check(sample.id());
+    }
+    assertThat(events(peer(0))).map(StoreEvent::getDamaged).hasSameElementsAs(ids());
+    assertAllComeBack(peer(0));
+  }
+
+  @Test
+  void aCopyThatHasGrownAndRottedIsLeftAsItIs() throws Exception {
+    Sample sample = samples.getFirst();
+    Files.write(peer(0).fileOf(sample.id()), new byte[4096], StandardOpenOption.APPEND);
+    peer(0).rot(sample.id(), 500);
+    peer(0).storage.check(sample.id());
+    rounds(peer(0), SetAside.LONGEST_REST);
+    assertThat(events(peer(0))).noneMatch(StoreEvent::hasAcquired);
+    assertThat(setAside(sample)).hasSize(sample.array().length + 4096L);
   }
 
   @Test
