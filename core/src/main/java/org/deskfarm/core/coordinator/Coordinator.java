@@ -200,7 +200,7 @@ public final class Coordinator implements Replica {
               case STORE -> catalogue.apply(record.getStore(), user, time);
               case JOB -> changeJob(record.getJob(), user);
               case ACCESS -> changeAccess(record);
-              case INSTALMENT, KIND_NOT_SET -> Reply.newBuilder();
+              case READS, INSTALMENT, KIND_NOT_SET -> Reply.newBuilder();
             });
   }
 

@@ -40,7 +40,7 @@ public final class Changes {
           case STORE -> describe(record.getStore(), outcome);
           case JOB -> describe(record.getJob());
           case ACCESS -> describe(record.getAccess(), outcome);
-          case INSTALMENT, KIND_NOT_SET -> "";
+          case READS, INSTALMENT, KIND_NOT_SET -> "";
         };
     if (what.isEmpty() || outcome.getAccess().getNoIssuer()) {
       return;

@@ -166,7 +166,8 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       }
       case FSCK -> queries.fsck(request.getFsck(), call);
       case CENSUS -> queries.census(request.getCensus(), call);
-      case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that request");
+      case CHANGE_RIGHTS, SHOW_RIGHTS, KIND_NOT_SET ->
+          throw new Refused(INVALID, "this version doesn't know that request");
     }
   }
 

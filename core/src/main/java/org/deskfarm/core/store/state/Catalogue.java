@@ -199,7 +199,8 @@ public final class Catalogue implements JobStorage {
       case TRIM -> holdings.apply(record.getTrim());
       case PARITY_PLAN -> holdings.groups.apply(record.getParityPlan());
       case TIME_PASSED -> timePassed(record.getTimePassed());
-      case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
+      case CHANGE_RIGHTS, KIND_NOT_SET ->
+          throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
   }
