@@ -10,6 +10,11 @@
   <dependencies>
     <dependency>
       <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-query</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
       <artifactId>deskfarm-format</artifactId>
       <version>${project.version}</version>
     </dependency>

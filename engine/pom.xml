@@ -10,6 +10,11 @@
   <dependencies>
     <dependency>
       <groupId>org.deskfarm</groupId>
+      <artifactId>deskfarm-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.deskfarm</groupId>
       <artifactId>deskfarm-api</artifactId>
       <version>${project.version}</version>
     </dependency>

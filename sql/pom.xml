@@ -7,6 +7,10 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>deskfarm-sql</artifactId>
+  <properties>
+    <duckdb.system>linux_amd64</duckdb.system>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.deskfarm</groupId>
@@ -60,4 +64,72 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- DuckDbLibrary looks beside its own code: here for tests, and beside the jar once that is packed. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>duckdb</id>
+            <phase>generate-resources</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.duckdb</groupId>
+                  <artifactId>duckdb_jdbc</artifactId>
+                  <includes>libduckdb_java.so_${duckdb.system}</includes>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.directory}/duckdb</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- Run by packaging/assemble-windows. -->
+            <id>windows</id>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.duckdb</groupId>
+                  <artifactId>duckdb_jdbc</artifactId>
+                  <includes>libduckdb_java.so_windows_amd64</includes>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.directory}/windows</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
+  <profiles>
+    <profile>
+      <id>arm</id>
+      <activation>
+        <os>
+          <name>linux</name>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <duckdb.system>linux_arm64</duckdb.system>
+      </properties>
+    </profile>
+    <profile>
+      <id>mac</id>
+      <activation>
+        <os>
+          <family>mac</family>
+        </os>
+      </activation>
+      <properties>
+        <duckdb.system>macos_arm64</duckdb.system>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -4,6 +4,7 @@
 
 apps=$root/target/apps
 packaged=$root/cli/target/deskfarm.jar
+duckdb=$root/sql/target/duckdb
 
 # The cache only serves JVMs that agree with it on the first three.
 jvm_options=(
@@ -40,6 +41,7 @@ prepare() (
   echo "${app##*/}" >"$app/name"
   package "$app" 9>&-
   cp "$packaged" "$app/deskfarm.jar"
+  cp -R "$duckdb" "$app"
   cp "$root"/examples/target/deskfarm-examples-*.jar "$app/examples.jar"
   train "$app" 9>&-
   ln -s "$JAVA_HOME" "$app/jdk"
@@ -51,7 +53,7 @@ prepare() (
 # Maven's last package will do, unless it is stale or was cut short.
 package() {
   local examples=("$root"/examples/target/deskfarm-examples-*.jar)
-  if is_newer_than_sources "$packaged" && [[ -f ${examples[0]} && ${#examples[@]} == 1 ]] &&
+  if is_newer_than_sources "$packaged" && [[ -d $duckdb && -f ${examples[0]} && ${#examples[@]} == 1 ]] &&
     "$JAVA_HOME/bin/jar" --list --file "$packaged" &>/dev/null; then
     return
   fi

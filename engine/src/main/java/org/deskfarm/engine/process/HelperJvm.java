@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringTokenizer;
+import org.deskfarm.sql.run.DuckDbFiles;
 
 /** A child JVM that does one small thing, and is tuned to start quickly. */
 final class HelperJvm {
@@ -52,6 +53,7 @@ final class HelperJvm {
     if (cache != null) {
       paths.add(Path.of(cache));
     }
+    paths.add(DuckDbFiles.folder());
     return paths;
   }
 }

@@ -2,6 +2,7 @@ package org.deskfarm.sql.run;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -36,9 +37,18 @@ public final class DuckDbLibrary {
   private final SymbolLookup symbols;
   private final Map<String, MemorySegment> functions = new ConcurrentHashMap<>();
 
-  /** Loads one of the libraries of DuckDB's JDBC jar, for the life of the process. */
-  public DuckDbLibrary(Path file) {
+  private DuckDbLibrary(Path file) {
     symbols = SymbolLookup.libraryLookup(file, Arena.global());
+  }
+
+  /** Loads it for the life of the process. */
+  public static DuckDbLibrary load() throws IOException {
+    Path file = DuckDbFiles.library();
+    try {
+      return new DuckDbLibrary(file);
+    } catch (IllegalArgumentException e) {
+      throw new IOException("DuckDB's library can't be loaded from " + file, e);
+    }
   }
 
   /** Cast a result that is an int or an enum, since its upper bits may be anything. */
