@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.deskfarm.format.policy.Subnets;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Subnet;
@@ -54,6 +55,7 @@ public record PeerConfig(
           "host",
           "port",
           "listen_host",
+          "site",
           "floor",
           "switch",
           "machine",
@@ -76,7 +78,7 @@ public record PeerConfig(
     return contact.getName();
   }
 
-  /** The office's table of subnets comes before the floor and the switch in the file. */
+  /** The office's table of subnets comes before the site, floor and switch in the file. */
   public static PeerConfig read(Path folder) throws IOException {
     Settings settings = Settings.read(folder.resolve(FILE)).allowOnly(KEYS);
     String host = hostOf(settings.string("host"), settings.contacts("peers"));
@@ -86,7 +88,7 @@ public record PeerConfig(
             .setName(settings.string("name"))
             .setHost(host)
             .setPort((int) settings.number("port", 1, 0xFFFF))
-            .setFloor(subnet.map(Subnet::getFloor).orElse(settings.string("floor")))
+            .setFloor(floor(settings, subnet))
             .build(),
         settings.string("listen_host"),
         subnet.map(Subnet::getSwitchName).orElse(settings.string("switch")),
@@ -99,6 +101,17 @@ public record PeerConfig(
         settings.number("trunk_bits_per_second", 1, Long.MAX_VALUE),
         settings.contacts("peers"),
         settings.flag("founder"));
+  }
+
+  private static String floor(Settings settings, Optional<Subnet> subnet) throws IOException {
+    String ownSite = settings.has("site") ? settings.string("site") : "";
+    try {
+      return Floors.path(
+          subnet.map(Subnet::getSite).filter(site -> !site.isEmpty()).orElse(ownSite),
+          subnet.map(Subnet::getFloor).orElse(settings.string("floor")));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(FILE + ": " + e.getMessage(), e);
+    }
   }
 
   public void write(Path folder) throws IOException {
@@ -114,7 +127,8 @@ public record PeerConfig(
             .add("host", contact.getHost())
             .add("port", contact.getPort())
             .add("listen_host", listenHost)
-            .add("floor", contact.getFloor())
+            .add("site", Floors.site(contact.getFloor()))
+            .add("floor", Floors.name(contact.getFloor()))
             .add("switch", switchName)
             .add("machine", machine)
             .add("slots", slots)

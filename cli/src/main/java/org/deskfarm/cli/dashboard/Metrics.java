@@ -21,6 +21,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.deskfarm.cli.text.Escapes;
 import org.deskfarm.core.jobs.state.JobStates;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -57,7 +58,7 @@ final class Metrics {
 
   private void addPeers(List<PeerStatus> peers) {
     Function<PeerStatus, Labels> floor =
-        peer -> Labels.of("floor", label(peer.getInfo().getContact().getFloor()));
+        peer -> Labels.of("floor", label(Tier.FLOOR.of(peer.getInfo())));
     sum("peers", "PCs.", peers, p -> floor.apply(p).add("state", word(p.getPresence())), _ -> 1);
     var present = peers.stream().filter(peer -> peer.getPresence() == Presence.PRESENT).toList();
     sum("slots", "Task slots of present PCs.", present, floor, p -> p.getInfo().getSlots());

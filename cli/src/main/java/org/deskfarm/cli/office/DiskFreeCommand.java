@@ -15,6 +15,7 @@ import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;
@@ -56,9 +57,7 @@ public final class DiskFreeCommand extends Subcommand implements Callable<Intege
           peers.stream()
               .collect(
                   Collectors.groupingBy(
-                      peer -> peer.getInfo().getContact().getFloor(),
-                      TreeMap::new,
-                      Collectors.toList()));
+                      peer -> Tier.FLOOR.of(peer.getInfo()), TreeMap::new, Collectors.toList()));
       List<Room> floors =
           byFloor.entrySet().stream()
               .map(floor -> Room.of(floor.getKey(), floor.getValue()))

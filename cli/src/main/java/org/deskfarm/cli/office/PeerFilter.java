@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.NamePattern;
+import org.deskfarm.format.topology.Floors;
+import org.deskfarm.format.topology.Tier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -16,6 +18,9 @@ import picocli.CommandLine.Parameters;
 final class PeerFilter {
   @Parameters(paramLabel = "NAME", description = "Names, or patterns such as 'sales-*'.")
   private List<String> names = new ArrayList<>();
+
+  @Option(names = "--site", paramLabel = "NAME", description = "In this site.")
+  private @Nullable String site;
 
   @Option(names = "--floor", paramLabel = "NAME", description = "On this floor.")
   private @Nullable String floor;
@@ -51,7 +56,10 @@ final class PeerFilter {
     List<NamePattern> patterns = names.stream().map(NamePattern::new).toList();
     return row ->
         (patterns.isEmpty() || patterns.stream().anyMatch(pattern -> pattern.matches(row.name())))
-            && (floor == null || floor.equals(row.info().getContact().getFloor()))
+            && (site == null || site.equals(Tier.SITE.of(row.info())))
+            && (floor == null
+                || floor.equals(Floors.name(row.info().getContact().getFloor()))
+                || floor.equals(Tier.FLOOR.of(row.info())))
             && (switchName == null || switchName.equals(row.info().getSwitchName()))
             && (invitation == null || invitation.equals(row.invitation()))
             && (release == null || release.equals(row.info().getRelease().getVersion()))
@@ -61,7 +69,7 @@ final class PeerFilter {
   }
 
   private boolean hasOptions() {
-    return Stream.of(floor, switchName, invitation, release, state, unseen)
+    return Stream.of(site, floor, switchName, invitation, release, state, unseen)
         .anyMatch(Objects::nonNull);
   }
 }

@@ -14,6 +14,8 @@ import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.format.topology.Floors;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Holder;
@@ -118,7 +120,7 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
     Map<String, String> fields = new LinkedHashMap<>();
     fields.put("name", contact.getName());
     fields.put("state", row.state.toString());
-    fields.put("floor", contact.getFloor());
+    fields.put("floor", Floors.name(contact.getFloor()));
     fields.put("switch", info.getSwitchName());
     fields.put(
         "address", row.state == State.JOINED ? "" : contact.getHost() + ":" + contact.getPort());
@@ -127,6 +129,7 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
     fields.put("last_seen", row.lastSeen().map(date).orElse(""));
     fields.put("invitation", row.invitation);
     fields.put("installed", String.join(",", info.getInstalledReleasesList()));
+    fields.put("site", Tier.SITE.of(info));
     return fields;
   }
 

@@ -14,6 +14,7 @@ import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Releases;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Subnet;
@@ -45,6 +46,12 @@ final class PeerOptions {
           "memory_allowance_bytes");
 
   @Mixin final PeerFolder folder = new PeerFolder();
+
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description = "Its building, in an office that has several.")
+  private String site = "";
 
   @Option(
       names = "--floor",
@@ -104,10 +111,11 @@ final class PeerOptions {
     noOwner = true;
   }
 
-  /** Takes the floor and the switch that weren't given from the office's table. */
+  /** Takes the site, floor and switch that weren't given from the office's table. */
   void place(Subcommand command, Policy policy, List<Contact> peers) throws IOException {
     String address = PeerConfig.hostOf(host, peers);
     Subnet subnet = PeerConfig.subnetOf(address, policy).orElse(Subnet.getDefaultInstance());
+    site = site.isEmpty() ? subnet.getSite() : site;
     floor = floor.isBlank() ? subnet.getFloor() : floor;
     switchName = switchName.isBlank() ? subnet.getSwitchName() : switchName;
     command.require(
@@ -127,6 +135,7 @@ final class PeerOptions {
     command.require(
         Identity.NAME.matcher(name()).matches(), "--name is 1 to 64 letters, digits and . _ @ -");
     command.require(host.matches("[^@,\\s]*"), "--host is not a host name or an address");
+    var _ = command.checked(() -> Floors.path(site, floor));
     command.require(port >= 1 && port <= 0xFFFF, "--port goes from 1 to 65535");
     command.require(slots() >= 0 && slots() <= 1024, "--slots goes from 0 to 1024");
     folder.claim();
@@ -147,7 +156,12 @@ final class PeerOptions {
   }
 
   Contact contact() throws IOException {
-    return Contact.newBuilder().setName(name()).setHost(host).setPort(port).setFloor(floor).build();
+    return Contact.newBuilder()
+        .setName(name())
+        .setHost(host)
+        .setPort(port)
+        .setFloor(Floors.path(site, floor))
+        .build();
   }
 
   void writeFounder(boolean founding) throws IOException {

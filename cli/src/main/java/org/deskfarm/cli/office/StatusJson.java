@@ -5,6 +5,8 @@ import java.time.Instant;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.policy.OfficePolicy;
+import org.deskfarm.format.topology.Floors;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.PeerStatus;
@@ -63,7 +65,8 @@ public final class StatusJson {
     json.addProperty("release", peer.getInfo().getRelease().getVersion());
     json.add("installed_releases", JsonOption.strings(peer.getInfo().getInstalledReleasesList()));
     json.addProperty("removed", peer.getRemoved());
-    json.addProperty("floor", peer.getInfo().getContact().getFloor());
+    json.addProperty("site", Tier.SITE.of(peer.getInfo()));
+    json.addProperty("floor", Floors.name(peer.getInfo().getContact().getFloor()));
     json.addProperty("slots", peer.getInfo().getSlots());
     json.addProperty(
         "task_memory_bytes",

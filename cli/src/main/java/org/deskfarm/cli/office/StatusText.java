@@ -15,6 +15,7 @@ import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.policy.OfficePolicy.PolicyKey;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.PeerStatus;
@@ -146,7 +147,7 @@ final class StatusText {
       table.row(
           name(peer),
           state(peer) + (quarantined(status, peer) ? ", quarantined" : ""),
-          peer.getInfo().getContact().getFloor(),
+          Tier.FLOOR.of(peer.getInfo()),
           peer.getInfo().getSlots(),
           peer.getRunningAttempts(),
           bytes(peer.getDisk().getUsedBytes()),
@@ -170,7 +171,7 @@ final class StatusText {
     for (PeerStatus peer : status.getPeersList()) {
       if (peer.getPresence() != Presence.LOST) {
         seats.merge(
-            peer.getInfo().getContact().getFloor(),
+            Tier.FLOOR.of(peer.getInfo()),
             status.getSeatsList().contains(name(peer)) ? 1 : 0,
             Integer::sum);
       }

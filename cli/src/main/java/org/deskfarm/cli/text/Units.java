@@ -13,6 +13,8 @@ import java.util.regex.Pattern;
 /** Sizes and times, as people type and read them. MB and GB are decimal. */
 public final class Units {
   private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([a-z]*)");
+  private static final Pattern BIT_RATE =
+      Pattern.compile("(\\d+(?:\\.\\d+)? ?[kKmMgGtT])(?:b/s|bps|bit|bit/s)");
   private static final String PREFIXES = "kMGTPE";
   private static final Map<String, Long> BYTES =
       Map.ofEntries(
@@ -65,6 +67,20 @@ public final class Units {
    */
   public static Duration parseDuration(String text) {
     return Duration.ofMillis(parse(text, MILLIS, "a time, such as 30, 90s, 10m or 2h"));
+  }
+
+  /** Reads {@code 200Mb/s} or {@code 10 Gbit/s}, as bits a second. A capital B would be bytes. */
+  public static long parseBitRate(String text) {
+    Matcher rate = BIT_RATE.matcher(text);
+    if (!rate.matches()) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a rate in bits, such as 200Mb/s or 10Gb/s");
+    }
+    return parseBytes(rate.group(1));
+  }
+
+  public static String bitRate(long bitsPerSecond) {
+    return bytes(bitsPerSecond).replace("B", "b/s");
   }
 
   private static long parse(String text, Map<String, Long> units, String expected) {

@@ -37,8 +37,12 @@ function describe(peer) {
   const disk = peer.state === 'present'
     ? `${count(peer.slots, 'slot')} · holds ${bytes(peer.used_bytes)}, room for ${bytes(peer.free_bytes)}`
     : '';
-  return [`PC ${peer.name}`, `floor ${peer.floor}`, activityOf(peer), roleOf(peer), disk]
+  return [`PC ${peer.name}`, `floor ${floorOf(peer)}`, activityOf(peer), roleOf(peer), disk]
     .filter(Boolean).join(' · ');
+}
+
+function floorOf(peer) {
+  return peer.site ? `${peer.site}/${peer.floor}` : peer.floor;
 }
 
 function layOut(floors, labelled) {
@@ -60,9 +64,9 @@ function layOut(floors, labelled) {
 
 export function showFloors(latest) {
   office = latest;
-  const floors = Map.groupBy(office.peers, peer => peer.floor);
+  const floors = Map.groupBy(office.peers, peer => floorOf(peer));
   const labelled = office.peers.length <= LABELLED_UP_TO;
-  const wanted = JSON.stringify(office.peers.map(peer => [peer.name, peer.floor]));
+  const wanted = JSON.stringify(office.peers.map(peer => [peer.name, floorOf(peer)]));
   if (wanted !== plan) layOut(floors, labelled);
   plan = wanted;
 

@@ -3,6 +3,7 @@ package org.deskfarm.core.roster;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Link;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Dial;
 import org.deskfarm.format.wire.DiskState;
@@ -43,6 +44,8 @@ public final class Session {
   /** Interned, since it is compared for each holder of millions of chunks. */
   private final String floor;
 
+  private final String site;
+
   private final SessionManager sessionManager;
   private final List<StoreOrder> storeOrders = new ArrayList<>();
   private final List<JobOrder> jobOrders = new ArrayList<>();
@@ -59,6 +62,7 @@ public final class Session {
     info = hello.getInfo();
     name = info.getContact().getName();
     floor = info.getContact().getFloor().intern();
+    site = Floors.site(floor).intern();
     policyVersion = hello.getPolicyVersion();
     disk = hello.getReport().getDisk();
   }
@@ -67,8 +71,14 @@ public final class Session {
     return name;
   }
 
+  /** The path of its floor, which no other site has. */
   public String floor() {
     return floor;
+  }
+
+  /** Empty in an office that names no sites. */
+  public String site() {
+    return site;
   }
 
   public PeerInfo info() {

@@ -20,6 +20,7 @@ import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.DialBacks.Verdict;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Peers;
+import org.deskfarm.format.topology.Topology;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Dismissal;
@@ -93,6 +94,7 @@ public final class SessionManager {
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
   private int warningsLeft;
   private double leniency = 1;
+  private Topology topology = Topology.UNSTATED;
   Policy policy = Policy.getDefaultInstance();
   final Map<String, Long> trunkAllowances = new HashMap<>();
 
@@ -267,7 +269,15 @@ public final class SessionManager {
 
   /** Each peer that has another policy is sent it once, with its next orders or heartbeat. */
   public void announce(Policy current) {
+    if (current.getVersion() != policy.getVersion()) {
+      topology = new Topology(current.getLinksList());
+    }
     policy = current;
+  }
+
+  /** The rates of the links, by the policy as it is now. */
+  public Topology topology() {
+    return topology;
   }
 
   /** Tells every peer to look for another leader. */

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.deskfarm.format.topology.Topology;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.PolicySetting;
@@ -50,6 +51,7 @@ public record OfficePolicy(Policy policy) {
   public static PolicyChange checked(PolicyChange change) {
     change.getSettingsList().forEach(OfficePolicy::check);
     Subnets.check(change.getSubnetsList());
+    var _ = new Topology(change.getLinksList());
     return change;
   }
 

@@ -9,9 +9,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Subnet;
 
-/** The table that gives a PC its floor and switch by its address. */
+/** The table that gives a PC its site, floor and switch by its address. */
 public final class Subnets {
   /** Every PC is sent the whole table. */
   private static final int MOST = 1_000;
@@ -19,7 +20,6 @@ public final class Subnets {
   private static final Pattern RANGE =
       Pattern.compile(
           "(\\d{1,3}(?:\\.\\d{1,3}){3}|[\\p{XDigit}]*:[\\p{XDigit}:]{1,38})/(\\d{1,3})");
-  private static final Pattern PLACE = Pattern.compile("(?=\\S)\\P{Cntrl}{1,64}(?<=\\S)");
 
   /** The addresses of that many bits which are {@code network} without their last few. */
   private record Range(int bits, int hostBits, BigInteger network) {
@@ -45,11 +45,11 @@ public final class Subnets {
     for (Subnet row : table) {
       if (!seen.add(range(row))) {
         throw new IllegalArgumentException(row.getAddresses() + " is in the table twice");
-      } else if (!PLACE.matcher(row.getFloor()).matches()
-          || !PLACE.matcher(row.getSwitchName()).matches()) {
+      } else if (!Floors.isName(row.getFloor()) || !Floors.isName(row.getSwitchName())) {
         throw new IllegalArgumentException(
             row.getAddresses() + " needs a floor and a switch, each of 1 to 64 characters");
       }
+      var _ = Floors.path(row.getSite(), row.getFloor());
     }
   }
 

@@ -87,7 +87,9 @@ public final class Changes {
   private static String describe(PolicyChange change) {
     var text = new StringBuilder("set policy");
     change.getSettingsList().forEach(to -> text.append(" " + to.getKey() + "=" + to.getValue()));
-    return text + (change.getReplaceSubnets() ? " subnets=" + change.getSubnetsCount() : "");
+    return text
+        + (change.getReplaceSubnets() ? " subnets=" + change.getSubnetsCount() : "")
+        + (change.getReplaceLinks() ? " links=" + change.getLinksCount() : "");
   }
 
   private static String describe(JobRecord change) {

@@ -35,6 +35,7 @@ public final class LoggedPolicy {
             .addAllSettings(settings.values())
             .addAllSubnets(
                 change.getReplaceSubnets() ? change.getSubnetsList() : policy.getSubnetsList())
+            .addAllLinks(change.getReplaceLinks() ? change.getLinksList() : policy.getLinksList())
             .build();
   }
 }

@@ -1,0 +1,2 @@
+/** Where PCs are, and how fast the links between those places are. */
+package org.deskfarm.format.topology;
