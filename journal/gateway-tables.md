@@ -28,6 +28,20 @@ The names never reach the server, so any answer that cures the left column adds 
 pyarrow asks for it first, and so does s3fs's `info`, by its source. Telling clients apart by `User-Agent` doesn't help, since both columns have the same clients.
 This was argued, not built. The only cure is to break the right column: refuse such parts under their present keys, and serve them under others.
 
+### A third look: make the wrong reading fail
+
+Whatever the bytes, a reader without names gets one row fewer from each file than a reader with them. So both can't be right, but the first can be made to fail.
+One more file in the folder was tried, with each client on local files:
+
+| The last file | Arrow, no names | Arrow, names | polars, names | DuckDB | pandas, names |
+|---|---|---|---|---|---|
+| None | **Loses a row** | Right | Right | Right | Right |
+| Empty | Fails | Fails | Right | Right | Numbers become objects |
+| One blank line | Fails, and prints the file's name | Right | Fails | Fails | Numbers become objects |
+
+So the blank line is listed for Arrow's `User-Agent` alone (`HeaderGuard`), under a name that is the message. It costs `autogenerate_column_names`, which now fails too.
+One part that is read by its own key, and a folder read by polars, still lose a row if no names are given. Only refusing the manual's own program would end that.
+
 ## Its bytes
 
 A header before the parts would cost nothing, but is right only for plain commas: scripts write tabs, trailing tabs, and signs for line breaks.

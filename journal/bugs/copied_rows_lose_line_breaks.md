@@ -10,7 +10,7 @@
 
 **Test.** `TablesIT.rowsThatAreOnlyCopiedKeepTheirLineBreaks`, `TablesIT.copiedLineBreaksKeepTheirSpelling`
 
-**Cost.** Such an output is read as text, not straight from its tables. A job that met several spellings gives LF for all. A real `␊` becomes a line break in a job that also met some.
+**Cost.** Such an output is read as text, not straight from its tables. A job that met several spellings gave LF for all, which was [a bug of its own](mixed_line_breaks_became_lf.md). A real `␊` becomes a line break in a job that also met some.
 
 **On the way.** Turning it back as the part is written would need the delimiter, which is known only once every task has ended, and a row would no longer be a line.
 A second sign, `␍`, would keep mixed spellings too. But a script that splits at `␊`, as the manual allows, would then find `␍` in its words, and only in files saved on Windows.

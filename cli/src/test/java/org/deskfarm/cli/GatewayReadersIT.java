@@ -69,6 +69,28 @@ final class GatewayReadersIT extends OnOneFarm {
   }
 
   @Test
+  void arrowReadsAnOutputsFolderWholeOrNotAtAll() throws Exception {
+    AnalystTools.assumeInstalled();
+    commitRegions("/guarded", 80);
+    String script =
+        """
+        python - <<'END'
+        import os, pyarrow.csv as csv, pyarrow.dataset as ds, pyarrow.fs, s3fs
+        store = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"])
+        for names in (["region", "paid"], None):
+            form = ds.CsvFileFormat(csv.ParseOptions(delimiter="\\t"), read_options=csv.ReadOptions(column_names=names))
+            try:
+                print(ds.dataset("deskfarm/guarded", format=form, filesystem=store).count_rows())
+            except pyarrow.ArrowInvalid:
+                print("refused")
+        print(sum("header" in key for key in s3fs.S3FileSystem().ls("deskfarm/guarded")))
+        END
+        """;
+    assertThat(AnalystTools.bash(folder, reader.variables(), script).out())
+        .isEqualTo("80\nrefused\n0\n");
+  }
+
+  @Test
   void aPlainOutputIsATableInAnyRangeWithoutBeingReadFirst() throws Exception {
     farm.ok("put", write("plain-a", "A,1\nB,2\n"), "/plain/");
     farm.ok("put", write("plain-b", "C,3\nD,4\n"), "/plain/");

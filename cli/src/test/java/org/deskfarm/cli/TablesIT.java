@@ -107,6 +107,25 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
+  void mixedLineBreaksAreKeptOrRefused() throws Exception {
+    String notes = "id,note\nA,\"roof\r\ncellar\"\nB,\"one\ntwo\rthree\"\n";
+    farm.ok("put", write("mixed-breaks", notes), "/mixed-breaks");
+    String copy = "deskfarm stream --reducers 0 --mapper cat --csv --output-columns id,note";
+    bash(copy + " --input /mixed-breaks --output /breaks.kept -D stream.csv.returns=true")
+        .expect(0);
+    bash(copy + " --input /mixed-breaks --output /breaks.once").expect(0);
+    bash(copy + " --input /breaks.once --output /breaks.twice").expect(0);
+
+    assertThat(farm.ok("cat", "--table", "/breaks.kept").out()).isEqualTo(notes);
+    for (String output : List.of("/breaks.once", "/breaks.twice")) {
+      assertThat(farm.refused("get", "--table", output, "breaks.csv"))
+          .contains(output, "stream.csv.returns", "--allow breaks");
+    }
+    assertThat(farm.ok("cat", "--table", "/breaks.twice", "--allow=breaks").out())
+        .isEqualTo(notes.replaceAll("\r\n?", "\n"));
+  }
+
+  @Test
   void aSignThatStoodForNoLineBreakStays() throws Throwable {
     assertTable("signs", "id,note", "A\t\u240a\n", "A,\u240a");
   }

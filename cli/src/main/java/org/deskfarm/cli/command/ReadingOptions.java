@@ -96,7 +96,8 @@ public final class ReadingOptions {
       names = "--allow",
       paramLabel = "WHAT",
       split = ",",
-      description = "Read what would be refused as doubtful: totals, lookalikes, trailing or utf8.")
+      description =
+          "Read what would be refused as doubtful: totals, lookalikes, trailing, breaks or utf8.")
   private List<String> allowed = new ArrayList<>();
 
   /** The names of the options that were given. */

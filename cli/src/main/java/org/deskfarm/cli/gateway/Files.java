@@ -14,6 +14,11 @@ interface Files {
   /** Null unless a file or folder has this path. */
   @Nullable Entry find(String path) throws IOException, InterruptedException;
 
+  /** Whether a job wrote this folder, whose path ends in a slash, and named its columns. */
+  default boolean isNamedOutput(String folder) throws IOException, InterruptedException {
+    return false;
+  }
+
   /** Reads the very content that the entry stands for, or fails. */
   void read(Entry file, long from, long to, RangeReader.Target target)
       throws IOException, InterruptedException;

@@ -42,7 +42,8 @@ final class Listings {
         new Walk.Query(
             request.parameter("prefix"),
             request.parameter("delimiter"),
-            token.isEmpty() ? after : keyOf(token));
+            token.isEmpty() ? after : keyOf(token),
+            HeaderGuard.isShownTo(request));
     int most = mostKeys(request.query().getOrDefault("max-keys", "" + MOST_KEYS));
     Page page = page(view, query, most);
 

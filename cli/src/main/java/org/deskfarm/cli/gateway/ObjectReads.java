@@ -49,6 +49,15 @@ final class ObjectReads {
       send(request, file, (from, to, target) -> files.read(file, from, to, target), exchange);
       return;
     }
+    String guarded = HeaderGuard.folderOf(path);
+    if (guarded != null && view.isNamedOutput(guarded)) {
+      send(
+          request,
+          HeaderGuard.in(guarded),
+          (_, _, target) -> target.open().write(HeaderGuard.CONTENT),
+          exchange);
+      return;
+    }
     String source = CsvTables.sourceOf(path);
     if (source == null || !view.has(source)) {
       throw new S3Exception(404, "NoSuchKey", "No file is called " + path);

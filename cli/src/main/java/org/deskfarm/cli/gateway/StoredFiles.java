@@ -54,6 +54,16 @@ final class StoredFiles implements Files {
   }
 
   @Override
+  public boolean isNamedOutput(String folder) throws IOException, InterruptedException {
+    Entry part = find(folder + "part-00000");
+    if (part == null || part.getFolder()) {
+      return false;
+    }
+    TextOptions reading = open(part).getManifest().getReading();
+    return reading.hasOutput() && !reading.getHasHeader();
+  }
+
+  @Override
   public void read(Entry file, long from, long to, RangeReader.Target target)
       throws IOException, InterruptedException {
     NamedFile named = open(file);

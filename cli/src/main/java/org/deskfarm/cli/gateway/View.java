@@ -35,6 +35,10 @@ final class View {
     }
   }
 
+  boolean isNamedOutput(String folder) throws IOException, InterruptedException {
+    return files.isNamedOutput(folder);
+  }
+
   /** Null unless a file has this path. */
   @Nullable Entry find(String path) throws IOException, InterruptedException {
     while (true) {

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.text.OptionsInForce;
@@ -23,6 +25,7 @@ public final class Readers {
   private final TextOptions jobOptions;
   private final long memoryBytes;
   private final InputAgreement agreement;
+  private final boolean feedsScript;
 
   /** Only these can be judged here. Other maps may read the rest of a file that was cut. */
   private final InputAgreement wholeFilesOfLines = new InputAgreement(RecordKind.LINES);
@@ -31,14 +34,16 @@ public final class Readers {
 
   /** For reading outside a task. */
   public Readers(RecordKind records, TextOptions jobOptions) {
-    this(records, jobOptions, 0);
+    this(records, jobOptions, 0, false);
   }
 
   public Readers(Program program) {
-    this(program.getRecords(), program.getText(), program.getMemoryBytes());
+    this(program.getRecords(), program.getText(), program.getMemoryBytes(), program.hasStreaming());
   }
 
-  private Readers(RecordKind records, TextOptions jobOptions, long memoryBytes) {
+  private Readers(
+      RecordKind records, TextOptions jobOptions, long memoryBytes, boolean feedsScript) {
+    this.feedsScript = feedsScript;
     this.memoryBytes = memoryBytes > 0 ? memoryBytes : Runtime.getRuntime().maxMemory();
     this.jobOptions = jobOptions;
     agreement = new InputAgreement(records);
@@ -61,6 +66,19 @@ public final class Readers {
     if (spellings != 0) {
       report(InputTraits.newBuilder().setLineBreakSigns(spellings).build());
     }
+  }
+
+  /** A field has a sign that stood for several spellings. A script just gets the sign again. */
+  void reportUnknownLineBreak(TextOptions options) {
+    if (Allowance.BREAKS.isIn(options)) {
+      return;
+    } else if (!feedsScript) {
+      throw new BadRecordException(
+          "a field has a line break that may have been LF, CRLF or CR: the script that wrote it got"
+              + " one sign for several kinds. Run that job with -D stream.csv.returns=true to keep"
+              + " each, or give --allow breaks to read them all as LF");
+    }
+    reportLineBreakSigns(options.getLineBreakSigns());
   }
 
   /** For counting records: the header is taken unseen. */

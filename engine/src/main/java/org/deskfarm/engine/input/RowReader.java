@@ -33,6 +33,7 @@ public final class RowReader extends RecordReader implements RowInput {
   final Text[] values;
 
   private final RowFilter filter;
+  private final Readers readers;
   private final Guesses guesses;
   private final TotalCheck totals;
 
@@ -91,6 +92,7 @@ public final class RowReader extends RecordReader implements RowInput {
     values = new Text[fieldCount];
     Arrays.setAll(values, _ -> new Text());
     numbers = new Numbers(options.getDecimalMark(), first.dialect().delimiter());
+    this.readers = readers;
     dates = readers.dates(options);
     plainDates =
         options.getDateFormat().isEmpty() ? dates : readers.dates(TextOptions.getDefaultInstance());
@@ -192,8 +194,11 @@ public final class RowReader extends RecordReader implements RowInput {
     splitter.value(index, value);
     if (!window.ascii) {
       noteEncoding(value);
-      if (options.getLineBreakSigns() != 0) {
-        LineBreakSign.restore(value, options.getLineBreakSigns());
+      int signs = options.getLineBreakSigns();
+      if (signs != 0
+          && LineBreakSign.restore(value, signs)
+          && LineBreakSign.stoodForSeveral(signs)) {
+        readers.reportUnknownLineBreak(options);
       }
     }
     return header.padded() ? withoutSpaces(value) : value;

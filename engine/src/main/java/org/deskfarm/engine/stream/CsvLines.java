@@ -20,13 +20,16 @@ import org.deskfarm.engine.input.Source;
  */
 final class CsvLines {
   private static final byte[] LINE_BREAK = LineBreakSign.TEXT.getBytes(UTF_8);
+  private static final byte[] RETURN = LineBreakSign.RETURN_TEXT.getBytes(UTF_8);
 
   private final List<Column> columns;
   private final boolean headersMayDiffer;
+  private final boolean signsReturns;
   private int lineBreaks;
 
   /** With no columns, every field is written, and the files' headers must as a rule agree. */
-  CsvLines(List<String> columns, boolean headersMayDiffer) {
+  CsvLines(List<String> columns, boolean signsReturns, boolean headersMayDiffer) {
+    this.signsReturns = signsReturns;
     this.headersMayDiffer = headersMayDiffer;
     this.columns = columns.stream().map(Column::named).toList();
   }
@@ -92,7 +95,10 @@ final class CsvLines {
     out.write('"');
     for (int at = start; at < end; at++) {
       byte next = bytes[at];
-      if (next == '\r' || next == '\n') {
+      if (next == '\r' && signsReturns) {
+        out.write(RETURN);
+        lineBreaks |= LineBreakSign.OWN_RETURN;
+      } else if (next == '\r' || next == '\n') {
         out.write(LINE_BREAK);
         if (next == '\r' && at + 1 < end && bytes[at + 1] == '\n') {
           lineBreaks |= LineBreakSign.CRLF;

@@ -40,6 +40,7 @@ public final class HadoopSettings {
           StreamingSettings.INDEPENDENT_KEYS,
           StreamingSettings.PLAIN_OUTPUT,
           StreamingSettings.CSV_COLUMNS,
+          StreamingSettings.CSV_RETURNS,
           StreamingSettings.UNREAD_INPUT_FAILS,
           "stream.non.zero.exit.is.failure",
           "stream.map.input.field.separator",

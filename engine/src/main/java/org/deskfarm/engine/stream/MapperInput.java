@@ -64,6 +64,7 @@ final class MapperInput {
     this.csv =
         new CsvLines(
             settings.csvColumns,
+            settings.csvReturns,
             program.getRecords() == RecordKind.CSV_ROWS
                 && settings.csvColumns.isEmpty()
                 && HeaderVariable.isNamedIn(command, shipped));

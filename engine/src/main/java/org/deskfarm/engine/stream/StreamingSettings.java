@@ -15,6 +15,7 @@ public final class StreamingSettings {
 
   public static final String PLAIN_OUTPUT = "stream.output.plain";
   static final String CSV_COLUMNS = "stream.csv.columns";
+  static final String CSV_RETURNS = "stream.csv.returns";
   static final String UNREAD_INPUT_FAILS = "stream.unread.input.is.failure";
 
   private static final Pattern IDENTITY =
@@ -65,6 +66,13 @@ public final class StreamingSettings {
 
   /** Empty for all of them, in the file's order. */
   final List<String> csvColumns;
+
+  /**
+   * Gives a CR in a field a sign of its own, so that copied rows keep mixed line breaks. Off, since
+   * a script that splits at the one sign would find the other in its words. Turn it on to copy rows
+   * whose fields have several kinds. See journal/bugs/mixed_line_breaks_became_lf.md.
+   */
+  final boolean csvReturns;
 
   /** Whether one mapper may read several files, and is then not told their names. */
   final boolean combinesFiles;
@@ -142,6 +150,7 @@ public final class StreamingSettings {
             .map(String::strip)
             .filter(name -> !name.isEmpty())
             .toList();
+    csvReturns = given.flag(CSV_RETURNS, false);
     boolean csv = program.getRecords() == RecordKind.CSV_ROWS;
     require(csv || csvColumns.isEmpty(), CSV_COLUMNS + " needs --csv.");
     require(

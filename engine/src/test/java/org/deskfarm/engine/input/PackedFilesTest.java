@@ -228,6 +228,20 @@ class PackedFilesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"lz4", "lz4 after its length", "snappy"})
+  void soIsOneThatIsTooShortToReferBack(String form) throws IOException {
+    var random = new Random(1);
+    for (int length = 11; length < 300; length++) {
+      var text = new StringBuilder();
+      random.ints(length - 1, '0', 'z').forEach(text::appendCodePoint);
+      byte[] block = bareBlock(form, (text + "\n").getBytes(UTF_8));
+      assertThat(FileKind.of(block, block.length))
+          .as("%d bytes", length)
+          .isNotEqualTo(FileKind.TEXT);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "UTF-8, 0x20, 0x4ff",
     "UTF-8, 0x4e00, 0x9fff",

@@ -11,6 +11,9 @@ public enum Allowance {
   LOOKALIKES,
   /** A delimiter at the end of each row, though the rows may start with R's row names. */
   TRAILING,
+  /** Line breaks in a script's output, where its input's fields had several kinds. */
+  BREAKS,
+
   /** Text that is valid UTF-8, though another encoding was named. */
   UTF8;
 

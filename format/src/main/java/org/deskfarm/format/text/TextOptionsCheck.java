@@ -52,7 +52,7 @@ public final class TextOptionsCheck {
             .map(Allowance::word)
             .toList()
             .containsAll(options.getAllowedList()),
-        "--allow takes totals, lookalikes, trailing or utf8.");
+        "--allow takes totals, lookalikes, trailing, breaks or utf8.");
     return options.toBuilder().setDelimiter(delimiter).build();
   }
 
