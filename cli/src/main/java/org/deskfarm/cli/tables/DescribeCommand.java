@@ -27,8 +27,8 @@ public final class DescribeCommand extends TableCommand {
     String problem = null;
     try {
       table = found.withAnyTotals();
-      mentionUnproven(table);
       table = found.table();
+      problem = table.unproven().isEmpty() ? null : table.unproven().getFirst().headerDoubt();
     } catch (NotATable e) {
       problem = e.getMessage();
     }

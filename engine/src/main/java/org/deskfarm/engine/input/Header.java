@@ -71,7 +71,7 @@ record Header(
             bodyLine,
             List.of());
     var filter = new RowFilter(alone, splitter, options);
-    var totals = TotalCheck.of(null, alone, splitter, options);
+    var totals = TotalCheck.of(null, false, alone, splitter, options);
     List<List<String>> sample = new ArrayList<>();
     var rowNames = new RowNames();
     try {

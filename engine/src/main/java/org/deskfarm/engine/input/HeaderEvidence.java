@@ -56,7 +56,9 @@ final class HeaderEvidence {
     }
     List<ColumnForm> recurring = columns.stream().filter(column -> column.recurs).toList();
     // Any long list of words has "word" in it, so a usual name in lower case may come back.
-    return (recurring.isEmpty() && columns.stream().anyMatch(ColumnForm::differs))
+    return (recurring.isEmpty()
+            && (columns.stream().anyMatch(ColumnForm::differs)
+                || UsualNames.areSubjects(columns.stream().map(column -> column.name).toList())))
         || (recurring.stream().allMatch(column -> (column.traitsOfName & SMALL_FIRST) != 0)
             && columns.stream().anyMatch(column -> UsualNames.isUsual(column.name)));
   }

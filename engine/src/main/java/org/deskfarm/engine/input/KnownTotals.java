@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import java.util.List;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.totals.TotalFinder;
 import org.deskfarm.format.table.Table;
@@ -29,9 +30,10 @@ final class KnownTotals implements TotalCheck {
               .formatted(lines.length));
     }
     // With its delimiter, the label Total isn't the start of "Total loss".
-    boolean labelled =
-        splitter.fields() > 1 && TotalFinder.hasWordForTotal(Header.values(splitter).getFirst());
-    throw TotalCheck.refusal(window, labelled ? splitter.start(1) : window.end);
+    List<String> values = Header.values(splitter);
+    int label = (int) values.stream().takeWhile(String::isEmpty).count();
+    boolean labelled = label + 1 < values.size() && TotalFinder.hasWordForTotal(values.get(label));
+    throw TotalCheck.refusal(window, labelled ? splitter.start(label + 1) : window.end);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.deskfarm.engine.input;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -20,8 +21,11 @@ final class RowNames {
   /** So many rows show enough. */
   private static final int MOST_ROWS = 1_000;
 
+  private static final Pattern FRACTION = Pattern.compile("-?\\d*[.,]\\d+");
+
   private final Set<String> seen = new HashSet<>();
   private boolean unique = true;
+  private boolean secondMayBeKey = true;
   private int rows;
   private int quoted;
   private boolean counting = true;
@@ -35,6 +39,8 @@ final class RowNames {
     List<String> values = Header.values(row);
     String first = values.getFirst();
     unique &= !first.isEmpty() && seen.add(first);
+    String second = values.size() > 1 ? values.get(1) : "";
+    secondMayBeKey &= !second.isEmpty() && !FRACTION.matcher(second).matches();
     quoted += row.quotes(0);
     counting &= first.equals(Integer.toString(seen.size()));
     otherValuesAreBare |=
@@ -49,11 +55,12 @@ final class RowNames {
 
   /**
    * Whether R could have written the rows, and the header doesn't explain why their first values
-   * all differ. R quotes its row names if it quotes its header, and not otherwise.
+   * all differ. R quotes its row names if it quotes its header, and not otherwise. A key's name
+   * explains nothing if the rows count from 1 and the key could be their second value.
    */
   boolean arePossible(Header header) {
     return unique
         && quoted == (header.quoted() ? rows : 0)
-        && !UsualNames.isKey(header.names().getFirst());
+        && ((counting && secondMayBeKey) || !UsualNames.isKey(header.names().getFirst()));
   }
 }

@@ -31,11 +31,11 @@ public final class RowReader extends RecordReader implements RowInput {
   final Dates dates;
   final Places places;
   final Text[] values;
+  final TotalCheck totals;
 
   private final RowFilter filter;
   private final Readers readers;
   private final Guesses guesses;
-  private final TotalCheck totals;
 
   /** Null if nobody has judged the file as it is read here. */
   private final @Nullable FileVerdict verdict;
@@ -84,7 +84,7 @@ public final class RowReader extends RecordReader implements RowInput {
     splitter = new RowSplitter(window, first.dialect());
     filter = new RowFilter(header, splitter, options);
     guesses = new Guesses(first, splitter, options);
-    totals = TotalCheck.of(verdict, header, splitter, options);
+    totals = TotalCheck.of(verdict, source.isBeingJudged(), header, splitter, options);
     window.dropsFiller = !options.hasOutput();
     fieldCount = header.names().size();
     regularFields = header.width() == fieldCount && !guesses.needWatching() ? fieldCount : -1;

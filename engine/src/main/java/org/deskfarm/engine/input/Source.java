@@ -219,6 +219,10 @@ public final class Source {
     return source;
   }
 
+  boolean isBeingJudged() {
+    return beingJudged;
+  }
+
   /**
    * The put's verdict, if it read the file so too. Otherwise the file is judged now, if it is all
    * at hand.

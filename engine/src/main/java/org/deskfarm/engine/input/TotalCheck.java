@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.table.Table;
@@ -14,9 +15,15 @@ import org.jspecify.annotations.Nullable;
 interface TotalCheck {
   /** By the file's verdict, if it has one. */
   static TotalCheck of(
-      @Nullable FileVerdict verdict, Header header, RowSplitter splitter, TextOptions options) {
+      @Nullable FileVerdict verdict,
+      boolean beingJudged,
+      Header header,
+      RowSplitter splitter,
+      TextOptions options) {
     if (!isNeeded(options)) {
       return new KnownTotals(FileVerdict.getDefaultInstance(), splitter);
+    } else if (beingJudged) {
+      return new ApparentTotals(header, splitter, options);
     }
     return verdict != null
         ? new KnownTotals(verdict, splitter)
@@ -48,6 +55,11 @@ interface TotalCheck {
 
   /** After the file's last row. */
   default void checkEnd() {}
+
+  /** The lines of the totals that it let pass because the file is being judged, in any order. */
+  default List<Long> noted() {
+    return List.of();
+  }
 
   /** Advises the row's text up to here, which must be enough to tell it from data. */
   static BadRecordException refusal(Window window, int prefixEnd) {

@@ -1,8 +1,12 @@
 package org.deskfarm.engine.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.deskfarm.api.Text;
+import org.deskfarm.engine.totals.Currencies;
 import org.deskfarm.engine.totals.SeenRow;
 import org.deskfarm.engine.totals.TotalFinder;
 import org.deskfarm.format.table.Figures;
@@ -117,8 +121,10 @@ final class TotalSearch implements TotalFinder.RowTexts {
 
   /** A verdict with what concerns totals. The file's last row must have come as text. */
   FileVerdict.Builder finish() {
-    List<Long> lines =
+    List<Long> sums =
         finder.finish(rowsKept > 1 ? beforeLast : null, hasLast ? last : null, lastFigures);
+    List<Long> lines =
+        Stream.concat(sums.stream(), reader.totals.noted().stream()).distinct().sorted().toList();
     var verdict =
         FileVerdict.newBuilder()
             .addAllTotalLines(lines.subList(0, Math.min(lines.size(), TotalFinder.MOST_TOTALS)))
@@ -134,7 +140,21 @@ final class TotalSearch implements TotalFinder.RowTexts {
     for (int at = 0; at < field.length() && !hasMarks; at++) {
       hasMarks = field.byteAt(at) == '.' || field.byteAt(at) == ',';
     }
-    return numbers.amount(field);
+    double amount = numbers.amount(field);
+    return Double.isNaN(amount) && mayNameCurrency(field)
+        ? numbers.amount(
+            Text.of(Currencies.without(new String(field.toByteArray(), UTF_8).strip())))
+        : amount;
+  }
+
+  private static boolean mayNameCurrency(Text field) {
+    boolean digit = false;
+    boolean space = false;
+    for (int at = 0; at < field.length() && field.length() <= Currencies.LONGEST_AMOUNT; at++) {
+      digit |= Character.isDigit(field.byteAt(at));
+      space |= field.byteAt(at) <= ' ';
+    }
+    return digit && space;
   }
 
   private void follow(long line) {

@@ -59,6 +59,23 @@ final class UsualNames {
           "line",
           "user");
 
+  /** What offices keep lists of. These are values too, as "Broker" is a channel. */
+  private static final Set<String> SUBJECTS =
+      Set.of(
+          """
+          account agent area bank branch brand broker business carrier cause cedant channel client
+          company contact county cover coverage currency customer department destination district
+          division employee entity from gender grade group industry insured insurer item language
+          level lob location make manager model new occupation office old origin owner parent
+          partner peril portfolio product program province rating reinsurer risk role scenario
+          sector segment sex site source supplier target team territory to treaty underwriter unit
+          vendor zone
+          abteilung art bezeichnung gefahr gruppe kunde land nach produkt sparte stadt vertrag von
+          agence branche courtier garantie groupe nom pays produit ville
+          """
+              .strip()
+              .split("\\s+"));
+
   private static final Pattern BETWEEN_WORDS =
       Pattern.compile("[^\\p{L}\\d]+|(?<=\\p{Ll})(?=\\p{Lu})");
   private static final int MOST_WORDS = 3;
@@ -75,6 +92,12 @@ final class UsualNames {
     return name.contains(" ")
         ? Set.of("id", "code", "name").contains(lastWord(name))
         : isKey(name) || OTHERS.contains(lastWord(name));
+  }
+
+  /** Whether each of several names is that of a subject. */
+  static boolean areSubjects(List<String> names) {
+    return names.size() > 1
+        && names.stream().map(UsualNames::lastWord).allMatch(SUBJECTS::contains);
   }
 
   private static String lastWord(String name) {

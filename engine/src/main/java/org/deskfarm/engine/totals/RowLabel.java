@@ -61,6 +61,27 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
         best + OWN_VALUE * Math.clamp(own - 1L, 0, MOST_OWN_VALUES));
   }
 
+  /**
+   * Whether a row says as much as a record does. A total has one label, and leaves out or repeats
+   * the rest, so a recovery that has its claim and its kind is none, whatever its amount.
+   */
+  static boolean isOfRecord(SeenRow row, double[] figures, SeenRow neighbour) {
+    int texts = 0;
+    int own = 0;
+    boolean leavesOut = false;
+    for (int column = 0; column < figures.length; column++) {
+      String value = row.value(column);
+      if (hasWord(value)) {
+        return false;
+      } else if (Double.isNaN(figures[column])) {
+        texts += isOwnValue(value, "") && !Currencies.isName(value) ? 1 : 0;
+        own += isOwnValue(value, neighbour.value(column)) ? 1 : 0;
+        leavesOut |= !isOwnValue(value, "") && isOwnValue(neighbour.value(column), "");
+      }
+    }
+    return own > 1 || (texts > 1 && !leavesOut);
+  }
+
   static boolean hasWord(String value) {
     return WORD.matcher(value).find();
   }

@@ -2,6 +2,7 @@ package org.deskfarm.engine.totals;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Adds up one column, and says how surprising it is that a figure equals a part of that sum. */
 final class RunningSum {
@@ -125,7 +126,7 @@ final class RunningSum {
         || !(exact
             || (count > 1 && error <= Math.min(rounding, MOST_ROUNDING * Math.abs(figure))))) {
       return NO_MATCH;
-    } else if (count == 1) {
+    } else if (count == 1 || continuesDoubling(figure)) {
       return 0;
     }
     double outcomes = Math.abs(figure) / ((double) grain / STEPS + (exact ? 0 : 16 * error));
@@ -133,6 +134,12 @@ final class RunningSum {
     // that wanders about zero is met again and again.
     double rarity = growing ? Math.min((double) count * count - 3, 2.0 * count) : 1.0 / count;
     return Math.max(0, log2(outcomes * rarity));
+  }
+
+  /** In 1, 1, 2, 4, 8, as reinsurance layers go, each is the sum of those before it. */
+  private boolean continuesDoubling(double figure) {
+    return IntStream.range(0, RECENT)
+        .anyMatch(at -> recent[at] == figure / 4 && recent[(at + 1) % RECENT] == figure / 2);
   }
 
   /** The last decimal place that the terms use. */

@@ -234,6 +234,9 @@ public final class TotalFinder {
       return null;
     }
     var label = RowLabel.of(row, figures, previous, earlier == null ? null : earlier.label());
+    if (!label.saysTotal() && previous != null && RowLabel.isOfRecord(row, figures, previous)) {
+      return null;
+    }
     double before = levels > 1 && earlier != null ? earlier.score() : start.score;
     if (label.bits() <= 0) {
       before = Math.min(before, MOST_FOR_PLAIN_ROW);
@@ -259,6 +262,8 @@ public final class TotalFinder {
     var label = RowLabel.of(sample.get(row), figures, null, null);
     double score = evidence + label.bits() + EACH_MATCH + (row == 0 ? FIRST_ROW : 0);
     return score >= ENOUGH
+        && (label.saysTotal()
+            || !RowLabel.isOfRecord(sample.get(row), figures, sample.get(row == 0 ? 1 : row - 1)))
         && standsOut(
             new SumMatch(sample.get(row).line(), figures, label, evidence, score, null), 1);
   }

@@ -159,8 +159,15 @@ class HeadersTest {
       rank = Rank.MISREAD_INPUT,
       summary =
           "A file from R's `write.table` has its columns shifted if its last column is all empty,"
-              + " its first is named as keys are, and it has no quotes or only text.",
+              + " its first is named as keys are, its row names don't count from 1, and it has no"
+              + " quotes or only text.",
       failsWith = "Expecting code to raise a throwable")
+  void norAreSomeOfTheRowNamesUnderTheNameOfAKey() {
+    assertThatThrownBy(() -> plainRows(HAS_HEADER, fetched("/a.csv", "id,closed\n3,30,\n4,40,\n")))
+        .hasMessageContaining("as R's does");
+  }
+
+  @Test
   void norAreRowNamesUnderTheNameOfAKey() {
     assertThatThrownBy(() -> plainRows(HAS_HEADER, fetched("/a.csv", "id,closed\n1,10,\n2,20,\n")))
         .hasMessageContaining("as R's does");
@@ -170,6 +177,7 @@ class HeadersTest {
   @ValueSource(
       strings = {
         "Makler,Ort|al,bath|bo,york",
+        "Broker,Underwriter|Marsh,Smith|Aon,Jones",
         "makler,ort|Al,Bath|Bo,York",
         "makler,akte|al,K-7|bo,K-8"
       })

@@ -4,18 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.engine.input.OrdinaryTables.totalsIn;
 
 import java.io.IOException;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
-/** Totals that a put takes for records, and records that it takes for totals. */
+/** Totals that are no sums of the rows above them, and records that are. */
 class MisjudgedTotalsTest {
   @Test
-  @KnownBug(
-      slug = "subtotal_above_its_rows_is_added",
-      rank = Rank.MISREAD_INPUT,
-      summary = "Subtotals that stand above their rows are read as data in a newly put file.",
-      failsWith = "could not find the following elements")
   void findsSubtotalsAboveTheirRows() throws IOException {
     String file =
         """
@@ -33,13 +26,6 @@ class MisjudgedTotalsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "filtered_total_in_mid_file_is_added",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A row `Total` that is not the exact sum, as under an Excel filter, is read as data"
-              + " in the middle of a file.",
-      failsWith = "could not find the following elements")
   void findsAFilteredTotalInMidFile() throws IOException {
     String file =
         """
@@ -61,13 +47,6 @@ class MisjudgedTotalsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "filtered_total_of_few_rows_is_added",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A row `Total` that is not the exact sum, as under an Excel filter, is read as data"
-              + " beside fewer than eight rows.",
-      failsWith = "could not find the following elements")
   void findsAFilteredTotalBesideFewRows() throws IOException {
     String file =
         """
@@ -85,11 +64,6 @@ class MisjudgedTotalsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "total_with_currency_code_is_added",
-      rank = Rank.MISREAD_INPUT,
-      summary = "A total row is read as data if its amounts are written like `12.50 EUR`.",
-      failsWith = "could not find the following elements")
   void findsATotalOfAmountsWithACurrencyCode() throws IOException {
     String file =
         """
@@ -103,12 +77,6 @@ class MisjudgedTotalsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "full_recovery_taken_for_total",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A file is refused as having a total if a full recovery equals the payments above it.",
-      failsWith = "Expecting empty but was")
   void aFullRecoveryIsData() throws IOException {
     String file =
         """
@@ -123,11 +91,6 @@ class MisjudgedTotalsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "doubling_layers_taken_for_totals",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "A file of reinsurance layers that double in size is refused as having a total.",
-      failsWith = "Expecting empty but was")
   void layersThatDoubleAreData() throws IOException {
     String file =
         """

@@ -86,9 +86,8 @@ class SameRowsTest {
               verdict.equals("data")
                   ? "30001 rows"
                   : verdict.equals("left out") ? "30000 rows" : verdict);
-      // A put sees that none of these totals is the sum of other rows.
       String judged = outcome(Records.local(file));
-      assertThat(judged).contains(verdict.startsWith("total") ? "30001 rows" : whole);
+      assertThat(judged).isEqualTo(whole);
       for (int chunkSize : new int[] {random.nextInt(5_000, 50_000), 22_000_000}) {
         StoredFile stored = StoredFile.put(folder, file, chunkSize);
         assertThat(outcome(stored.sources(CSV_ROWS, 1 + round))).isEqualTo(whole);

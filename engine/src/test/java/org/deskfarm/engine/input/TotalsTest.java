@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A total is a row whose figures are the sums of other rows, whatever it is called. */
+/** A total is a row that is labelled as one or holds sums, and doesn't look like a record. */
 class TotalsTest {
   @TempDir Path folder;
 
@@ -46,18 +46,25 @@ class TotalsTest {
         "a,b|x,4|y,9|a,b|x,5|y,7|*Total,12",
         "a,b|x,40|y,90|z,20|*Total,50",
         "a,b|x,40|y,90|z,20|*TOTAL,3",
-        "a,b|x,0|y,75|*Total,75|x,0|y,0|Total,0",
+        "a,b|x,0|y,75|*Total,75|x,0|y,0|*Total,0",
         "a,b|x,312|y,733|x,85|*Grand Total,1045",
         "a,b|*Total général,-90|x,312|y,-733|x,331",
         "id,kind,paid|C1,Fire,312|C2,Wind,733|C3,Fire,85|*Total,,397",
+        "a,b|x,120|y,95|z,5|*Total,5",
+        "a,b|x,100|x,250|x,70|*Total,9000",
+        "a,b|north,312|south,733|*,5000",
+        "a,b|x,31|y,7|*Total,31|x,5|y,9|*Total,9|*Total,40",
+        "a,b|*Grand Total,40|*Fire Total,31|Fire,31|Fire,7|*Wind Total,9|Wind,5|Wind,9",
+        "a,b|x,CHF 312|y,CHF 733|z,CHF 85|*Jumla,CHF 1130",
+        "a,b|x,312 kr|*Total,397 kr|y,733 kr|z,85 kr",
         "a,b|Fire,10|Home,20|Motor,30",
         "a,b|1,10|2,20|3,30",
-        "a,b|Shell,120|Esso,95|BP,210|Total,5",
-        "a,b|Partial,100|Partial,250|Partial,70|Total,9000",
+        "a,b,c|Shell,NL,120|Esso,US,95|BP,GB,210|Total,FR,5",
         "n,a,b|1,Partial,100|2,Partial,250|3,Total,9000",
-        "a,b|Partial,1|Partial,2|Total,3|Total,80|Partial,4|Total,70",
-        "a,b|Permanent,100|Permanent Total,100|Fatal,7",
-        "a,b|north,312|south,733|,5000",
+        "a,b|Partial,1|Partial,2|Total,3|Total,80|Partial,4|Total,70|Total,9",
+        "a,b|Temporary,100|Permanent Total,250|Fatal,7",
+        "a,b|north,312|,40|south,733|,5000",
+        "a,b,c|Payment,C1,312.17|Payment,C1,733.40|Payment,C1,85|Recovery,C1,1130.57",
         "a,b|Fire,250|Flood,1000|Theft,100|All,500",
         "a,b|x,71234|y,5817|z,-5817|w,71234",
         "a,b|x,1|y,2|z,3|x,1|y,2|z,3|x,1|y,2|z,3|x,1|y,2|z,3|x,1|y,2|z,3"
@@ -79,7 +86,9 @@ class TotalsTest {
     String file = OrdinaryTables.table(new Random(1), Amounts.CLAIMS, Labels.IDS, 1, rows, null);
     assertThat(totalsIn(file + "Total,17.25\n")).containsExactly(rows + 2L);
     assertThat(totalsIn(file.replaceFirst("\n", "\nTotal,17.25\n"))).containsExactly(2L);
-    assertThat(totalsIn(file + "Total,3.50\nTotal,17.25\n")).as("sorted by kind").isEmpty();
+    assertThat(totalsIn(file + "Total,3.50\nTotal,17.25\nTotal,8.10\n"))
+        .as("sorted by kind")
+        .isEmpty();
   }
 
   @Test

@@ -1,0 +1,43 @@
+package org.deskfarm.engine.totals;
+
+import java.util.Currency;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Currencies that are written in letters. */
+public final class Currencies {
+  private static final Set<String> NAMES =
+      Stream.concat(
+              Currency.availableCurrencies().map(Currency::getCurrencyCode),
+              Stream.of("kr", "kr.", "zł", "Kč", "Ft", "lei", "Fr.", "Rs", "Rs.", "R$", "US$"))
+          .collect(Collectors.toUnmodifiableSet());
+
+  private static final Pattern AMOUNT =
+      Pattern.compile(
+          "(?<before>\\p{L}\\S{1,2})\\h(?<rest>.+)|(?<start>.+)\\h(?<after>\\p{L}\\S{1,2})");
+
+  public static final int LONGEST_AMOUNT = 40;
+
+  private Currencies() {}
+
+  public static boolean isName(String value) {
+    return NAMES.contains(value);
+  }
+
+  /** The figure of an amount such as {@code 12.50 EUR}. Any other value is returned as it is. */
+  public static String without(String value) {
+    Matcher parts = AMOUNT.matcher(value);
+    if (value.length() > LONGEST_AMOUNT || !parts.matches()) {
+      return value;
+    }
+    boolean leads = parts.group("before") != null;
+    String figure = parts.group(leads ? "rest" : "start");
+    return isName(parts.group(leads ? "before" : "after"))
+            && figure.chars().noneMatch(Character::isLetter)
+        ? figure
+        : value;
+  }
+}
