@@ -27,6 +27,18 @@ On eight real peers, a forged copy that nobody read was replaced after five minu
 
 **Cost.** Between jobs each disk reads up to 1 MB/s more, and the leader sends up to 160 orders a second. A reading before a trim is hashed. A doubted group has no parity until it is built again.
 
-**What remains.** Parity stays wrong if the bad copy goes before it is ever compared, if it is found at feature level 1, or if the leader changes between the holder's report and its record.
-A rebuild from such parity fails its checks, and gives no wrong bytes. Copies that are all wrong alike are found only by a reader, and nothing could mend them.
-`CopyAuditTest` has an expected failure for the first of the three.
+**A third fix.** Parity still stayed wrong if the bad copy went before it was ever compared, or if the leader changed between the holder's report and its record.
+Both fixes so far looked for the cause, so this one looks at the result. A holder's answer to `verify` now has an algebraic signature too: the XOR of its
+block's runs of eight bytes. That is linear, so a group's signatures obey the same Reed-Solomon sums as its blocks. The audit reads a group's chunks and parity together, and
+the leader checks the sums (`ParityAudit`). If they fail, every chunk is first tried with its key, since the parity may be the one that is right, and two minutes later the group is doubted.
+That also finds copies that are all wrong alike, and rebuilds them from parity.
+
+| Option | Verdict |
+|---|---|
+| Doubt the parity whenever a copy is lost before its first comparison | It needs a logged mark for each chunk, and one lost disk would regroup thousands |
+| Compute the parity again and compare | Moves 32 chunks for each check |
+| Signatures | Chosen: 8 bytes for each reading. The audit's pass is longer by the parity's share of the objects |
+
+`CopyAuditTest` has both cases, and `ParityTest` checks the signature of real parity.
+
+**What remains.** Wrong parity counts until the audit comes to it. A rebuild from it fails its checks, and gives no wrong bytes.

@@ -14,6 +14,7 @@ import org.deskfarm.format.wire.Inventory;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.TagEvent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which objects count as held, and how much room is left. The disk is never asked under its lock,
@@ -113,10 +114,14 @@ final class Holdings {
     }
   }
 
-  synchronized void answerVerify(long id, boolean sound, long copyDigest) {
+  synchronized void answerVerify(long id, Examination.@Nullable Fingerprints passed) {
     var event = StoreEvent.newBuilder().setUnsound(id);
-    if (sound && contains(id)) {
-      event.setSound(id).setSize(sizeOf(id)).setDigest(copyDigest);
+    if (passed != null && contains(id)) {
+      event
+          .setSound(id)
+          .setSize(sizeOf(id))
+          .setDigest(passed.digest())
+          .setSignature(passed.signature());
     }
     events.accept(event.build());
   }

@@ -172,7 +172,7 @@ final class ObjectStore implements LocalStore {
 
   @Override
   public Condition check(long id, LongConsumer digest) throws InterruptedException {
-    return check(new Examination(id, null, digest));
+    return check(new Examination(id, null, copy -> digest.accept(copy.digest())));
   }
 
   /** The same, but the copy must also open with its key. */
@@ -180,7 +180,7 @@ final class ObjectStore implements LocalStore {
     var _ = check(new Examination(seal.getObject().getId(), seal, null));
   }
 
-  private Condition check(Examination examination) throws InterruptedException {
+  Condition check(Examination examination) throws InterruptedException {
     long id = examination.id();
     if (!holdings.contains(id)) {
       // Its lock may be held by an unlinking that hangs.

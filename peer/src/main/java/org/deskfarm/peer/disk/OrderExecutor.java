@@ -10,13 +10,14 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.SealCheck;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.transfer.Holders;
 import org.deskfarm.transfer.LocalStore;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,18 +104,18 @@ final class OrderExecutor {
 
   private void verify(long id) {
     boolean sound = false;
-    var digest = new AtomicLong();
+    var passed = new AtomicReference<Examination.Fingerprints>();
     try {
-      sound = store.check(id, digest::set) == LocalStore.Condition.SOUND;
+      sound = store.check(new Examination(id, null, passed::set)) == LocalStore.Condition.SOUND;
     } catch (InterruptedException _) {
       // The peer is stopping.
     } finally {
-      verified(sound, digest.get());
+      verified(sound ? passed.get() : null);
     }
   }
 
-  private synchronized void verified(boolean sound, long digest) {
-    holdings.answerVerify(unverified.remove(), sound, digest);
+  private synchronized void verified(Examination.@Nullable Fingerprints passed) {
+    holdings.answerVerify(unverified.remove(), passed);
     Long next = unverified.peek();
     if (next != null) {
       background.execute(() -> verify(next));

@@ -11,6 +11,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.Digests;
+import org.deskfarm.format.parity.Signature;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.DeleteObjects;
 import org.deskfarm.format.wire.StoreEvent;
@@ -66,12 +67,15 @@ class OrdersTest extends OfficeTest {
     }
 
     long digest = ByteBuffer.wrap(Digests.sha256().digest(sound.array())).getLong();
+    var signature = new Signature();
+    signature.update(ByteBuffer.wrap(sound.array()));
     assertThat(peer(0).nextEvent())
         .isEqualTo(
             StoreEvent.newBuilder()
                 .setSound(sound.id())
                 .setSize(sound.ref().getSize())
                 .setDigest(digest)
+                .setSignature(signature.value())
                 .build());
     assertThat(peer(0).nextEvent().getDamaged()).isEqualTo(rotten.id());
     assertThat(peer(0).nextEvent().getUnsound()).isEqualTo(rotten.id());

@@ -12,9 +12,11 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.parity.Galois;
+import org.deskfarm.format.parity.Signature;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.Term;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,23 @@ class ParityTest extends OfficeTest {
       peer(holder).close();
     }
     office.peers.forEach(peer -> peer.callers.clear());
+  }
+
+  @Test
+  void theSignatureOfParityIsTheSumOfItsChunksSignatures() throws Exception {
+    long[] signatures = new long[group.size()];
+    for (int i = 0; i < signatures.length; i++) {
+      var signature = new Signature();
+      signature.update(ByteBuffer.wrap(group.get(i).array()));
+      signatures[i] = signature.value();
+    }
+    int[] coefficients = sum.getTermsList().stream().mapToInt(Term::getCoefficient).toArray();
+
+    peer(8).storage.execute(StoreOrder.newBuilder().setVerify(parityId).build());
+
+    assertThat(peer(8).nextEvent().getSignature())
+        .isNotZero()
+        .isEqualTo(Signature.ofSum(coefficients, signatures));
   }
 
   @Test

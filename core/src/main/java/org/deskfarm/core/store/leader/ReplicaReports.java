@@ -70,14 +70,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
     tagger = new Tagger(catalogue, sessionManager, members, recorder, placer, this::copy);
     repairer =
         new Repairer(
-            recorder.loop(),
-            catalogue,
-            members,
-            locator,
-            placer,
-            demands,
-            tagger.relay,
-            this::reconciler);
+            recorder, catalogue, members, locator, placer, demands, tagger.relay, this::reconciler);
     unnamedRepairer =
         new UnnamedRepairer(
             recorder.loop(), catalogue, members, placer, tagger.reader, tagger.relay, repairer);
@@ -109,6 +102,9 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
         }
         case DAMAGED -> reconciler.damaged(event.getDamaged(), event.getFailedSeal());
         case SOUND -> {
+          if (event.hasSignature()) {
+            repairer.parityAudit.heard(event.getSound(), event.getSignature());
+          }
           repairer.verifier.answered(member, event.getSound(), true, event.getDigest());
           unnamedRepairer.foundSound(member, event.getSound(), event.getSize());
         }

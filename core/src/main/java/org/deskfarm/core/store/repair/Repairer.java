@@ -17,6 +17,7 @@ import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Need;
 import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.placement.Recorder;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
@@ -81,6 +82,7 @@ public final class Repairer {
   public final ReplicaVerifier verifier;
   public final SealChecks seals;
   private final CopyAudit audit;
+  public final ParityAudit parityAudit;
   public final Trimmer trimmer;
   public final Regrouper regrouper;
   public final DecommissionCheck decommissions;
@@ -95,7 +97,7 @@ public final class Repairer {
   private long lullAt;
 
   public Repairer(
-      Loop loop,
+      Recorder recorder,
       Catalogue catalogue,
       Members members,
       Locator locator,
@@ -104,7 +106,7 @@ public final class Repairer {
       TagRelay tags,
       Function<Member, Reconciler> reconcilers) {
     this.demands = demands;
-    this.loop = loop;
+    loop = recorder.loop();
     this.catalogue = catalogue;
     this.members = members;
     this.locator = locator;
@@ -117,7 +119,8 @@ public final class Repairer {
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
     seals = new SealChecks(catalogue, locator);
     verifier = new ReplicaVerifier(loop, table, members, seals::orderOnceFound);
-    audit = new CopyAudit(loop, table, members, verifier);
+    parityAudit = new ParityAudit(recorder, seals);
+    audit = new CopyAudit(loop, table, members, verifier, parityAudit);
     trimmer = new Trimmer(loop, catalogue, tags, verifier, reconcilers);
     var groupChecks = new GroupChecks(table, verifier);
     regrouper = new Regrouper(catalogue, groupChecks);

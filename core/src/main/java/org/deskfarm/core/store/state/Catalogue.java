@@ -197,6 +197,7 @@ public final class Catalogue implements JobStorage {
       case LEFT -> peers.left(record.getLeft()).forEach(holdings::discount);
       case COPIES -> holdings.apply(record.getCopies());
       case TRIM -> holdings.apply(record.getTrim());
+      case WRONG_PARITY -> holdings.groups.doubt(record.getWrongParity());
       case PARITY_PLAN -> holdings.groups.apply(record.getParityPlan());
       case TIME_PASSED -> timePassed(record.getTimePassed());
       case CHANGE_RIGHTS, KIND_NOT_SET ->

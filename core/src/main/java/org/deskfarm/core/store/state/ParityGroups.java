@@ -112,7 +112,14 @@ public final class ParityGroups {
   void doubtParityOf(long chunk) {
     ParityGroup group = table.group(chunk);
     if (group != null && table.kind(chunk) != ObjectPurpose.PARITY) {
-      doubted.put(group.key(), group);
+      doubt(group.key());
+    }
+  }
+
+  void doubt(long key) {
+    ParityGroup group = groups.get(key);
+    if (group != null) {
+      doubted.put(key, group);
     }
   }
 

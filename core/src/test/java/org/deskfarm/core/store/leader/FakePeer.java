@@ -3,6 +3,7 @@ package org.deskfarm.core.store.leader;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.parity.Signature;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.Delivery;
@@ -184,7 +186,9 @@ public final class FakePeer {
     }
     var answer = StoreEvent.newBuilder().setUnsound(id);
     if (canRead(id)) {
-      answer.setSound(id).setDigest(Arrays.hashCode(disk.get(id)));
+      var signature = new Signature();
+      signature.update(ByteBuffer.wrap(disk.get(id)));
+      answer.setSound(id).setDigest(Arrays.hashCode(disk.get(id))).setSignature(signature.value());
     }
     report(List.of(answer.build()));
   }

@@ -7,11 +7,10 @@ import java.util.List;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.format.wire.DoubtCopies;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,13 +83,6 @@ class CopyAuditTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "unread_copy_with_bad_seal_counts",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "Parity that was built from a copy with good checksums and wrong bytes stays wrong if"
-              + " that copy is lost before it is compared, so it can't rebuild the chunk.",
-      failsWith = "the chunk as its parity rebuilds it.*but was: \\[")
   void parityIsBuiltAgainThoughTheBadCopyIsLostBeforeItIsCompared() {
     var office = new FakeOffice(12, 1);
     long id = office.putProtected("/file", 4).getFirst();
@@ -109,5 +101,28 @@ class CopyAuditTest {
     assertThat(office.fetch(id, "low"))
         .as("the chunk as its parity rebuilds it")
         .isEqualTo(office.truth.get(id));
+  }
+
+  @Test
+  void soundParityIsLeftAlone() {
+    var office = new FakeOffice(12, 1);
+    long id = office.putProtected("/file", 4).getFirst();
+    ParityGroup group = requireNonNull(office.catalogue.objects.group(id));
+
+    office.run(2 * PASS_MILLIS);
+
+    assertThat(office.orders).anyMatch(given -> given.order().getVerify() == group.key());
+    assertThat(office.catalogue.objects.group(id)).isSameAs(group);
+  }
+
+  @Test
+  void copiesThatAreAllWrongAlikeAreRebuiltFromTheirParity() {
+    var office = new FakeOffice(12, 1);
+    long id = office.putProtected("/file", 4).getFirst();
+    office.holders(id).forEach(holder -> holder.forge(id));
+
+    office.run(2 * PASS_MILLIS);
+
+    assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id));
   }
 }
