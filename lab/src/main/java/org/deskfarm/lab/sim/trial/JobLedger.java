@@ -67,7 +67,7 @@ final class JobLedger {
   }
 
   final Grants grants;
-  final Set<String> setAside = new HashSet<>();
+  private final Set<String> setAside = new HashSet<>();
 
   /** Sound jobs that a story gives no PC to run on. */
   final Set<Long> mayFail = new HashSet<>();
@@ -187,6 +187,36 @@ final class JobLedger {
             }
           }
         });
+  }
+
+  /** A job that awaits its retry loses what a PC in quarantine won, and only its counts change. */
+  void followQuarantine(String peer) {
+    setAside.add(peer);
+    for (long id : suspended()) {
+      Job job = job(id);
+      List<Winner> left = office.history.books().winners(id);
+      if (!left.containsAll(job.winners)) {
+        JobStatus before = requireNonNull(outcome(id));
+        JobStatus status = requireNonNull(office.history.books().jobs.get(id)).getStatus();
+        trace.require(
+            left.stream().noneMatch(winner -> winner.getPeer().equals(peer))
+                && withoutCounts(status).equals(withoutCounts(before)),
+            "a quarantine left",
+            status);
+        job.outcomes.add(Optional.of(status));
+      }
+    }
+  }
+
+  private static JobStatus withoutCounts(JobStatus status) {
+    return status.toBuilder()
+        .clearFigures()
+        .clearMappedBytes()
+        .clearMapsDone()
+        .clearReducersDone()
+        .clearRangesDone()
+        .clearReuseNote()
+        .build();
   }
 
   private void advance(Job job, JobRecord record, JobStatus status) {

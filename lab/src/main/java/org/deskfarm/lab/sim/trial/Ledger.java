@@ -177,7 +177,7 @@ final class Ledger {
     if (change.hasGrantPriority()) {
       jobs.grants.granted(change.getGrantPriority().getPriority());
     } else if (change.hasQuarantine()) {
-      jobs.setAside.add(change.getQuarantine().getPeer());
+      jobs.followQuarantine(change.getQuarantine().getPeer());
     }
   }
 

@@ -1,5 +1,9 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.JobStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.deskfarm.format.wire.Winner;
@@ -83,6 +87,21 @@ class RevokedMapsTest {
         });
 
     scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void aFailedJobLosesAQuarantinedPcsMapsAndThenItsPurgedInput(long seed) {
+    var scene = new Scene(seed, new Office.Plan(5, 1, 1, 0), 60);
+    long job = scene.submit(scene.job(Code.Kind.HUNGRY, 2_000, 5).setMaps(60));
+    int mapsDone = scene.awaitEnd(job).getMapsDone();
+
+    scene.quarantine(scene.winners(job, false).getFirst().getPeer());
+    var purge = StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath(Scene.INPUT).setPurge(true));
+    scene.user.<Reply>await("the input is purged", done -> scene.user.change(purge, done));
+
+    JobStatus status = scene.status(job);
+    assertThat(status.getMapsDone()).isLessThan(mapsDone);
+    assertThat(status.getFailure()).contains("erased");
   }
 
   private static Scene twoFloors(long seed) {
