@@ -168,7 +168,7 @@ final class MapPlanner {
       IntList held = requireNonNull(offers.get(best));
       long wanted =
           job.spec.getMaps() > 0
-              ? sizer.bytes(worker.session, backlog, 1)
+              ? sizer.bytes(worker.session, backlog, best.bands)
               : sizer.leastBytes(backlog) / TOP_UP_PART;
       long lacking = wanted / backlog.meanWeight() - held.size();
       if (lacking > 0) {
@@ -194,7 +194,9 @@ final class MapPlanner {
   /** What a map on this peer would send to other floors. */
   long crossingBytes(TaskName map, long weight, WorkerState worker) {
     return (long)
-        (weight * sizer.expansion() * bands.share(job.shuffle.bandsOf(map) & ~bands.of(worker)));
+        (weight
+            * sizer.expansion()
+            * job.shuffle.share(job.shuffle.bandsOf(map) & ~bands.of(worker)));
   }
 
   /** Whether so much is left that peers may be handed maps before they have a slot for them. */
@@ -257,7 +259,7 @@ final class MapPlanner {
     double trunkSeconds = crossings.waitingSeconds(name) + exportSeconds(floor, backlog);
     double splitSeconds = crossings.seconds(backlog.meanWeight() * sizer.expansion());
     boolean room = crossings.hasRoom(name);
-    double mapBytes = sizer.bytes(worker.session, backlog, 1);
+    double mapBytes = sizer.bytes(worker.session, backlog, job.shuffle.allBands());
     boolean imports =
         job.history.inputBytes() < SMALL_INPUT_BYTES
             || (mapSeconds > SLOW_MAP_SECONDS
@@ -306,7 +308,7 @@ final class MapPlanner {
         index.count(
             reach -> reach > 0 && (bands.on(reach) >> band & 1) == 0 && counted.test(reach));
     return crossings.seconds(
-        lacked * backlog.meanWeight() * sizer.expansion() * bands.share(1 << band));
+        lacked * backlog.meanWeight() * sizer.expansion() * job.shuffle.share(1 << band));
   }
 
   /** Some pending splits. Searches take turns through a long backlog. */
@@ -439,8 +441,8 @@ final class MapPlanner {
   }
 
   private long room(Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
-    double room = sizer.bytes(worker.session, backlog, bands.share(offer.bands));
-    double crossing = sizer.expansion() * bands.share(offer.bands & ~outlook.own);
+    double room = sizer.bytes(worker.session, backlog, offer.bands);
+    double crossing = sizer.expansion() * job.shuffle.share(offer.bands & ~outlook.own);
     room = crossing > 0 ? Math.min(room, crossings.largestBytes() / crossing) : room;
     if (offer.reason == Reason.EXPORT
         && job.spec.getMaps() == 0

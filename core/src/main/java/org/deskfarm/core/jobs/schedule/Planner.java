@@ -177,7 +177,8 @@ final class Planner {
         ? 0
         : Tasks.bands(job.shuffle.allBands())
             .mapToDouble(
-                band -> sizer.expansion() * bands.share(1 << band) * backlog.pendingWeight(band))
+                band ->
+                    sizer.expansion() * job.shuffle.share(1 << band) * backlog.pendingWeight(band))
             .sum();
   }
 

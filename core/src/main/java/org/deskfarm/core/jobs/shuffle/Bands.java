@@ -9,8 +9,6 @@ import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
-import org.deskfarm.core.jobs.state.Tasks;
-import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
@@ -75,15 +73,6 @@ public final class Bands {
 
   public boolean reads(WorkerState worker, int range) {
     return (of(worker) >> job.shuffle.bandOf(range).getNumber() & 1) != 0;
-  }
-
-  /** The part of the shuffle that lies in these bands. */
-  public double share(int mask) {
-    int all = job.shuffle.ranges().count();
-    List<Band> bands = job.shuffle.bands();
-    return all == 0
-        ? mask
-        : Tasks.bands(mask).map(b -> bands.get(b).getRanges()).sum() / (double) all;
   }
 
   public int slots(String floor) {

@@ -150,10 +150,13 @@ public final class MapSizer {
     return (long) Math.max(smallest, seconds * bytesPerSecond() / 2);
   }
 
-  /** For a map that keeps {@code share} of what it emits. */
-  public long bytes(Session peer, Backlog backlog, double share) {
+  /** For a map that keeps the bands in this mask. */
+  public long bytes(Session peer, Backlog backlog, int mask) {
+    double share = job.shuffle.share(mask);
     if (job.spec.getMaps() > 0) {
-      return backlog.totalWeight() / job.spec.getMaps();
+      // Other maps read the same splits for the other bands, and they count too.
+      long readings = Math.round((double) job.shuffle.bands().size() / Integer.bitCount(mask));
+      return readings * backlog.totalWeight() / job.spec.getMaps();
     } else if (slow && millis == 0) {
       return 1;
     }

@@ -141,4 +141,12 @@ public final class Shuffle {
     }
     return bands;
   }
+
+  /** The part of the shuffle that lies in these bands. */
+  public double share(int mask) {
+    int all = ranges().count();
+    return all == 0
+        ? mask
+        : Tasks.bands(mask).map(band -> bands().get(band).getRanges()).sum() / (double) all;
+  }
 }

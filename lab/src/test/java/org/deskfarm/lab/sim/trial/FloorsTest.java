@@ -31,6 +31,17 @@ class FloorsTest {
     assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(2);
   }
 
+  @EverySeed
+  void aJobThatBothFloorsMapHasAboutAsManyMapsAsItAskedFor(long seed) {
+    Scene scene = withoutPcs(seed);
+
+    long job = scene.submit(job(scene, Code.Kind.STEADY, 50).setPureMap(true));
+    scene.awaitCommit(job);
+
+    assertThat(scene.office.attempts).anyMatch(attempt -> attempt.name.getBands() != 0);
+    assertThat(scene.status(job).getMapsDone()).isBetween(CHUNKS * 9 / 10, CHUNKS * 11 / 10);
+  }
+
   @Test
   void sleepersDoNotTurnWritersAwayFromTheirFloor() {
     var scene = new Scene(1, new Office.Plan(50, 2, 1, 20_000_000_000L), 100);

@@ -1,11 +1,11 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.format.wire.Remove;
-import org.deskfarm.format.wire.Reply;
-import org.deskfarm.format.wire.JobStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.Winner;
 
 /** Finished maps that are taken back, because their PC or their result is doubted. */
@@ -96,7 +96,9 @@ class RevokedMapsTest {
     int mapsDone = scene.awaitEnd(job).getMapsDone();
 
     scene.quarantine(scene.winners(job, false).getFirst().getPeer());
-    var purge = StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath(Scene.INPUT).setPurge(true));
+    var purge =
+        StoreRequest.newBuilder()
+            .setRemove(Remove.newBuilder().setPath(Scene.INPUT).setPurge(true));
     scene.user.<Reply>await("the input is purged", done -> scene.user.change(purge, done));
 
     JobStatus status = scene.status(job);
