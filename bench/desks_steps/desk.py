@@ -1,7 +1,6 @@
 """One machine's part in the bed: its builds, its stores, and the copy of a store that is in use."""
 
 import contextlib
-import fcntl
 import os
 import shutil
 import signal
@@ -11,10 +10,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from fleet_steps import client, layout, machine, process
+from fleet_steps.lockstep import Lockstep
 from harness.storm import NOTICE_SECONDS
 from harness.tools import output_of, wait_until
-
-from .lockstep import Lockstep
 
 # The office has 20 Gb/s for 4,000 PCs.
 TRUNK_BITS_PER_PC = 5e6
@@ -50,7 +48,8 @@ class Desk:
 
     def _prepare(self, build: str, store: str | None) -> None:
         self.options.records.mkdir(parents=True, exist_ok=True)
-        self.options.package = install(self.options.builds, build, self.options.installed or self.root / "builds")
+        installed = self.options.installed or self.root / "builds"
+        self.options.package = machine.install(self.options.builds, build, installed)
         self.stop()
         shutil.rmtree(self.live, ignore_errors=True)
         if store is None:
@@ -108,22 +107,3 @@ def link_or_copy(source: str, target: str) -> None:
         os.link(source, target)
     else:
         shutil.copy2(source, target)
-
-
-def install(builds: Path, build: str, installed: Path) -> Path:
-    """Unpacks a package and makes its start-up cache, unless that was done for the same file."""
-    archive = next(builds.rglob(f"{build}.tar.gz"), None)
-    if archive is None:
-        raise SystemExit(f"{builds} has no {build}.tar.gz")
-    home, stamp = installed / build, installed / f"{build}.stamp"
-    version = f"{archive.stat().st_size} {archive.stat().st_mtime}"
-    installed.mkdir(parents=True, exist_ok=True)
-    with stamp.open("a") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if stamp.read_text() != version:
-            shutil.rmtree(home, ignore_errors=True)
-            home.mkdir()
-            output_of("tar", "xzf", archive, "-C", home, "--strip-components", 1)
-            output_of(home / "bin" / "deskfarm", "--version")
-            stamp.write_text(version)
-    return home

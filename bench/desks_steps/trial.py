@@ -12,12 +12,12 @@ from datetime import datetime
 from typing import Any
 
 from fleet_steps import client, layout
+from fleet_steps.lockstep import Failed
 
 from . import answer, nights, table, trunk
 from .desk import PORT_BITS, Desk
 from .figures import figures
 from .holdings import Holdings
-from .lockstep import Failed
 from .meter import Meter
 
 LEAVING_SHARE = 0.3

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 import time
 from argparse import Namespace
 from typing import Any
@@ -15,10 +16,6 @@ MAPS_PER_GB = 45
 REDUCERS_PER_GB = 2
 GATHERING_SECONDS = 90
 PARITY_SECONDS = 600
-
-
-def invite(options: Namespace) -> None:
-    print(token(options), end="")
 
 
 def token(options: Namespace) -> str:
@@ -37,22 +34,16 @@ def status(options: Namespace) -> Any:
     return json.loads(layout.ask(options, "status", "--json", "--timeout", GATHERING_SECONDS))
 
 
-def await_everyone(options: Namespace) -> None:
+def await_everyone(options: Namespace, lost: int = 0) -> None:
     deadline = time.monotonic() + GATHERING_SECONDS
-    while (now := status(options))["peers_present"] < layout.peer_count(options) or now["missing_seats"]:
+    while (now := status(options))["peers_present"] < layout.peer_count(options) - lost or now["missing_seats"]:
         if time.monotonic() > deadline:
             raise SystemExit(f"only {now['peers_present']} peers are present")
         time.sleep(1)
 
 
-def load(options: Namespace) -> None:
-    retire_founder(options)
-    generate(options)
-    await_protection(options)
-
-
-def retire_founder(options: Namespace) -> None:
-    await_everyone(options)
+def retire_founder(options: Namespace, lost: int = 0) -> None:
+    await_everyone(options, lost)
     if machine.process(options, FOUNDER).pid():
         layout.ask(options, "peer", "drain", FOUNDER)
         machine.process(options, FOUNDER).signal(signal.SIGKILL)
@@ -73,24 +64,21 @@ def await_protection(options: Namespace) -> None:
     print(f"{left} chunks unprotected {time.time() - stored:.0f} s later", flush=True)
 
 
-def run(options: Namespace) -> float:
-    await_everyone(options)
-    time.sleep(max(0, options.at - time.time() - 2))
-    before = status(options)
-    time.sleep(max(0, options.at - time.time()))
+def shape(options: Namespace) -> list[object]:
+    return ["--maps", round(MAPS_PER_GB * options.gb), "--reducers", round(REDUCERS_PER_GB * options.gb)]
+
+
+def risk(options: Namespace, source: str, output: str, *more: object) -> dict[str, Any]:
+    """The job's report, with the time that its command took. A job that outlasts the limit is cancelled."""
+    words = ["run", "risk", "--input", source, "--output", output, "--replace", "--json", *map(str, more)]
     start = time.time()
-    shape = ("--maps", round(MAPS_PER_GB * options.gb), "--reducers", round(REDUCERS_PER_GB * options.gb))
-    job = ("run", "risk", "--input", "/claims", "--output", f"/{options.name}", *shape, "--json")
-    report = json.loads(layout.ask(options, *job))
-    end = time.time()
-    after = status(options)
-    report |= {"run": options.name, "start": start, "end": end, "leader": after["leader"]}
-    report |= {"repair_bytes": after["repair_bytes"] - before["repair_bytes"], "present": after["peers_present"]}
-    layout.note(options.records / "runs.jsonl", report)
-    print(f"{options.name} took {report['seconds']:.1f} s", flush=True)
-    return float(report["seconds"])
-
-
-def remove(options: Namespace) -> None:
-    layout.ask(options, "rm", "-r", f"/{options.name}")
-    layout.ask(options, "trash", "empty")
+    with (options.records / "jobs.log").open("a") as log:
+        try:
+            command = [*layout.as_admin(options), *words]
+            report = json.loads(subprocess.check_output(command, stderr=log, timeout=options.limit))
+        except subprocess.TimeoutExpired:
+            jobs = json.loads(layout.ask(options, "job", "list", "--json"))
+            report = next(job for job in jobs if job["output"] == output) | {"state": "stalled"}
+            print(layout.ask(options, "job", "explain", report["id"]), file=log)
+            layout.ask(options, "job", "cancel", report["id"])
+    return dict(report, start=start, client_seconds=time.time() - start)

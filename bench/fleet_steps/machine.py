@@ -1,13 +1,16 @@
 """One machine's peers: installed as an IT lead would, then started and stopped."""
 
+import fcntl
 import os
 import re
+import shutil
 import signal
+import threading
 import time
 from argparse import Namespace
 from pathlib import Path
 
-from harness.storm import NOTICE_SECONDS, Storm
+from harness.storm import NOTICE_SECONDS, Event
 from harness.tools import output_of
 
 from . import layout
@@ -28,10 +31,6 @@ def launch(options: Namespace, name: object) -> None:
 
 def start(options: Namespace) -> None:
     options.folder.mkdir(parents=True, exist_ok=True)
-    if process(options, "storm").pid():
-        process(options, "storm").signal(signal.SIGKILL)
-        # Or a peer that has just been given notice would pass for one that is running.
-        time.sleep(NOTICE_SECONDS + 1)
     for peer in layout.own_peers(options):
         if not (options.folder / str(peer) / "credentials.pem").exists():
             enrol(options, peer)
@@ -42,8 +41,8 @@ def start(options: Namespace) -> None:
 
 
 def stop(options: Namespace) -> None:
-    for name in ("storm", *layout.own_peers(options)):
-        process(options, name).signal(signal.SIGKILL)
+    for peer in layout.own_peers(options):
+        process(options, peer).signal(signal.SIGKILL)
 
 
 def enrol(options: Namespace, peer: int) -> None:
@@ -66,20 +65,34 @@ def configure(folder: Path, **changes: object) -> None:
     (folder / "peer.properties").write_text(settings)
 
 
-def storm(options: Namespace) -> None:
-    """Every machine works the same storm out from the seed, and keeps to it by its own clock."""
-    if os.getpgrp() != os.getpid():
-        os.setsid()
-    process(options, "storm").adopt(os.getpid())
-    everyone = Storm(layout.peer_count(options), options.span, options.seed).with_deadlines()
+def play(options: Namespace, events: list[Event], began: float, over: threading.Event) -> None:
+    """Plays this machine's share of the events by its own clock, until the job is over."""
     own = layout.own_peers(options)
-    events = [(at, peer, event) for at, peer, event in everyone if peer in own]
-    if time.time() > options.at:
-        raise SystemExit("the storm's start has passed")
-    for at, peer, event in sorted(events):
-        time.sleep(max(0, options.at + at - time.time()))
-        if event == "join":
-            launch(options, peer)
-        else:
-            process(options, peer).signal(SIGNALS[event])
-        layout.note(options.records / "storm.jsonl", {"time": time.time(), "peer": peer, "event": event})
+    for at, peer, event in events:
+        if peer in own and not over.wait(began + at - time.time()):
+            if event == "join":
+                launch(options, peer)
+            else:
+                process(options, peer).signal(SIGNALS[event])
+    if events:
+        # Or a peer that has just been given notice would pass for one that is running.
+        time.sleep(NOTICE_SECONDS + 1)
+
+
+def install(builds: Path, build: str, installed: Path) -> Path:
+    """Unpacks a package and makes its start-up cache, unless that was done for the same file."""
+    archive = next(builds.rglob(f"{build}.tar.gz"), None)
+    if archive is None:
+        raise SystemExit(f"{builds} has no {build}.tar.gz")
+    home, stamp = installed / build, installed / f"{build}.stamp"
+    version = f"{archive.stat().st_size} {archive.stat().st_mtime}"
+    installed.mkdir(parents=True, exist_ok=True)
+    with stamp.open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if stamp.read_text() != version:
+            shutil.rmtree(home, ignore_errors=True)
+            home.mkdir()
+            output_of("tar", "xzf", archive, "-C", home, "--strip-components", 1)
+            output_of(home / "bin" / "deskfarm", "--version")
+            stamp.write_text(version)
+    return home

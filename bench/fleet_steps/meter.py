@@ -3,6 +3,7 @@
 import os
 import re
 import socket
+import threading
 import time
 from argparse import Namespace
 from pathlib import Path
@@ -16,20 +17,21 @@ PERIOD_SECONDS = 4
 TICKS = os.sysconf("SC_CLK_TCK")
 
 
-def record(options: Namespace) -> None:
+def record(options: Namespace, over: threading.Event) -> list[dict[str, float]]:
     floors = layout.floors(options)
     far = {socket.gethostbyname(host) for host in floors if floors[host] != floors[options.host]}
     before = counters(options, far)
-    while True:
-        since = round(time.time(), 1)
-        time.sleep(PERIOD_SECONDS)
+    samples = []
+    while not over.is_set():
+        since = time.time()
+        over.wait(PERIOD_SECONDS)
         now = counters(options, far)
         sample: dict[str, float] = {}
         for (name, source), count in now.items():
             sample[name] = round(sample.get(name, 0) + max(0, count - before.get((name, source), 0)), 2)
-        sample |= {"since": since, "time": round(time.time(), 1)}
-        layout.note(options.records / "meter.jsonl", sample | memory(options))
+        samples.append(sample | {"since": since, "time": time.time()} | memory(options))
         before = now
+    return samples
 
 
 def counters(options: Namespace, far: set[str]) -> dict[tuple[str, object], float]:

@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import subprocess
+from collections.abc import Mapping
 from pathlib import Path
 from xml.sax.saxutils import escape
 
@@ -20,6 +21,9 @@ JAVA = ["java", "-Djava.net.preferIPv4Stack=true", "-XX:-UsePerfData", "--add-op
 BLOCK_BYTES = 22_000_000
 CHECKSUM_BYTES = 512
 SERVER = "org.apache.hadoop.{}.server.{}"
+NAME_NODE = SERVER.format("hdfs", "namenode.NameNode")
+DATA_NODE = SERVER.format("hdfs", "datanode.DataNode")
+SHELL = "org.apache.hadoop.fs.FsShell"
 
 
 def install(rival: str) -> None:
@@ -68,24 +72,18 @@ class Daemons:
         shutil.rmtree(self.folder, ignore_errors=True)
 
 
-class Hdfs(Daemons):
-    def __init__(self, office: Office) -> None:
-        super().__init__(office, office.scratch / "hdfs")
-        self.conf = self.folder / "conf"
+class HdfsSetup:
+    """Writes HDFS's settings into a folder, given the floor of each data node's name and address."""
+
+    def __init__(self, folder: Path, master: str, floors: Mapping[str, object], **changes: str) -> None:
+        self.conf = folder / "conf"
         for page in ("hdfs", "datanode", "static"):
-            (self.conf / "webapps" / page).mkdir(parents=True)
+            (self.conf / "webapps" / page).mkdir(parents=True, exist_ok=True)
         shutil.copy(RIVALS / "hadoop/log4j.properties", self.conf)
-        floors = (f"{name} /floor{office.floor(pc)}\n" for pc in office.pcs for name in (office.address(pc), f"pc{pc}"))
-        (self.conf / "floors").write_text("".join(floors))
+        (self.conf / "floors").write_text("".join(f"{name} /floor{floor}\n" for name, floor in floors.items()))
         self.jars = ":".join(map(str, sorted((CACHE / "hadoop/jars").iterdir())))
-        self.configure("core", settings("hadoop/hdfs.properties", folder=self.folder))
-        self.configure("hdfs", settings("hadoop/hdfs.properties", folder=self.folder))
-        name_node = SERVER.format("hdfs", "namenode.NameNode")
-        output_of(*self.java("master", name_node, "-format"))
-        self.start("namenode", None, *self.java("master", name_node))
-        for pc in office.pcs:
-            self.start_on(pc)
-        self.wait_for("namenode", "Adding a new node", len(office.pcs))
+        for site in ("core", "hdfs"):
+            self.configure(site, settings("hadoop/hdfs.properties", folder=folder, master=master) | changes)
 
     def configure(self, site: str, values: dict[str, str]) -> None:
         body = "".join(f"<property><name>{k}</name><value>{escape(v)}</value></property>" for k, v in values.items())
@@ -94,14 +92,26 @@ class Hdfs(Daemons):
     def java(self, host: str, *words: object) -> list[object]:
         return [*JAVA, "-Xmx1g", "-XX:+UseSerialGC", f"-Dhost={host}", "-cp", f"{self.conf}:{self.jars}", *words]
 
+
+class Hdfs(Daemons, HdfsSetup):
+    def __init__(self, office: Office) -> None:
+        Daemons.__init__(self, office, office.scratch / "hdfs")
+        floors = {name: office.floor(pc) for pc in office.pcs for name in (office.address(pc), f"pc{pc}")}
+        HdfsSetup.__init__(self, self.folder, "master", floors)
+        output_of(*self.java("master", NAME_NODE, "-format"))
+        self.start("namenode", None, *self.java("master", NAME_NODE))
+        for pc in office.pcs:
+            self.start_on(pc)
+        self.wait_for("namenode", "Adding a new node", len(office.pcs))
+
     def client(self, *words: object) -> str:
         return output_of(*pinned(self.office.spare_cores), *self.java("master", *words))
 
     def start_on(self, pc: int) -> None:
-        self.start(f"datanode{pc}", pc, *self.java(f"pc{pc}", SERVER.format("hdfs", "datanode.DataNode")))
+        self.start(f"datanode{pc}", pc, *self.java(f"pc{pc}", DATA_NODE))
 
     def shell(self, *words: object) -> str:
-        return self.client("org.apache.hadoop.fs.FsShell", *words)
+        return self.client(SHELL, *words)
 
     def put(self, local: Path, remote: str, block_scale: float = 1) -> None:
         checksums = math.ceil(BLOCK_BYTES * block_scale / CHECKSUM_BYTES)

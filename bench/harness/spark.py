@@ -6,8 +6,9 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
-from .hadoop import JAVA, RIVALS, Daemons, Hdfs, settings
+from .hadoop import JAVA, RIVALS, Daemons, Hdfs, HdfsSetup, settings
 from .office import pinned
 from .storm import Storm
 from .tools import CACHE
@@ -15,29 +16,21 @@ from .tools import CACHE
 HOME = CACHE / "spark"
 HEAP_MB_PER_SLOT = 1500
 OPENED = ("java.lang.invoke", "java.nio", "java.net", "java.util", "sun.nio.ch", "jdk.internal.ref")
+MASTER = ("-Xmx1g", "org.apache.spark.deploy.master.Master")
 
 
-class Spark(Daemons):
-    def __init__(self, hdfs: Hdfs, pcs: list[int]) -> None:
-        super().__init__(hdfs.office, hdfs.office.scratch / "spark")
-        self.hdfs = hdfs
-        self.pcs = pcs
-        self.workers: dict[int, subprocess.Popen[bytes]] = {}
+class SparkSetup:
+    """Writes Spark's settings into a folder, and runs its application."""
+
+    def __init__(self, folder: Path, hdfs: HdfsSetup, values: dict[str, str]) -> None:
+        self.folder = folder
+        self.master = values["spark.master"]
         self.driver: subprocess.Popen[str] | None = None
-        self.conf = self.folder / "conf"
-        self.conf.mkdir()
+        self.conf = folder / "conf"
+        self.conf.mkdir(parents=True, exist_ok=True)
         for file in (RIVALS / "spark/log4j2.properties", hdfs.conf / "core-site.xml", hdfs.conf / "hdfs-site.xml"):
             shutil.copy(file, self.conf)
-        slots = self.office.slots
-        values = settings("spark/spark.properties", heap=HEAP_MB_PER_SLOT * slots, reducers=2 * slots * len(pcs))
-        values |= settings("spark/two-floors.properties") if self.office.capped else {}
-        values |= settings("spark/one-floor.properties") if len(pcs) < len(self.office.pcs) else {}
         (self.conf / "spark-defaults.conf").write_text("".join(f"{k} {v}\n" for k, v in values.items()))
-        self.start("master", None, *self.java("-Xmx1g", "org.apache.spark.deploy.master.Master"))
-        self.wait_for("master", "elected leader", 1)
-        for pc in pcs:
-            self.start_on(pc)
-        self.wait_for("master", "Registering worker", len(pcs))
 
     def java(self, *words: object) -> list[object]:
         environment = ["env", f"SPARK_HOME={HOME}", f"SPARK_CONF_DIR={self.conf}", "SPARK_SCALA_VERSION=2.13"]
@@ -45,18 +38,17 @@ class Spark(Daemons):
         scratch = f"-Djava.io.tmpdir={self.folder}"
         return [*environment, *JAVA, *opens, scratch, "-cp", f"{self.conf}:{HOME}/jars/*", *words]
 
-    def start_on(self, pc: int) -> None:
+    def worker(self, slots: int, folder: Path) -> list[object]:
         worker = ["-Xmx256m", "-XX:+UseSerialGC", "org.apache.spark.deploy.worker.Worker", "-p", 7078]
-        options = ["-c", self.office.slots, "-m", "8g", "-d", self.folder / f"pc{pc}", "spark://master:7077"]
-        self.workers[pc] = self.start(f"worker{pc}", pc, *self.java(*worker, *options))
+        return self.java(*worker, "-c", slots, "-m", "8g", "-d", folder, self.master)
 
-    def risk(self, output: str, patience: float = 900) -> float:
+    def submit(self, output: str, codec: str, patience: float, prefix: list[str]) -> float:
         """Returns the seconds from submit to commit. The first job starts the application; later ones reuse it."""
         if self.driver is None:
             submit = self.java("-Xmx4g", "org.apache.spark.deploy.SparkSubmit", "--class", "SparkRisk")
-            job = [HOME / "jars/risk.jar", "/claims", "gzip" if self.office.capped else "none"]
+            job = [HOME / "jars/risk.jar", "/claims", codec]
             with (self.folder / "driver.log").open("w") as log:
-                words = [*pinned(self.office.spare_cores), *map(str, submit + job)]
+                words = [*prefix, *map(str, submit + job)]
                 pipe = subprocess.PIPE
                 self.driver = subprocess.Popen(words, stdin=pipe, stdout=pipe, stderr=log, text=True, cwd=self.folder)
         assert self.driver.stdin and self.driver.stdout
@@ -72,6 +64,30 @@ class Spark(Daemons):
             self.driver.kill()
             self.driver.wait()
             self.driver = None
+
+
+class Spark(Daemons, SparkSetup):
+    def __init__(self, hdfs: Hdfs, pcs: list[int]) -> None:
+        Daemons.__init__(self, hdfs.office, hdfs.office.scratch / "spark")
+        self.hdfs = hdfs
+        self.pcs = pcs
+        self.workers: dict[int, subprocess.Popen[bytes]] = {}
+        heap, reducers = HEAP_MB_PER_SLOT * self.office.slots, 2 * self.office.slots * len(pcs)
+        values = settings("spark/spark.properties", master="master", heap=heap, reducers=reducers)
+        values |= settings("spark/two-floors.properties") if self.office.capped else {}
+        values |= settings("spark/one-floor.properties") if len(pcs) < len(self.office.pcs) else {}
+        SparkSetup.__init__(self, self.folder, hdfs, values)
+        self.start("master", None, *self.java(*MASTER))
+        self.wait_for("master", "elected leader", 1)
+        for pc in pcs:
+            self.start_on(pc)
+        self.wait_for("master", "Registering worker", len(pcs))
+
+    def start_on(self, pc: int) -> None:
+        self.workers[pc] = self.start(f"worker{pc}", pc, *self.worker(self.office.slots, self.folder / f"pc{pc}"))
+
+    def risk(self, output: str, patience: float = 900) -> float:
+        return self.submit(output, "gzip" if self.office.capped else "none", patience, pinned(self.office.spare_cores))
 
     def play(self, storm: Storm, over: threading.Event) -> None:
         """Plays the storm on workers and data nodes. A worker that gets notice is decommissioned."""
