@@ -54,3 +54,17 @@ With default options and the new limit, over calm. Some of these ran before the 
 
 In the slow storms the cores are now full: they take 240 to 260 CPU seconds, against 160. [Renewing runs](renewal.md) accounts for 35 to 50 of those. We put the rest down to gathering again and to peers that have just started, but have no profile.
 What idleness remains is a new leader's wait of over 2 s for sleepers that never come, and rebuilds that start again whenever one of their sources leaves.
+
+## Against 0.3.0, on a quiet machine
+
+`ea768c76` and `341b8032` ran in turn on 32 AMD EPYC cores, two beds at once, each of 100 peers, 10 cores and 10 GB. Every answer had the calm one's lines.
+
+| | 0.3.0 | New, seeds 1 to 6 |
+|---|---|---|
+| Calm, s | 16.1, 17.4, 15.6, 14.2, 16.2, 15.6 | 17.7, 17.5, 16.9, 18.6, 16.7, 16.9 |
+| Cold, s | 29 to 47 | 31 to 44 |
+| Exodus, over calm | 1.40, 1.11 (seeds 1 and 6) | 1.13, 0.94, 1.16, 1.34, 1.02, 1.03; 0 to 16 maps of 456 ran again |
+| Sleepers | 6.35, 6.42 (seeds 2 and 4) | 0.92, 1.01, 0.97, 0.93, 0.96, 0.94; none ran again |
+| Storm | 1.38, 6.88 (seeds 3 and 5) | 1.20, 1.15, 1.17, 1.02, 1.27, 1.22; one at most |
+
+So the stalls had gone, and a calm job was 8% slower, which flatters the new ratios by as much. Later shapes also ran on warmer JVMs than the calm ones, and 0.3.0's player ran up to 10 s late.
