@@ -86,7 +86,7 @@ record Content(
     // These kinds are told by weak signs, which the user may overrule.
     boolean unsure =
         kind == FileKind.BINARY || kind == FileKind.WIDE || kind == FileKind.HADOOP_BLOCKS;
-    if (markLength(start) > 0) {
+    if (markLength(start) > 0 || options.getOutput().getFromQuery()) {
       return bytes;
     } else if (kind == FileKind.TEXT
         || (unsure

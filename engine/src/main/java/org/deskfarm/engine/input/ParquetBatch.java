@@ -17,6 +17,7 @@ final class ParquetBatch {
 
   private final byte[][] strings;
   private int size;
+  private boolean hasNulls;
 
   /** Of the batches that have been passed, each taken after its last use. */
   private final CRC32C passedStrings = new CRC32C();
@@ -52,6 +53,15 @@ final class ParquetBatch {
     return numbers[at];
   }
 
+  /** What lies in a null's place means nothing. */
+  long[] numbers() {
+    return numbers;
+  }
+
+  boolean hasNulls() {
+    return hasNulls;
+  }
+
   byte[] bytes(int at) {
     return strings[at];
   }
@@ -70,18 +80,31 @@ final class ParquetBatch {
   /** Takes as many of a page's values as fit, from a place on, and returns how many. */
   int add(Page page, int from) {
     int count = Math.min(nulls.length - size, page.size() - from);
-    if (page instanceof Page.ByteArrayPage arrays) {
-      System.arraycopy(arrays.values(), from, strings, size, count);
-    } else {
-      IntToLongFunction values = numbersOf(page);
-      for (int each = 0; each < count; each++) {
-        numbers[size + each] = values.applyAsLong(from + each);
+    switch (page) {
+      case Page.ByteArrayPage arrays ->
+          System.arraycopy(arrays.values(), from, strings, size, count);
+      case Page.LongPage longs -> System.arraycopy(longs.values(), from, numbers, size, count);
+      case Page.IntPage ints -> {
+        for (int each = 0; each < count; each++) {
+          numbers[size + each] = ints.get(from + each);
+        }
       }
+      case Page.DoublePage doubles -> {
+        for (int each = 0; each < count; each++) {
+          numbers[size + each] = Double.doubleToRawLongBits(doubles.get(from + each));
+        }
+      }
+      case Page.FloatPage floats ->
+          take(count, each -> Float.floatToRawIntBits(floats.get(from + each)));
+      case Page.BooleanPage booleans -> take(count, each -> booleans.get(from + each) ? 1 : 0);
     }
     int[] levels = page.definitionLevels();
+    boolean any = size > 0 && hasNulls;
     for (int each = 0; each < count; each++) {
       nulls[size + each] = levels != null && levels[from + each] == 0;
+      any |= nulls[size + each];
     }
+    hasNulls = any;
     size += count;
     return count;
   }
@@ -105,14 +128,9 @@ final class ParquetBatch {
     return passedNumbers ^ passedStrings.getValue();
   }
 
-  private static IntToLongFunction numbersOf(Page page) {
-    return switch (page) {
-      case Page.BooleanPage booleans -> at -> booleans.get(at) ? 1 : 0;
-      case Page.IntPage ints -> ints::get;
-      case Page.LongPage longs -> longs::get;
-      case Page.FloatPage floats -> at -> Float.floatToRawIntBits(floats.get(at));
-      case Page.DoublePage doubles -> at -> Double.doubleToRawLongBits(doubles.get(at));
-      case Page.ByteArrayPage _ -> throw new IllegalArgumentException("a page of strings");
-    };
+  private void take(int count, IntToLongFunction values) {
+    for (int each = 0; each < count; each++) {
+      numbers[size + each] = values.applyAsLong(each);
+    }
   }
 }

@@ -1,5 +1,7 @@
 package org.deskfarm.engine.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
@@ -22,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.schema.ValueRange;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a split's row groups, a batch at a time, and the spelling of its values. */
@@ -37,6 +41,13 @@ final class ParquetColumn implements ParquetValues {
 
   private static final long LEAST_NANOS = Math.floorMod(Long.MIN_VALUE, NANOS_PER_DAY);
 
+  final ParquetBatch batch;
+  final PhysicalType type;
+  final boolean unsigned;
+
+  /** The batch at hand is of strings that are all ASCII. */
+  boolean isAscii;
+
   private final boolean isExact;
   private final int scale;
   private final boolean isDate;
@@ -47,11 +58,8 @@ final class ParquetColumn implements ParquetValues {
   private final ParquetBudget budget;
   private final int batchRows;
   private final ParquetDecoder decoder;
-  private final ParquetBatch batch;
-  private final PhysicalType type;
   private final Runnable accented;
   private final boolean isString;
-  private final boolean unsigned;
 
   /** Null for text, whose bytes are its spelling. */
   private final @Nullable IntFunction<String> spelling;
@@ -104,7 +112,8 @@ final class ParquetColumn implements ParquetValues {
       if (batch.size() == 0) {
         throw file.refusal("the Parquet file is damaged: a column has too few values");
       }
-      if (isString && !batch.isAllAscii()) {
+      isAscii = isString && batch.isAllAscii();
+      if (isString && !isAscii) {
         accented.run();
       }
     }
@@ -184,17 +193,96 @@ final class ParquetColumn implements ParquetValues {
     }
   }
 
+  boolean mayHaveNulls() {
+    return batch.hasNulls() || isTimestamp;
+  }
+
+  boolean isFloating() {
+    return type == PhysicalType.FLOAT
+        || type == PhysicalType.DOUBLE
+        || schema.logicalType() instanceof LogicalType.Float16Type;
+  }
+
+  double floating(int at) {
+    return switch (type) {
+      case DOUBLE -> real(at);
+      case FLOAT -> Float.intBitsToFloat((int) batch.number(at));
+      default -> Float.float16ToFloat(littleEndian(at).getShort());
+    };
+  }
+
+  /** Of any whole number or decimal. */
+  BigDecimal decimal(int at) {
+    if (ParquetBatch.isBinary(type)) {
+      return new BigDecimal(new BigInteger(batch.bytes(at)), scale);
+    }
+    return isExact
+        ? BigDecimal.valueOf(number(at), scale)
+        : new BigDecimal(Long.toUnsignedString(number(at)));
+  }
+
+  /** As pyarrow writes even short decimals. */
+  boolean hasDecimalsInBytes(int decimals) {
+    return type == PhysicalType.FIXED_LEN_BYTE_ARRAY
+        && scale == decimals
+        && schema.logicalType() instanceof LogicalType.DecimalType decimal
+        && decimal.precision() <= ColumnTypes.SHORT_PRECISION;
+  }
+
+  /** Of such a decimal. */
+  long unscaled(int at) {
+    byte[] bytes = batch.bytes(at);
+    long value = bytes[0];
+    for (int next = 1; next < bytes.length; next++) {
+      value = (value << Byte.SIZE) | Byte.toUnsignedLong(bytes[next]);
+    }
+    return value;
+  }
+
+  UUID uuid(int at) {
+    return new UUID(binary(at).getLong(), binary(at).getLong(Long.BYTES));
+  }
+
+  /** Null unless the values count times in one. */
+  LogicalType.@Nullable TimeUnit unit() {
+    return switch (schema.logicalType()) {
+      case LogicalType.TimeType time -> time.unit();
+      case LogicalType.TimestampType time -> time.unit();
+      case null, default -> null;
+    };
+  }
+
+  /** A date or a time as DuckDB counts it, in microseconds. */
+  long micros(int at) {
+    if (type == PhysicalType.INT96) {
+      return Math.addExact(
+          Math.multiplyExact(dayOfInt96(at), ValueRange.MICROS_PER_DAY),
+          wholeMicros(littleEndian(at).getLong()));
+    } else if (unit() == LogicalType.TimeUnit.NANOS) {
+      return wholeMicros(number(at));
+    } else if (Math.abs(number(at)) == (isDate ? Integer.MAX_VALUE : Long.MAX_VALUE)) {
+      return Long.signum(number(at)) * Long.MAX_VALUE;
+    }
+    return Math.multiplyExact(
+        number(at),
+        isDate ? ValueRange.MICROS_PER_DAY : wholeMicros(nanosIn(requireNonNull(unit()))));
+  }
+
+  private static long wholeMicros(long nanos) {
+    if (nanos % 1_000 != 0) {
+      throw new BadRecordException(
+          "a time is finer than a microsecond, which a query can't hold; save it rounded");
+    }
+    return nanos / 1_000;
+  }
+
   private @Nullable IntFunction<String> spellingOf(ColumnSchema schema) {
-    boolean whole = type == PhysicalType.INT32 || type == PhysicalType.INT64;
     return switch (schema.logicalType()) {
       case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ -> null;
       case LogicalType.NullType _ -> _ -> "";
       case LogicalType.IntType _ ->
           at -> unsigned ? Long.toUnsignedString(number(at)) : Long.toString(number(at));
-      case LogicalType.DecimalType _ when whole ->
-          at -> BigDecimal.valueOf(number(at), scale).toPlainString();
-      case LogicalType.DecimalType _ ->
-          at -> new BigDecimal(new BigInteger(batch.bytes(at)), scale).toPlainString();
+      case LogicalType.DecimalType _ -> at -> decimal(at).toPlainString();
       case LogicalType.DateType _ ->
           orInfinity(Integer.MAX_VALUE, at -> LocalDate.ofEpochDay(number(at)).toString());
       case LogicalType.TimeType time -> at -> timeOfDay(number(at) * nanosIn(time.unit()));
@@ -206,10 +294,8 @@ final class ParquetColumn implements ParquetValues {
             ? finite
             : orInfinity(Long.MAX_VALUE, finite);
       }
-      case LogicalType.UuidType _ ->
-          at -> new UUID(binary(at).getLong(), binary(at).getLong(Long.BYTES)).toString();
-      case LogicalType.Float16Type _ ->
-          at -> plain(Float.float16ToFloat(littleEndian(at).getShort()));
+      case LogicalType.UuidType _ -> at -> uuid(at).toString();
+      case LogicalType.Float16Type _ -> at -> plain((float) floating(at));
       case null -> spellingOfBareType();
       default ->
           throw file.refusal(
@@ -222,7 +308,7 @@ final class ParquetColumn implements ParquetValues {
     return switch (type) {
       case BOOLEAN -> at -> Boolean.toString(batch.number(at) != 0);
       case INT32, INT64 -> at -> Long.toString(number(at));
-      case FLOAT -> at -> plain(Float.intBitsToFloat((int) batch.number(at)));
+      case FLOAT -> at -> plain((float) floating(at));
       case DOUBLE -> at -> plain(real(at), Double.toString(real(at)));
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> null;
       case INT96 -> {

@@ -200,8 +200,13 @@ final class ParquetRows implements RowInput {
     file.close();
   }
 
+  /** How many of the split's rows, from this one on, are in one batch of every column. */
+  int restOfBatch(long from) {
+    return (int) Math.min(rows - from, budget.batchRows() - from % budget.batchRows());
+  }
+
   /** After the last row. */
-  private void requireIntact() {
+  void requireIntact() {
     file.forget();
     for (int place = 0; place < columns.length; place++) {
       ParquetValues values = columns[place];
@@ -240,7 +245,7 @@ final class ParquetRows implements RowInput {
     return at(places.of(column));
   }
 
-  private ParquetValues at(int place) {
+  ParquetValues at(int place) {
     ParquetValues values = columns[place];
     if (values == null) {
       values =

@@ -175,7 +175,7 @@ public final class Readers {
     }
   }
 
-  private RowInput open(Source source, Consumer<RowInput> check) throws IOException {
+  RowInput open(Source source, Consumer<RowInput> check) throws IOException {
     Source.Parquet parquet = source.parquet();
     RowInput rows =
         parquet != null ? new ParquetRows(source, parquet, this) : new RowReader(source, this);

@@ -68,7 +68,8 @@ final class RowFilter {
     if (!doubtful[window.bytes[window.start] & 0xff] && splitter.fields() > 1 && hasFigure()) {
       return true;
     } else if (options.hasOutput()) {
-      return (window.start < window.end || header.names().size() == 1) && !isHeader();
+      return (window.start < window.end || header.names().size() == 1)
+          && (options.getOutput().getFromQuery() || !isHeader());
     }
     return !(isBlank() || isNote() || isRule() || isRowCount() || namesDelimiter() || isHeader());
   }

@@ -106,8 +106,12 @@ public final class Source {
     for (Extent extent : workload.getExtentsList()) {
       extents.put(extent.getObject(), extent);
     }
+    return ofSplits(workload.getTask().getMap().getSplitsList(), extents);
+  }
+
+  static List<Source> ofSplits(List<Split> splits, Map<Long, Extent> extents) {
     List<Source> sources = new ArrayList<>();
-    for (Split split : workload.getTask().getMap().getSplitsList()) {
+    for (Split split : splits) {
       var stored = new StoredSplit(split, extents);
       TextOptions reading = split.hasReading() ? split.getReading() : null;
       var source =

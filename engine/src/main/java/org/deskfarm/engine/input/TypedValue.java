@@ -57,6 +57,7 @@ public final class TypedValue {
   private final Dates plainDates;
   private final boolean hasMark;
   private final boolean hasFormat;
+  private final boolean fromQuery;
 
   /** The options name it as one of amounts, or of dates, so nothing else is suspected. */
   private final boolean numbered;
@@ -91,6 +92,7 @@ public final class TypedValue {
     dated =
         ColumnNames.withoutLayout(options.getDateColumnsList())
             .contains(ColumnNames.withoutLayout(name));
+    fromQuery = options.getOutput().getFromQuery();
     hasMark = !options.getDecimalMark().isEmpty();
     hasFormat = !options.getDateFormat().isEmpty() && (dated || options.getDateColumnsCount() == 0);
   }
@@ -131,7 +133,7 @@ public final class TypedValue {
 
   /** A field of any type in that type's plain spelling. NULL is empty. */
   public String spell(Text field, TypedColumn as) {
-    if (as.getType() == ColumnType.VARCHAR) {
+    if (as.getType() == ColumnType.VARCHAR || fromQuery) {
       return string(field);
     } else if (!read(field, as)) {
       return "";

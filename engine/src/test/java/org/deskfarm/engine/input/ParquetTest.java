@@ -159,7 +159,7 @@ class ParquetTest {
     return readers.rows(Source.ofBytes("in.parquet", file), List.of());
   }
 
-  private static byte[] file(String name) throws IOException {
+  static byte[] file(String name) throws IOException {
     try (InputStream in = ParquetTest.class.getResourceAsStream("/parquet/" + name + ".parquet")) {
       return requireNonNull(in).readAllBytes();
     }

@@ -146,6 +146,11 @@ public final class TableColumn {
     };
   }
 
+  /** How many {@link #part parts} each field has, or 0 if it has no form. */
+  public int parts() {
+    return form == null ? 0 : form.parts();
+  }
+
   /** How many parts lie between two places in a field. */
   public int partsIn(byte[] field, int start, int end) {
     return Template.partsIn(field, start, end);

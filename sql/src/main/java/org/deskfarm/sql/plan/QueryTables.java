@@ -1,8 +1,13 @@
 package org.deskfarm.sql.plan;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.TableHeader;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.query.SqlTypes;
 
@@ -38,6 +43,33 @@ public final class QueryTables {
     if (table.getColumnsCount() == 0) {
       throw new RefusedStatementException(path + " has no columns that a query can read.");
     }
-    return table.build();
+    return table.addAllHeaders(headers(schema)).build();
+  }
+
+  private static List<TableHeader> headers(TableSchema schema) {
+    Map<ColumnList, List<Integer>> lists = new LinkedHashMap<>();
+    schema.files().forEach(file -> lists.putIfAbsent(file.own(), file.fields()));
+    Map<List<String>, String[]> names = new LinkedHashMap<>();
+    lists.forEach(
+        (own, fields) -> {
+          String[] columns =
+              names.computeIfAbsent(
+                  own.getColumnsList().stream().map(TypedColumn::getName).toList(),
+                  written -> written.toArray(String[]::new));
+          for (int place = 0; place < columns.length; place++) {
+            if (fields.get(place) >= 0) {
+              columns[place] = schema.fields().get(fields.get(place)).column().getName();
+            }
+          }
+        });
+    return names.entrySet().stream()
+        .map(
+            each ->
+                TableHeader.newBuilder()
+                    .addAllWritten(each.getKey())
+                    .addAllColumns(List.of(each.getValue()))
+                    .build())
+        .filter(header -> !header.getWrittenList().equals(header.getColumnsList()))
+        .toList();
   }
 }

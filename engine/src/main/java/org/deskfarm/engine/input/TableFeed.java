@@ -1,0 +1,135 @@
+package org.deskfarm.engine.input;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.TableHeader;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.sql.block.RowBlock;
+import org.deskfarm.sql.run.BlockSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a query some columns of a table's splits, in the table's types. A block's texts may share
+ * bytes, or have gaps between them.
+ */
+public final class TableFeed implements BlockSource, Closeable {
+  private final QueryTable table;
+  private final List<SqlColumn> columns;
+  private final Iterator<Source> sources;
+  private final TaskContext context;
+  private final Readers readers;
+  private final List<FedColumn> targets;
+
+  /** The columns that the file at hand lacks. */
+  private final List<FedColumn> absent = new ArrayList<>();
+
+  private @Nullable RowInput input;
+  private @Nullable FileFeed file;
+
+  public TableFeed(
+      QueryTable table,
+      List<SqlColumn> columns,
+      List<Split> splits,
+      Map<Long, Extent> extents,
+      TaskContext context) {
+    this(table, columns, Source.ofSplits(splits, extents), context);
+  }
+
+  public TableFeed(
+      QueryTable table, List<SqlColumn> columns, List<Source> sources, TaskContext context) {
+    this.table = table;
+    this.columns = columns;
+    this.sources = sources.iterator();
+    this.context = context;
+    readers =
+        new Readers(
+            Program.newBuilder()
+                .setRecords(RecordKind.CSV_ROWS)
+                .setMemoryBytes(context.memoryBytes())
+                .build());
+    targets = columns.stream().map(FedColumn::new).toList();
+  }
+
+  @Override
+  public boolean next(RowBlock into) throws IOException {
+    for (int column = 0; column < targets.size(); column++) {
+      targets.get(column).start(into.columns().get(column));
+    }
+    int rows = 0;
+    while (rows < RowBlock.MOST_ROWS
+        && !FedColumn.areFull(targets)
+        && (file != null || sources.hasNext())) {
+      context.alive();
+      FileFeed open = file != null ? file : open(sources.next());
+      int added = open.add(RowBlock.MOST_ROWS - rows);
+      absent.forEach(column -> column.addNulls(added));
+      rows += added;
+      if (added == 0) {
+        close();
+      }
+    }
+    return rows > 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (var _ = input) {
+      input = null;
+      file = null;
+    }
+  }
+
+  private FileFeed open(Source source) throws IOException {
+    // The header was judged when the table was described.
+    RowInput rows = readers.open(source, _ -> {});
+    input = rows;
+    List<String> names =
+        table.getHeadersList().stream()
+            .filter(header -> header.getWrittenList().equals(rows.columnNames()))
+            .<List<String>>map(TableHeader::getColumnsList)
+            .findFirst()
+            .orElse(rows.columnNames());
+    requireKnown(names, source);
+    absent.clear();
+    List<FedColumn> present = new ArrayList<>();
+    for (int column = 0; column < targets.size(); column++) {
+      FedColumn target = targets.get(column);
+      target.place = names.indexOf(columns.get(column).getName());
+      (target.place < 0 ? absent : present).add(target);
+    }
+    file =
+        rows instanceof ParquetRows parquet
+            ? new ParquetFeed(parquet, present)
+            : new TextFeed((RowReader) rows, present);
+    return file;
+  }
+
+  /** A header that is read otherwise than it was described would give nothing but NULLs. */
+  private void requireKnown(List<String> names, Source source) {
+    Set<String> unknown = new LinkedHashSet<>(names);
+    unknown.remove("");
+    table.getColumnsList().forEach(column -> unknown.remove(column.getName()));
+    table.getUnreadableList().forEach(unknown::remove);
+    if (!unknown.isEmpty()) {
+      throw new TaskException(
+          Blame.INPUT,
+          "%s has a column %s that its schema lacks; get the file and put it again"
+              .formatted(source.path(), BadRecordException.quote(unknown.iterator().next())));
+    }
+  }
+}
