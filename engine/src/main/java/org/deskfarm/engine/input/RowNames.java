@@ -24,6 +24,7 @@ final class RowNames {
   private static final Pattern FRACTION = Pattern.compile("-?\\d*[.,]\\d+");
 
   private final Set<String> seen = new HashSet<>();
+  private final Set<String> seconds = new HashSet<>();
   private boolean unique = true;
   private boolean secondMayBeKey = true;
   private int rows;
@@ -40,7 +41,8 @@ final class RowNames {
     String first = values.getFirst();
     unique &= !first.isEmpty() && seen.add(first);
     String second = values.size() > 1 ? values.get(1) : "";
-    secondMayBeKey &= !second.isEmpty() && !FRACTION.matcher(second).matches();
+    secondMayBeKey &=
+        !second.isEmpty() && !FRACTION.matcher(second).matches() && seconds.add(second);
     quoted += row.quotes(0);
     counting &= first.equals(Integer.toString(seen.size()));
     otherValuesAreBare |=
