@@ -375,7 +375,9 @@ final class MapPlanner {
     } else if (stuck != 0) {
       return new Offer(Reason.EXPORT, bands.divisible() ? own | stuck : open);
     } else if (bands.divisible() && own != 0) {
-      return outlook.spare ? new Offer(Reason.ALL_BANDS, open) : new Offer(Reason.OWN_BANDS, own);
+      return outlook.spare && crossings.cheaperThanMappingAgain()
+          ? new Offer(Reason.ALL_BANDS, open)
+          : new Offer(Reason.OWN_BANDS, own);
     } else if (own != 0) {
       return new Offer(Reason.SHARED, open);
     }

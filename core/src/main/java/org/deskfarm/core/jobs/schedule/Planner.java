@@ -365,6 +365,8 @@ final class Planner {
       output.getRunsList().forEach(sizes::add);
       if (maps.crossingBytes(attempt.task, weight, attempt.worker) > 0) {
         crossings.finished(attempt, done.getTimes());
+      } else if (sizer.warm(attempt.worker.session)) {
+        crossings.finishedAtHome(done.getTimes());
       }
     }
     blocklist.succeeded(Tasks.key(attempt.task), attempt.worker.name());

@@ -66,15 +66,21 @@ record BandShares(
   /**
    * Whether the floors could gather from each other in the time that the maps take anyway. One band
    * then serves them all, and each map stores one run, on its own floor. A trunk of unknown speed
-   * may be narrow.
+   * may be narrow. Disks may be far quicker than a desktop's, and a pure job loses little by bands,
+   * so it doesn't count on waiting for them.
    */
   boolean oneBandWillDo() {
     double[] shares = bySlots();
     double crossing = Arrays.stream(shares).map(share -> share * (1 - share)).max().orElse(0);
-    var unlimited =
-        new BandShares(floors, inputBytes, shuffleBytes, orphans, Double.POSITIVE_INFINITY, pure);
-    return Double.isFinite(trunk)
-        && crossing * shuffleBytes < trunk * unlimited.mapSeconds(shares, false);
+    double mapping =
+        pure
+            ? inputBytes
+                / floors.stream().mapToInt(Floor::slots).sum()
+                / MAPPED_BYTES_PER_SLOT_SECOND
+            : new BandShares(
+                    floors, inputBytes, shuffleBytes, orphans, Double.POSITIVE_INFINITY, pure)
+                .mapSeconds(shares, false);
+    return Double.isFinite(trunk) && crossing * shuffleBytes < trunk * mapping;
   }
 
   private double[] bySlots() {

@@ -55,6 +55,9 @@ public final class Crossings {
    */
   private double mapSeconds;
 
+  /** Of the warm maps that sent nothing across: their time storing, less their time computing. */
+  private long storingBeyondComputingMillis;
+
   public Crossings(SchedulerContext context) {
     this.context = context;
     startedAt = context.now();
@@ -70,6 +73,18 @@ public final class Crossings {
   public void finished(Attempt attempt, TaskTimes times) {
     double lead = (context.now() - attempt.startedAt - times.getStoreMillis()) / 1000.0;
     leadSeconds += (Math.max(0, lead) - leadSeconds) / 4;
+  }
+
+  public void finishedAtHome(TaskTimes times) {
+    storingBeyondComputingMillis += times.getStoreMillis() - times.getRunMillis();
+  }
+
+  /**
+   * Whether a split that two floors hold costs less if one maps it for both. That saves the other
+   * floor about half of a map's computing, and adds a third hop to the two that store its run.
+   */
+  public boolean cheaperThanMappingAgain() {
+    return storingBeyondComputingMillis <= 0;
   }
 
   public void review(Collection<Attempt> attempts) {
