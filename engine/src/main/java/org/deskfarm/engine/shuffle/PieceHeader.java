@@ -10,6 +10,9 @@ package org.deskfarm.engine.shuffle;
 record PieceHeader(int partitions, int partition, long rows, int largestText) {
   static final int VERSION = 3;
 
+  /** That of a piece which has {@link SerialTable}s. */
+  static final int SERIAL_VERSION = 4;
+
   /** A block's rows share their columns' headers. */
   static final int BLOCK_ROWS = 2048;
 

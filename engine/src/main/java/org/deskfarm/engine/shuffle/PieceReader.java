@@ -45,6 +45,11 @@ final class PieceReader {
   private final Partitioner partitioner;
   private final long[] columns;
   private final int stripRows;
+  private final SerialTable[] tables;
+
+  /** By the current block, as bits. */
+  private int tablesUsed;
+
   private byte[] frame = {};
   private Prediction[] predictions = {};
   private int position;
@@ -57,8 +62,10 @@ final class PieceReader {
     this.frames = frames;
     columns = new long[layout.fields() * StripCodec.STATE_WORDS];
     fill();
+    long version = number(Integer.MAX_VALUE);
     MalformedException.unless(
-        number(Integer.MAX_VALUE) == PieceHeader.VERSION, "it is in another format");
+        version == PieceHeader.VERSION || version == PieceHeader.SERIAL_VERSION,
+        "it is in another format");
     header =
         new PieceHeader(
             (int) number(Integer.MAX_VALUE),
@@ -66,6 +73,12 @@ final class PieceReader {
             number(Long.MAX_VALUE),
             (int) number(RecordSink.MAX_RECORD_BYTES));
     MalformedException.unless(header.partitions() > 0, "its job has no partitions");
+    tables =
+        new SerialTable
+            [version == PieceHeader.VERSION ? 0 : (int) number(SerialTable.MOST_IN_A_PIECE)];
+    for (int i = 0; i < tables.length; i++) {
+      tables[i] = readTable(layout);
+    }
     partitioner = new Partitioner(layout, header.partitions());
     stripRows = header.stripRows();
     rowsLeft = header.rows();
@@ -86,8 +99,12 @@ final class PieceReader {
             (long) stripRows() * header.largestText(),
             PieceHeader.STRIP_TEXT_BYTES + header.largestText());
     int fields = columns.length / StripCodec.STATE_WORDS;
+    long words = columns.length;
+    for (SerialTable table : tables) {
+      words += table.bases.length;
+    }
     return READER_BYTES
-        + (long) columns.length * Long.BYTES
+        + words * Long.BYTES
         + frame.length
         + Merger.bytesFor(stripRows(), fields, text);
   }
@@ -117,6 +134,25 @@ final class PieceReader {
     }
   }
 
+  private SerialTable readTable(RecordLayout layout) {
+    int field = (int) number(layout.fields() - 1);
+    MalformedException.unless(
+        layout.types().get(field) == RecordLayout.Type.NUMBER,
+        "a text is stored as a serial number");
+    var table =
+        new SerialTable(
+            field,
+            word(),
+            (int) number(Bits.WIDEST + 1),
+            new long[(int) number(SerialTable.MOST_BASES)]);
+    long base = 0;
+    for (int i = 0; i < table.bases.length; i++) {
+      base += word();
+      table.bases[i] = base;
+    }
+    return table;
+  }
+
   private void readBlockHeader(Rows rows) throws IOException {
     int fields = rows.width;
     fill();
@@ -128,6 +164,7 @@ final class PieceReader {
       MalformedException.unless(
           !rows.isText[predictions[i].field()], "a text is predicted from a number");
     }
+    tablesUsed = tables.length == 0 ? 0 : (int) number((1L << tables.length) - 1);
     for (int field = 0; field < fields; field++) {
       position = StripCodec.readHeader(frame, position, columns, field);
       MalformedException.unless(position <= limit, CUT_SHORT);
@@ -156,6 +193,11 @@ final class PieceReader {
       readTexts(rows, count);
     }
     partitioner.restore(rows, rows.size, rows.size + count, header.partition());
+    for (int i = 0; i < tables.length; i++) {
+      if ((tablesUsed >> i & 1) != 0) {
+        tables[i].decode(rows, rows.size, rows.size + count);
+      }
+    }
     for (Prediction prediction : predictions) {
       prediction.add(rows, rows.size, rows.size + count);
     }

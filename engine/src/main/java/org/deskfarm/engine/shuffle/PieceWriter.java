@@ -1,6 +1,7 @@
 package org.deskfarm.engine.shuffle;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,6 +9,7 @@ import org.deskfarm.format.column.Bits;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.StripCodec;
 import org.deskfarm.format.scan.Words;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes sorted records as pieces, one after another. It hashes them after it has encoded them,
@@ -26,9 +28,23 @@ final class PieceWriter {
   private static final int TEXT_FRAME_BYTES = 64 << 10;
 
   private static final int MOST_FIXED_BYTES = 40;
+  private static final int MOST_NUMBER_BYTES = 10;
   private static final int ROWS_PER_TRIAL = 65_536;
 
   private static final int[] IN_PLACE = IntStream.range(0, PieceHeader.BLOCK_ROWS).toArray();
+
+  private static final class Serial {
+    final SerialEncoder encoder;
+    final long[] codes = new long[PieceHeader.BLOCK_ROWS];
+
+    // As of the latest block.
+    boolean suited = true;
+    boolean coded;
+
+    Serial(SerialEncoder encoder) {
+      this.encoder = encoder;
+    }
+  }
 
   private final RecordLayout layout;
   private final Frames frames;
@@ -38,6 +54,11 @@ final class PieceWriter {
   private final long[] working = new long[PieceHeader.BLOCK_ROWS];
   private byte[] frame = new byte[MOST_FIXED_BYTES];
   private Partitioner partitioner;
+  private List<Serial> serials = List.of();
+
+  /** Those whose tables the current piece has. */
+  private final List<Serial> tabled = new ArrayList<>();
+
   private List<Prediction> predictions = List.of();
   private long rowsUntilTrial;
   private int size;
@@ -55,16 +76,31 @@ final class PieceWriter {
     Arrays.setAll(codecs, _ -> new StripCodec());
   }
 
+  /** Offers these to the pieces that follow. */
+  void use(List<SerialEncoder> encoders) {
+    serials = encoders.stream().map(Serial::new).toList();
+  }
+
   void start(PieceHeader header) {
     partitioner = new Partitioner(layout, header.partitions());
     stripRows = header.stripRows();
     rowsLeft = header.rows();
     hash = 0;
-    putNumber(PieceHeader.VERSION);
+    tabled.clear();
+    for (Serial serial : serials) {
+      if (serial.suited && serial.encoder.repaysTable(header.rows())) {
+        tabled.add(serial);
+      }
+    }
+    putNumber(tabled.isEmpty() ? PieceHeader.VERSION : PieceHeader.SERIAL_VERSION);
     putNumber(header.partitions());
     putNumber(header.partition());
     putNumber(header.rows());
     putNumber(header.largestText());
+    if (!tabled.isEmpty()) {
+      putNumber(tabled.size());
+      tabled.forEach(serial -> writeTable(serial.encoder.table));
+    }
   }
 
   /** Adds the rows that {@code order} lists from one position up to another. */
@@ -104,6 +140,7 @@ final class PieceWriter {
     reserve(MOST_FIXED_BYTES + block.width * (MOST_FIXED_BYTES + StripCodec.MAX_HEADER_BYTES));
     putNumber(block.size);
     writePredictions(block);
+    encodeSerials(block);
     for (int field = 0; field < block.width; field++) {
       size = codecs[field].start(stored(block, field), block.size, frame, size);
     }
@@ -131,6 +168,45 @@ final class PieceWriter {
       putNumber(prediction.source());
       putNumber(prediction.slope());
     }
+  }
+
+  private void writeTable(SerialTable table) {
+    reserve(MOST_FIXED_BYTES + table.bases.length * MOST_NUMBER_BYTES);
+    putNumber(table.field);
+    putNumber(table.stride);
+    putNumber(table.countBits);
+    putNumber(table.bases.length);
+    long previous = 0;
+    for (long base : table.bases) {
+      putNumber(base - previous);
+      previous = base;
+    }
+  }
+
+  /** Says which of the piece's tables the block uses. */
+  private void encodeSerials(Rows block) {
+    for (Serial serial : serials) {
+      serial.suited =
+          predictionOf(serial.encoder.table.field) == null && serial.encoder.suits(block);
+    }
+    int used = 0;
+    for (int i = 0; i < tabled.size(); i++) {
+      Serial serial = tabled.get(i);
+      serial.coded = serial.suited && serial.encoder.encode(block, serial.codes);
+      used |= serial.coded ? 1 << i : 0;
+    }
+    if (!tabled.isEmpty()) {
+      putNumber(used);
+    }
+  }
+
+  private @Nullable Prediction predictionOf(int field) {
+    for (Prediction prediction : predictions) {
+      if (prediction.field() == field) {
+        return prediction;
+      }
+    }
+    return null;
   }
 
   private void writeStrip(Rows block, int from, int to) throws IOException {
@@ -170,9 +246,13 @@ final class PieceWriter {
 
   /** A text's column is its lengths. */
   private long[] stored(Rows block, int field) {
-    for (Prediction prediction : predictions) {
-      if (prediction.field() == field) {
-        return prediction.subtract(block, working);
+    Prediction prediction = predictionOf(field);
+    if (prediction != null) {
+      return prediction.subtract(block, working);
+    }
+    for (Serial serial : tabled) {
+      if (serial.coded && serial.encoder.table.field == field) {
+        return serial.codes;
       }
     }
     long[] cells = block.columns[field];

@@ -72,7 +72,7 @@ record Prediction(int field, int source, long slope) {
   }
 
   /** Measures the spread of what would be stored in a way that a few outliers don't sway. */
-  private static int bits(long[] values, long[] sources, long slope, int count) {
+  static int bits(long[] values, long[] sources, long slope, int count) {
     int bits = 0;
     for (int row = 1; row < count; row++) {
       long step = values[row] - values[row - 1] - slope * (sources[row] - sources[row - 1]);

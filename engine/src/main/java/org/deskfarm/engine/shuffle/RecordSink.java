@@ -43,6 +43,7 @@ public final class RecordSink {
   record Limits(long batchBytes, long foldingBytes) {}
 
   final SectionSums sums;
+  private final SerialFields serials;
 
   private final Rows rows;
   private final long[][] columns;
@@ -79,10 +80,12 @@ public final class RecordSink {
       RecordLayout layout,
       Router router,
       Limits limits,
+      SerialFields serials,
       @Nullable Function<Rows, Fold> foldOver,
       Receiver receiver) {
     this.router = router;
     this.limits = limits;
+    this.serials = serials;
     this.receiver = receiver;
     partitioner = new Partitioner(layout, router.partitions());
     rows = new Rows(layout);
@@ -240,9 +243,12 @@ public final class RecordSink {
       int end = first + (int) (splitEnds.remove() - settled);
       splitHashes.add(splitHash + RowHash.sum(hashes, from, end));
       splitHash = 0;
+      serials.add(rows, from, end);
+      serials.nextSplit();
       from = end;
     }
     splitHash += RowHash.sum(hashes, from, open);
+    serials.add(rows, from, open);
   }
 
   private void handOn() {

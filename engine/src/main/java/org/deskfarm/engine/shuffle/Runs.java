@@ -26,6 +26,7 @@ final class Runs implements MapResult {
   private final Task task;
   private final Path scratch;
   private final MapMemory memory;
+  private final SerialFields serials;
   private final TaskContext context;
   private final List<Band> bands;
   private final Router router;
@@ -35,7 +36,13 @@ final class Runs implements MapResult {
   /** For each band, the sum of the constants that were added to its runs' digests. */
   private long salts;
 
-  Runs(RecordLayout layout, Workload workload, MapMemory memory, TaskContext context) {
+  Runs(
+      RecordLayout layout,
+      Workload workload,
+      MapMemory memory,
+      SerialFields serials,
+      TaskContext context) {
+    this.serials = serials;
     this.layout = layout;
     this.memory = memory;
     this.context = context;
@@ -72,6 +79,7 @@ final class Runs implements MapResult {
   /** The salt keeps an empty run's digest from being zero, so that leaving it out shows. */
   private void writeRuns(SectionSums sums, long salt) throws IOException {
     var sorter = new SectionSorter(layout, router, buckets, memory.sortBytes(), context);
+    List<SerialEncoder> encoders = serials.takeEncoders();
     int section = 0;
     for (Band band : bands) {
       long id = nextId();
@@ -79,6 +87,7 @@ final class Runs implements MapResult {
       try (var run =
           new RunFile(
               layout, id, task.getKey().toByteArray(), scratch.resolve(ObjectIds.name(id)))) {
+        run.pieces.use(encoders);
         for (int end = section + band.getRanges(); section < end; section++) {
           sorter.write(section, sums.asFolded(section), run);
           digest += sums.asEmitted(section);

@@ -48,10 +48,11 @@ public final class ShuffleWriter {
     this.layout = layout;
     task = workload.getTask().getMap();
     var memory = new MapMemory(context.memoryBytes(), fold != null || combiner != null);
+    var serials = new SerialFields(layout);
     result =
         task.getSampleKeys() > 0
             ? new KeySampler(layout, workload.getTask())
-            : new Runs(layout, workload, memory, context);
+            : new Runs(layout, workload, memory, serials, context);
     // A sample's packed size is measured on whole batches, and smaller ones would overstate it.
     long batchBytes =
         task.getSampleKeys() > 0
@@ -62,6 +63,7 @@ public final class ShuffleWriter {
             layout,
             result.router(),
             new RecordSink.Limits(batchBytes, memory.combiningBytes()),
+            serials,
             fold == null ? null : fold.andThen(this::guarded),
             this::pass);
     // What is sorted at once needs working memory too.
@@ -73,6 +75,7 @@ public final class ShuffleWriter {
                 layout,
                 Router.undivided(layout),
                 new RecordSink.Limits(sorted, sorted),
+                new SerialFields(layout),
                 null,
                 (rows, _) -> faults.guard(() -> combine(rows, combiner)));
   }

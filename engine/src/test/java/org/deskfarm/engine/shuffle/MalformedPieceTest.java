@@ -1,11 +1,13 @@
 package org.deskfarm.engine.shuffle;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.engine.shuffle.RecordLayout.Type.NUMBER;
 import static org.deskfarm.engine.shuffle.RecordLayout.Type.TEXT;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -59,6 +61,27 @@ class MalformedPieceTest {
   @Test
   void aChangedPieceGivesRecordsOrAClearError() {
     Mutations.tryEach(sound, MOST_ALLOCATED, MalformedException.class, this::mergeWithSound);
+  }
+
+  @Test
+  void soDoesOneWithATableOfSerialNumbers() throws IOException {
+    var rows = new Rows(LAYOUT);
+    rows.reserveRows(ROWS);
+    for (; rows.size < ROWS; rows.size++) {
+      rows.setNumber(rows.size, 0, rows.size);
+      rows.setNumber(rows.size, 2, 1_000L * Math.floorMod(RowHash.finish(rows.size), ROWS));
+    }
+    var piece = new ByteArrayOutputStream();
+    var writer = new PieceWriter(LAYOUT, piece::write);
+    var all = new SerialEncoder.Stretch(0, 1_000 * ROWS);
+    writer.use(List.of(requireNonNull(SerialEncoder.of(2, 1_000, List.of(all)))));
+    writer.start(new PieceHeader(1, 0, ROWS, 0));
+    writer.write(rows);
+    writer.end(writer.hash());
+
+    assertThat(piece.toByteArray()).startsWith(PieceHeader.SERIAL_VERSION);
+    Mutations.tryEach(
+        piece.toByteArray(), MOST_ALLOCATED, MalformedException.class, this::mergeWithSound);
   }
 
   private long mergeWithSound(byte[] piece) throws IOException {

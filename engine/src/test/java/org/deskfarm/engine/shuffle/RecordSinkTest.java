@@ -18,7 +18,12 @@ class RecordSinkTest {
     var limits = new RecordSink.Limits(MEMORY_BYTES / 16, MEMORY_BYTES / 4);
     var sink =
         new RecordSink(
-            layout, Router.undivided(layout), limits, RecordSinkTest::joining, this::drain);
+            layout,
+            Router.undivided(layout),
+            limits,
+            new SerialFields(layout),
+            RecordSinkTest::joining,
+            this::drain);
     byte[] value = new byte[10_000];
     for (int record = 0; record < 600; record++) {
       sink.setText(1, value, 0, value.length);
