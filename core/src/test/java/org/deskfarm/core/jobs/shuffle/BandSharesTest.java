@@ -44,11 +44,19 @@ class BandSharesTest {
   void oneBandWillDoOnlyWhereTheTrunkOutrunsTheDisks() {
     List<BandShares.Floor> floors = List.of(floor(64, 1), floor(64, 1));
     DoublePredicate willDo =
-        trunk -> new BandShares(floors, 400e9, 50e9, 0, trunk, true).oneBandWillDo();
+        trunk -> new BandShares(floors, 400e9, 50e9, 0, trunk, false).oneBandWillDo();
 
     assertThat(willDo.test(Double.POSITIVE_INFINITY)).isFalse();
     assertThat(willDo.test(37e6)).isFalse();
     assertThat(willDo.test(370e6)).isTrue();
+  }
+
+  @Test
+  void andForAPureJobOnlyWhereItOutrunsTheCores() {
+    List<BandShares.Floor> floors = List.of(floor(64, 1), floor(64, 1));
+
+    assertThat(new BandShares(floors, 400e9, 50e9, 0, 370e6, true).oneBandWillDo()).isFalse();
+    assertThat(new BandShares(floors, 400e9, 50e9, 0, 1e9, true).oneBandWillDo()).isTrue();
   }
 
   private static double[] shares(double trunk, boolean pure, BandShares.Floor... floors) {
