@@ -89,6 +89,7 @@ final class Guard extends ChannelInboundHandlerAdapter {
       if (isRevoked()) {
         turnAway(context, protocol);
       } else {
+        context.pipeline().addBefore(context.name(), null, new Isolation(remote));
         context.pipeline().addBefore(context.name(), null, acceptor.accept(protocol, remote));
       }
     } catch (IOException | GeneralSecurityException e) {

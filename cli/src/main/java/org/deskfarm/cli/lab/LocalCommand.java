@@ -19,7 +19,17 @@ public final class LocalCommand extends Subcommand {
       @Parameters(paramLabel = "DIR") Path folder,
       @Option(names = "--peers", required = true, paramLabel = "N", description = "How many peers.")
           int peers,
-      @Option(names = "--floors", defaultValue = "0", paramLabel = "F", description = "Default: 2.")
+      @Option(
+              names = "--sites",
+              defaultValue = "0",
+              paramLabel = "N",
+              description = "Buildings. Default: 1.")
+          int sites,
+      @Option(
+              names = "--floors",
+              defaultValue = "0",
+              paramLabel = "F",
+              description = "In each site. Default: 2.")
           int floors,
       @Option(
               names = "--slots",
@@ -28,7 +38,7 @@ public final class LocalCommand extends Subcommand {
               description = "Tasks at once on each peer. Default: its share of the cores.")
           int slots)
       throws IOException, InterruptedException {
-    LocalCluster.Shape shape = checked(() -> new LocalCluster.Shape(peers, floors, slots));
+    LocalCluster.Shape shape = checked(() -> new LocalCluster.Shape(peers, sites, floors, slots));
     LocalCluster cluster = cluster(folder);
     cluster.up(shape);
     terminal().message("To use it: export DESKFARM_PROFILE=" + cluster.profile().toAbsolutePath());

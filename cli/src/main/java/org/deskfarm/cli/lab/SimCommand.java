@@ -195,7 +195,8 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
         "--incremental goes with neither --reads nor another --policy");
     checkFullSize();
     var job = new Scenario.Job(readBytes, cpuPerGigabyte, start, maps, reducers, incremental);
-    Trace absences = trace == null ? new Trace(List.of()) : Trace.read(trace, peers);
+    Trace absences =
+        trace == null ? new Trace(List.of()) : Trace.read(trace, hardware().floorsInOrder());
     var scenario =
         new Scenario(hardware(), office, absences, policy, data.bytes(), count, job, days, seed);
     require(scenario.fits(), "three copies of --data don't fit on so few PCs; see --disk");

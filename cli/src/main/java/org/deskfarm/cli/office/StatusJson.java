@@ -29,7 +29,8 @@ public final class StatusJson {
     json.add("missing_seats", JsonOption.strings(StatusText.missingSeats(status)));
     json.add("failing_seats", JsonOption.strings(status.getRetiringSeatsList()));
     json.add("standbys", JsonOption.strings(status.getStandbysList()));
-    json.addProperty("vital_floor", StatusText.vitalFloor(status).orElse(null));
+    json.addProperty("vital_floor", StatusText.vital(Tier.FLOOR, status).orElse(null));
+    json.addProperty("vital_site", StatusText.vital(Tier.SITE, status).orElse(null));
     json.addProperty("repair_bytes", status.getRepairBytes());
     json.addProperty("repair_backlog", status.getRepairBacklog());
     json.addProperty("objects", status.getObjects());

@@ -58,14 +58,16 @@ final class StatusText {
           names(status.getRetiringSeatsList()) + ": leaving, or the disk is full or failing");
     }
     table.row("standbys", names(status.getStandbysList()));
-    vitalFloor(status)
-        .ifPresent(
-            floor ->
-                table.row(
-                    "vital floor",
-                    floor
-                        + " has most of the seats, so the office stops without it; see `peer join"
-                        + " --witness`"));
+    for (Tier tier : List.of(Tier.SITE, Tier.FLOOR)) {
+      vital(tier, status)
+          .ifPresent(
+              place ->
+                  table.row(
+                      "vital " + tier,
+                      (place.isEmpty() ? "the one with no name" : place)
+                          + " has most of the seats, so the office stops without it; see `peer join"
+                          + " --witness`"));
+    }
     table.row(
         "jobs",
         status.getRunningJobs()
@@ -165,20 +167,20 @@ final class StatusText {
     return status.getSeatsList().stream().filter(seat -> !present.contains(seat)).toList();
   }
 
-  /** In an office of several floors, the one without which the seats have no majority. */
-  static Optional<String> vitalFloor(ClusterStatus status) {
+  /** Of several floors or sites, the one without which the seats have no majority. */
+  static Optional<String> vital(Tier tier, ClusterStatus status) {
     Map<String, Integer> seats = new TreeMap<>();
     for (PeerStatus peer : status.getPeersList()) {
       if (peer.getPresence() != Presence.LOST) {
         seats.merge(
-            Tier.FLOOR.of(peer.getInfo()),
+            tier.of(peer.getInfo()),
             status.getSeatsList().contains(name(peer)) ? 1 : 0,
             Integer::sum);
       }
     }
     return seats.keySet().stream()
         .filter(
-            floor -> seats.size() > 1 && 2 * seats.getOrDefault(floor, 0) > status.getSeatsCount())
+            place -> seats.size() > 1 && 2 * seats.getOrDefault(place, 0) > status.getSeatsCount())
         .findFirst();
   }
 

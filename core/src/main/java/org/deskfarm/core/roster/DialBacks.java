@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Timing;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Dial;
 import org.deskfarm.format.wire.DialResult;
@@ -200,7 +201,7 @@ final class DialBacks {
     }
   }
 
-  /** From a floor that has yet to try, since one may be cut off. The leader has enough to do. */
+  /** From a place that has yet to try, since one may be cut off. The leader has enough to do. */
   private @Nullable Session nextWitness(Callee callee, Check check, long now) {
     Seating group = seating.get();
     Stream<String> members =
@@ -216,6 +217,9 @@ final class DialBacks {
     return willing.stream()
         .min(
             Comparator.comparing((Session witness) -> tried.contains(witness.floor()))
+                .thenComparing(
+                    witness ->
+                        tried.stream().anyMatch(floor -> Floors.sameSite(floor, witness.floor())))
                 .thenComparing(witness -> witness.name().equals(group.getLeader().getName())))
         .orElse(null);
   }

@@ -28,7 +28,7 @@ public final class Churn {
   /** Checks the whole file, then plays it from now. Returns after its last event. */
   public static void play(LocalCluster cluster, Path trace)
       throws IOException, InterruptedException {
-    play(cluster, Trace.read(trace, cluster.size()));
+    play(cluster, Trace.read(trace, cluster.floors()));
   }
 
   public static void play(LocalCluster cluster, Trace trace)
@@ -67,6 +67,7 @@ public final class Churn {
       case SLEEP -> peer.sleep();
       case WAKE -> peer.wake();
       case CUT -> peer.cut();
+      case ISOLATE -> peer.isolateWith(step.side());
       case HEAL -> peer.heal();
     }
   }

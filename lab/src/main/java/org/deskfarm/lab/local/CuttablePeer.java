@@ -1,15 +1,23 @@
 package org.deskfarm.lab.local;
 
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.net.IoThreads;
+import org.deskfarm.net.Isolation;
 import org.deskfarm.peer.PeerMain;
 
 /**
  * The ordinary peer, with a network cable that can be pulled without root's rights: it is out while
- * a file named {@link #MARK} is in the working folder.
+ * a file named {@link #MARK} is in the working folder. If the file names peers, those can still be
+ * reached.
  */
 public final class CuttablePeer {
   static final String MARK = "cut";
@@ -25,17 +33,35 @@ public final class CuttablePeer {
 
   private static void watch() {
     while (true) {
-      awaitMark(true);
+      awaitMark();
       var healed = new CompletableFuture<Boolean>();
-      IoThreads.stallUntil(healed);
-      awaitMark(false);
+      Set<Identity> side = side();
+      if (side.isEmpty()) {
+        IoThreads.stallUntil(healed);
+      } else {
+        Isolation.keepTo(side, healed);
+      }
+      while (new File(MARK).exists() && side().equals(side)) {
+        LockSupport.parkNanos(POLL.toNanos());
+      }
       healed.complete(true);
     }
   }
 
-  private static void awaitMark(boolean present) {
+  private static Set<Identity> side() {
+    try {
+      return Files.readAllLines(Path.of(MARK)).stream()
+          .map(name -> new Identity(Identity.Role.PEER, name))
+          .collect(Collectors.toSet());
+    } catch (IOException _) {
+      // It has been healed just now, which the next look will show.
+      return Set.of();
+    }
+  }
+
+  private static void awaitMark() {
     var mark = new File(MARK);
-    while (mark.exists() != present) {
+    while (!mark.exists()) {
       LockSupport.parkNanos(POLL.toNanos());
     }
   }

@@ -15,12 +15,17 @@ public final class LocalCluster {
   public static final int MAX_PEERS = 1_000;
   public static final int MAX_SLOTS = 256;
 
-  /** Floors or slots of 0 mean what the folder remembers, or else the default. */
-  public record Shape(int peers, int floors, int slots) {
+  /** Sites, floors in each or slots of 0 mean what the folder remembers, or else the default. */
+  public record Shape(int peers, int sites, int floors, int slots) {
     public Shape {
       check("peers", peers, 1, MAX_PEERS);
+      check("sites", sites, 0, peers);
       check("floors", floors, 0, MAX_PEERS);
       check("slots", slots, 0, MAX_SLOTS);
+    }
+
+    public Shape(int peers, int floors, int slots) {
+      this(peers, 0, floors, slots);
     }
 
     private static void check(String what, int count, int least, int most) {
@@ -55,6 +60,11 @@ public final class LocalCluster {
 
   public int size() throws IOException {
     return provisioner.plan().peers();
+  }
+
+  /** Each peer's floor, by its number. */
+  public List<String> floors() throws IOException {
+    return provisioner.plan().floorOfEach();
   }
 
   public LocalPeer peer(int number) {

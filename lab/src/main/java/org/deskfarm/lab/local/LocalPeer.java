@@ -10,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.lab.local.ProcessGroup.Signal;
+import org.deskfarm.net.PrivateFiles;
 
 /** One peer of a local cluster, and what an office can do to it and its tasks. */
 public final class LocalPeer {
@@ -89,8 +91,15 @@ public final class LocalPeer {
 
   /** It runs on, but nothing reaches or leaves it until it is healed or started again. */
   public void cut() throws IOException {
+    isolateWith(List.of());
+  }
+
+  /** The same, but it still reaches these peers. */
+  void isolateWith(List<Integer> side) throws IOException {
     Files.createDirectories(layout.run(number));
-    Files.write(layout.cutMark(number), new byte[0]);
+    PrivateFiles.write(
+        layout.cutMark(number),
+        side.stream().map(peer -> peer + "\n").collect(Collectors.joining()));
   }
 
   public void heal() throws IOException {

@@ -51,6 +51,7 @@ final class Provisioner {
           }
           return save(
               new Plan(
+                  shape.sites() > 0 ? shape.sites() : plan.sites(),
                   shape.floors() > 0 ? shape.floors() : plan.floors(),
                   shape.slots() > 0 ? shape.slots() : plan.slots(),
                   plan.addresses(),
@@ -129,7 +130,7 @@ final class Provisioner {
               .build());
     }
     int slots = Math.clamp(Runtime.getRuntime().availableProcessors() / peers, 1, 4);
-    return new Plan(2, slots, addresses, false);
+    return new Plan(1, 2, slots, addresses, false);
   }
 
   private Plan save(Plan plan) throws IOException {

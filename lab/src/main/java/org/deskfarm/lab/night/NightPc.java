@@ -72,7 +72,7 @@ final class NightPc extends ModelPc {
       }
       case CRASH -> crash();
       case WIPE -> cutPower();
-      case SLEEP, CUT -> comeBack = sleep(false);
+      case SLEEP, CUT, ISOLATE -> comeBack = sleep(false);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.deskfarm.lab.office;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 
@@ -54,6 +56,15 @@ public record Hardware(
         .setPortBitsPerSecond(portBitsPerSecond)
         .setTrunkBitsPerSecond(trunkBitsPerSecond)
         .build();
+  }
+
+  /** Each PC's floor as a trace names it, in the order in which a trace numbers them. */
+  public List<String> floorsInOrder() {
+    return IntStream.range(0, peers)
+        .map(Hardware::floorOf)
+        .sorted()
+        .mapToObj(floor -> "" + (1 + floor))
+        .toList();
   }
 
   public int switches() {

@@ -52,8 +52,46 @@ class MajoritiesTest {
     "11111111122222222223, 2"
   })
   void ofThreeFloorsAnyMayGoDark(String floors, String dark) {
+    Office office = officeOn(List.of(floors.split("", floors.length())));
+    Client client = office.client();
+    client.change();
+
+    pcsIn(office, dark).forEach(Pc::cutPower);
+
+    assertThat(client.await(true, 10_000)).isPresent();
+  }
+
+  /** Site a has most of the floors, and its desktops join first. Each site goes dark in turn. */
+  @Test
+  void ofThreeSitesAnyMayGoDark() {
+    Office office =
+        officeOn(
+            List.of(
+                "/a/1 /a/2 /a/3 /a/4 /a/5 /a/6 /a/7 /a/8 /a/9 /b/1 /b/1 /b/1 /b/1 /c/1 /c/1 /c/1 /c/1"
+                    .split(" ")));
+    Client client = office.client();
+    for (String site : List.of("/a/", "/b/", "/c/", "/a/")) {
+      client.change();
+      pcsIn(office, site).forEach(Pc::cutPower);
+
+      assertThat(client.await(true, 10_000)).as("an answer without " + site).isPresent();
+
+      office.timeline.runFor(60_000);
+      pcsIn(office, site).forEach(Pc::start);
+      office.timeline.runFor(20_000);
+    }
+    office.assertOneHistory();
+  }
+
+  private static List<Pc> pcsIn(Office office, String place) {
+    return office.pcs.stream()
+        .filter(pc -> pc.info.getContact().getFloor().startsWith(place))
+        .toList();
+  }
+
+  private static Office officeOn(List<String> floors) {
     var office = new Office(1, 1);
-    for (String floor : floors.split("", floors.length())) {
+    for (String floor : floors) {
       String name = "" + office.size();
       var info =
           PeerInfo.newBuilder()
@@ -66,14 +104,7 @@ class MajoritiesTest {
       office.timeline.runFor(1_000);
     }
     office.timeline.runFor(200_000);
-    Client client = office.client();
-    client.change();
-
-    office.pcs.stream()
-        .filter(pc -> pc.info.getContact().getFloor().equals(dark))
-        .forEach(Pc::cutPower);
-
-    assertThat(client.await(true, 10_000)).isPresent();
+    return office;
   }
 
   @Test

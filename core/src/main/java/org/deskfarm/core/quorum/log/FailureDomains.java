@@ -1,5 +1,6 @@
 package org.deskfarm.core.quorum.log;
 
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.PeerInfo;
 
 /** How likely two peers are to fail together. */
@@ -7,12 +8,21 @@ public final class FailureDomains {
   private FailureDomains() {}
 
   /**
+   * As {@link #overlap}, where a shared site counts too: for more than all floors, and less than a
+   * machine.
+   */
+  public static int overlapWithSites(PeerInfo one, PeerInfo other) {
+    boolean sameSite = Floors.sameSite(one.getContact().getFloor(), other.getContact().getFloor());
+    return overlap(one, other) + (sameSite ? 100 : 0);
+  }
+
+  /**
    * Among a group's members, a shared machine outweighs all shared floors, and a floor all
    * switches. Or a floor with many switches would draw most of the seats.
    */
   public static int overlap(PeerInfo one, PeerInfo other) {
     boolean sameFloor = one.getContact().getFloor().equals(other.getContact().getFloor());
-    return (one.getMachine().equals(other.getMachine()) ? 100 : 0)
+    return (one.getMachine().equals(other.getMachine()) ? 1_000 : 0)
         + (sameFloor ? 10 : 0)
         + (sameFloor && one.getSwitchName().equals(other.getSwitchName()) ? 1 : 0);
   }

@@ -74,11 +74,11 @@ final class KeeperPlan {
 
   /** The few desktops that may hold a seat are often bought, imaged and replaced together. */
   private static int crowding(PeerInfo peer, List<PeerInfo> holders) {
-    int crowding = peer.getDraining() ? 1_000 : 0;
+    int crowding = peer.getDraining() ? 100_000 : 0;
     for (PeerInfo other : holders) {
       if (!other.getContact().getName().equals(peer.getContact().getName())) {
         crowding +=
-            FailureDomains.overlap(peer, other)
+            FailureDomains.overlapWithSites(peer, other)
                 + (peer.getMayHoldSeat() == other.getMayHoldSeat() ? 10 : 0);
       }
     }

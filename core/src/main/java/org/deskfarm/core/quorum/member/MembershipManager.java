@@ -49,7 +49,7 @@ final class MembershipManager {
   private static final long TIDY_MILLIS = 30_000;
 
   /**
-   * So many more steps may be taken between two tidyings, a second apart, to even out the floors.
+   * So many more steps may be taken between two tidyings, a second apart, to even out the places.
    */
   private static final int EVENING_STEPS = 12;
 
@@ -327,7 +327,7 @@ final class MembershipManager {
       consensus.remind();
       readdress();
       heedQuarantine();
-      evening = leadership != null && eveningSteps > 0 && newPlan(leadership).floorsAreUneven();
+      evening = leadership != null && eveningSteps > 0 && newPlan(leadership).placesAreUneven();
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.quorum.log.FailureDomains;
 import org.deskfarm.core.quorum.member.FollowerProgress.Health;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
@@ -34,7 +35,7 @@ final class SeatPlan {
   private static final int FEWEST_IN_A_SHORTAGE = 5;
 
   /** A PC that computes wrongly is a worse choice than any that doesn't. */
-  private static final int QUARANTINE_CROWDING = 10_000;
+  private static final int QUARANTINE_CROWDING = 100_000;
 
   private final Member leader;
   private final List<Member> voters;
@@ -45,6 +46,7 @@ final class SeatPlan {
   private final Predicate<String> revoked;
   private final Supplier<List<PeerInfo>> source;
   private @Nullable Map<String, PeerInfo> candidates;
+  private @Nullable Tier spreadOver;
 
   /** {@code candidates} is asked only if there is a choice to make, since it lists every peer. */
   SeatPlan(
@@ -190,14 +192,25 @@ final class SeatPlan {
         : Optional.empty();
   }
 
-  /** Whether a floor with a PC to spare has at least two seats fewer than another. */
-  boolean floorsAreUneven() {
+  /**
+   * Sites, if there are three. Of two, one has most of the seats whatever is done, and spreading
+   * them by floor makes that the larger.
+   */
+  private Tier spreadOver() {
+    if (spreadOver == null) {
+      long sites = candidates().values().stream().map(Tier.SITE::of).distinct().limit(3).count();
+      spreadOver = sites < 3 ? Tier.FLOOR : Tier.SITE;
+    }
+    return spreadOver;
+  }
+
+  /** Whether a place with a PC to spare has at least two seats fewer than another. */
+  boolean placesAreUneven() {
     Map<String, Long> seats =
         voters.stream()
             .map(voter -> candidates().get(voter.getName()))
             .filter(Objects::nonNull)
-            .collect(
-                Collectors.groupingBy(peer -> peer.getContact().getFloor(), Collectors.counting()));
+            .collect(Collectors.groupingBy(spreadOver()::of, Collectors.counting()));
     long most = seats.values().stream().max(Long::compare).orElse(0L);
     return Stream.concat(only(standbys, Health.READY).stream().map(Member::getName), outsiders())
         .map(candidates()::get)
@@ -205,7 +218,7 @@ final class SeatPlan {
             peer ->
                 peer != null
                     && !peer.getQuarantined()
-                    && seats.getOrDefault(peer.getContact().getFloor(), 0L) + 2 <= most);
+                    && seats.getOrDefault(spreadOver().of(peer), 0L) + 2 <= most);
   }
 
   /** Whether the leader has been set aside for computing wrongly, and a sound voter could lead. */
@@ -265,7 +278,10 @@ final class SeatPlan {
     for (Member member : members) {
       PeerInfo other = candidates().get(member.getName());
       if (peer != null && other != null && !member.getName().equals(name)) {
-        crowding += FailureDomains.overlap(peer, other);
+        crowding +=
+            spreadOver() == Tier.SITE
+                ? FailureDomains.overlapWithSites(peer, other)
+                : FailureDomains.overlap(peer, other);
       }
     }
     return crowding;
