@@ -1,5 +1,6 @@
 package org.deskfarm.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -25,14 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries many streams over one connection. Each frame has a header of a kind (one byte), a stream
- * and a count (four bytes each); only DATA has a body, of that many bytes. The end that connected
- * opens the streams.
+ * and a count (four bytes each); only OPEN and DATA have a body, of that many bytes. The end that
+ * connected opens the streams.
  *
  * <p>While streams are open each end pings twice a second from its I/O thread, so silence means a
  * frozen or unreachable PC, never a slow disk or a slow link.
  */
 final class BulkConnection extends ChannelInboundHandlerAdapter {
-  /** The count is 1 if the two ends are on different floors. */
+  /** The body is the path of the opener's floor, so that the other end can pace what it sends. */
   static final byte OPEN = 0;
 
   static final byte DATA = 1;
@@ -50,13 +51,17 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   static final int HEADER_BYTES = 9;
   static final int MAX_STREAMS = 1024;
 
+  private static final int LONGEST_FLOOR_BYTES = 4096;
   private static final int PING_MILLIS = 500;
   private static final int CLOCK_MASK = BulkStream.WINDOW_BYTES - 1;
   private static final int IDLE_MILLIS = 10 * 60_000;
 
+  /** An OPEN whose body is still arriving. */
+  private record Opening(int stream, ByteBuffer floor) {}
+
   private final Identity remote;
   private final Patience patience;
-  private final TrunkPacer pacer;
+  private final TrunkPacers pacers;
   private final @Nullable Consumer<BulkStream> server;
   private final Consumer<BulkConnection> onFailure;
   private final AtomicLong reads = new AtomicLong();
@@ -73,11 +78,12 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   private boolean flushDue;
   private boolean used;
   private boolean pinging;
-  private boolean crossesFloors;
+  private String remoteFloor = "";
 
   // The connection's thread alone uses these.
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private @Nullable BulkStream receiving;
+  private @Nullable Opening opening;
   private int bodyLeft;
   private boolean owesPing;
 
@@ -85,12 +91,12 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   BulkConnection(
       Identity remote,
       Patience patience,
-      TrunkPacer pacer,
+      TrunkPacers pacers,
       @Nullable Consumer<BulkStream> server,
       Consumer<BulkConnection> onFailure) {
     this.remote = remote;
     this.patience = patience;
-    this.pacer = pacer;
+    this.pacers = pacers;
     this.server = server;
     this.onFailure = onFailure;
   }
@@ -127,13 +133,13 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** The other end hears of the stream with its first bytes, or else with the next ping. */
-  BulkStream open(Duration patience, boolean far) throws IOException {
+  BulkStream open(Duration patience, String floor) throws IOException {
     BulkStream stream;
     synchronized (this) {
       if (streams.size() >= MAX_STREAMS) {
         throw new IOException(MAX_STREAMS + " streams to " + remote.name() + " are already open");
       }
-      stream = register(nextStream++, patience, far);
+      stream = register(nextStream++, patience, floor);
       if (channel != null) {
         announce(stream);
       }
@@ -153,7 +159,7 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   /** A buffer with the header of a frame, and room for its body. */
   static ByteBuf frame(byte kind, int stream, int count) {
     return Buffers.SHARED
-        .directBuffer(HEADER_BYTES + (kind == DATA ? count : 0))
+        .directBuffer(HEADER_BYTES + (kind == DATA || kind == OPEN ? count : 0))
         .writeByte(kind)
         .writeInt(stream)
         .writeInt(count);
@@ -299,6 +305,12 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
   private void readBody(ByteBuf in) {
     int length = Math.min(bodyLeft, in.readableBytes());
     bodyLeft -= length;
+    if (opening != null) {
+      ByteBuffer floor = opening.floor;
+      in.readBytes(floor.limit(floor.position() + length));
+      acceptOnceWhole(opening);
+      return;
+    }
     if (receiving != null) {
       receiving.arrived(in.readSlice(length));
       return;
@@ -326,14 +338,15 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     BulkStream stream = streams.get(id);
     switch (kind) {
       case OPEN -> {
-        if (server == null || stream != null || streams.size() >= MAX_STREAMS) {
+        if (server == null
+            || stream != null
+            || streams.size() >= MAX_STREAMS
+            || count > LONGEST_FLOOR_BYTES) {
           throw new CorruptedFrameException(remote.name() + " may not open stream " + id);
         }
-        if (failure == null) {
-          BulkStream opened = register(id, patience.usual(), count == 1);
-          opened.connected();
-          server.accept(opened);
-        }
+        opening = new Opening(id, ByteBuffer.allocate(count));
+        bodyLeft = count;
+        acceptOnceWhole(opening);
       }
       case DATA -> {
         receiving = stream;
@@ -351,8 +364,20 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
         }
       }
       case PING -> signal(PONG, 0, count);
-      case PONG -> pacer.roundTrip(crossesFloors, (clock() - count) & CLOCK_MASK);
+      case PONG -> pacers.roundTrip(remoteFloor, (clock() - count) & CLOCK_MASK);
       default -> throw new CorruptedFrameException(remote.name() + " sent a frame of kind " + kind);
+    }
+  }
+
+  private synchronized void acceptOnceWhole(Opening open) {
+    if (bodyLeft == 0) {
+      opening = null;
+      if (failure == null) {
+        BulkStream opened =
+            register(open.stream, patience.usual(), UTF_8.decode(open.floor.flip()).toString());
+        opened.connected();
+        requireNonNull(server).accept(opened);
+      }
     }
   }
 
@@ -362,7 +387,8 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
       signal(PING, 0, clock());
     }
     if (failure == null) {
-      queue(frame(OPEN, stream.id(), stream.crossesFloors() ? 1 : 0));
+      byte[] floor = pacers.floor.getBytes(UTF_8);
+      queue(frame(OPEN, stream.id(), floor.length).writeBytes(floor));
     }
     stream.connected();
   }
@@ -371,9 +397,9 @@ final class BulkConnection extends ChannelInboundHandlerAdapter {
     return (int) (NANOSECONDS.toMillis(System.nanoTime()) & CLOCK_MASK);
   }
 
-  private synchronized BulkStream register(int id, Duration patience, boolean far) {
-    var stream = new BulkStream(this, id, patience, far ? pacer : null);
-    crossesFloors = far;
+  private synchronized BulkStream register(int id, Duration patience, String floor) {
+    var stream = new BulkStream(this, id, patience, pacers.towards(floor));
+    remoteFloor = floor;
     streams.put(id, stream);
     used = true;
     startPinging();

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -70,8 +71,8 @@ public final class BulkStream implements Closeable {
   private final int id;
   private final Duration patience;
 
-  /** Null unless the stream crosses between floors. */
-  private final @Nullable TrunkPacer pacer;
+  /** Those of the links that it crosses. */
+  private final List<TrunkPacer> pacers;
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
@@ -97,8 +98,8 @@ public final class BulkStream implements Closeable {
   // The receiving thread alone uses this.
   private int uncredited;
 
-  BulkStream(BulkConnection connection, int id, Duration patience, @Nullable TrunkPacer pacer) {
-    this.pacer = pacer;
+  BulkStream(BulkConnection connection, int id, Duration patience, List<TrunkPacer> pacers) {
+    this.pacers = pacers;
     this.connection = connection;
     this.id = id;
     this.patience = patience;
@@ -236,10 +237,6 @@ public final class BulkStream implements Closeable {
     return id;
   }
 
-  boolean crossesFloors() {
-    return pacer != null;
-  }
-
   void connected() {
     change(() -> connected = true);
   }
@@ -254,7 +251,7 @@ public final class BulkStream implements Closeable {
   }
 
   void arrived(ByteBuf piece) {
-    if (pacer != null) {
+    for (TrunkPacer pacer : pacers) {
       pacer.received(piece.readableBytes());
     }
     lock.lock();
@@ -305,11 +302,11 @@ public final class BulkStream implements Closeable {
       awaitsCredit = false;
       lock.unlock();
     }
-    if (pacer == null) {
+    if (pacers.isEmpty()) {
       return most;
     }
     try {
-      int size = pacer.admit(most);
+      int size = TrunkPacer.admit(pacers, most);
       change(
           () -> {
             maySend += most - size;

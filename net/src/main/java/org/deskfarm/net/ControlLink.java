@@ -10,6 +10,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -82,6 +83,13 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   @Override
   public synchronized long generation() {
     return channel == null ? 0 : Objects.requireNonNullElse(channel.attr(GENERATION).get(), 0L);
+  }
+
+  @Override
+  public synchronized String host() {
+    return channel != null && channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getAddress().getHostAddress()
+        : "";
   }
 
   @Override

@@ -53,7 +53,11 @@ public final class Isolation extends ChannelDuplexHandler {
     Cut current = cut;
     if (!severed && current != null && !current.end.isDone() && !current.side.contains(remote)) {
       severed = true;
-      var _ = current.end.thenRun(context::close);
+      var _ =
+          current.end.thenRun(
+              () -> {
+                var _ = context.close();
+              });
     }
     return severed;
   }

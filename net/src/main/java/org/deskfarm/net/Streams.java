@@ -32,8 +32,7 @@ public final class Streams {
   private volatile @Nullable Handler handler;
   private final AtomicBoolean served = new AtomicBoolean();
   private final Patience patience = new Patience(System::nanoTime);
-  private final TrunkPacer pacer = new TrunkPacer();
-  private volatile String floor = "";
+  private final TrunkPacers pacers = new TrunkPacers();
 
   Streams(Connector connector) {
     this.connector = connector;
@@ -46,11 +45,11 @@ public final class Streams {
 
   /** Says where this process is, so that streams to other floors are paced at both ends. */
   public void sitOn(String floor) {
-    this.floor = floor;
+    pacers.floor = floor;
   }
 
-  public TrunkPacer pacer() {
-    return pacer;
+  public TrunkPacers pacers() {
+    return pacers;
   }
 
   /** Whether another process has opened a stream to this one since the last call. */
@@ -68,8 +67,7 @@ public final class Streams {
    * which should span at least two of the half-second pings. The connection's other streams go on.
    */
   public BulkStream open(Contact peer, Duration patience) throws IOException {
-    boolean far = !floor.isEmpty() && !floor.equals(peer.getFloor());
-    return connectionTo(address(peer)).open(patience, far);
+    return connectionTo(address(peer)).open(patience, peer.getFloor());
   }
 
   /** From now on, new streams in either direction bear this many times the usual silence. */
@@ -106,7 +104,7 @@ public final class Streams {
   }
 
   BulkConnection accept(Identity remote) {
-    var connection = new BulkConnection(remote, patience, pacer, this::serve, all::remove);
+    var connection = new BulkConnection(remote, patience, pacers, this::serve, all::remove);
     all.add(connection);
     return connection;
   }
@@ -116,7 +114,7 @@ public final class Streams {
     if (connection == null || !connection.reserve()) {
       var remote = new Identity(Identity.Role.PEER, address.getName());
       connection =
-          new BulkConnection(remote, patience, pacer, null, ended -> forget(address, ended));
+          new BulkConnection(remote, patience, pacers, null, ended -> forget(address, ended));
       outgoing.put(address, connection);
       all.add(connection);
       connector.connect(address, Protocol.BULK, connection, connection::fail);

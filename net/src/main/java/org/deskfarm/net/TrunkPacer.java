@@ -3,14 +3,15 @@ package org.deskfarm.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.deskfarm.format.wire.TrunkUse;
 
 /**
- * Keeps what this process sends to other floors within the rate that the leader allows it, and
+ * Keeps what this process sends across one link within the rate that the leader allows it, and
  * measures what the leader needs to set that rate. Any thread may call it.
  */
-public final class TrunkPacer {
+final class TrunkPacer {
   /** Requests and replies are counted, but don't queue behind bulk data. */
   private static final int SMALL_BYTES = 4096;
 
@@ -34,12 +35,12 @@ public final class TrunkPacer {
   private final TrunkUse.Builder use = TrunkUse.newBuilder();
 
   /** 0 lifts the limit. */
-  public void limit(long rate) {
+  void limit(long rate) {
     bytesPerSecond = rate;
   }
 
   /** What has happened since the last call. */
-  public synchronized TrunkUse takeUse() {
+  synchronized TrunkUse takeUse() {
     long now = System.nanoTime();
     if (use.getSentBytes() + use.getReceivedBytes() > 0 || heldNanos > 0) {
       use.setMillis((int) Math.max(1, NANOSECONDS.toMillis(now - takenAt)));
@@ -54,11 +55,25 @@ public final class TrunkPacer {
     return taken;
   }
 
-  /** Waits for leave to send some of {@code wanted} bytes, and returns how many. */
-  int admit(int wanted) throws InterruptedException {
-    long rate = bytesPerSecond;
-    if (rate == 0 || wanted <= SMALL_BYTES) {
-      return spend(wanted);
+  /**
+   * Waits for leave to send some of {@code wanted} bytes across these links, and returns how many.
+   */
+  static int admit(List<TrunkPacer> links, int wanted) throws InterruptedException {
+    int bytes = wanted;
+    for (TrunkPacer link : links) {
+      long rate = link.bytesPerSecond;
+      bytes = rate == 0 ? bytes : (int) Math.min(bytes, burst(rate));
+    }
+    for (TrunkPacer link : links) {
+      link.await(bytes);
+    }
+    return bytes;
+  }
+
+  private void await(int bytes) throws InterruptedException {
+    if (bytesPerSecond == 0 || bytes <= SMALL_BYTES) {
+      spend(bytes);
+      return;
     }
     turn.lockInterruptibly();
     try {
@@ -67,7 +82,7 @@ public final class TrunkPacer {
         NANOSECONDS.sleep(Math.min(nanos, STEP_NANOS));
         held(System.nanoTime() - start);
       }
-      return spend((int) Math.min(wanted, burst(rate)));
+      spend(bytes);
     } finally {
       turn.unlock();
     }
@@ -86,10 +101,9 @@ public final class TrunkPacer {
     }
   }
 
-  private synchronized int spend(int bytes) {
+  private synchronized void spend(int bytes) {
     tokens = bytesPerSecond == 0 ? 0 : tokens - bytes;
     use.setSentBytes(use.getSentBytes() + bytes);
-    return bytes;
   }
 
   private synchronized void held(long nanos) {

@@ -113,7 +113,7 @@ class FuzzTest {
         DecoderException.class,
         input ->
             feed(
-                new BulkConnection(ANN, new Patience(() -> 0), new TrunkPacer(), _ -> {}, _ -> {}),
+                new BulkConnection(ANN, new Patience(() -> 0), new TrunkPacers(), _ -> {}, _ -> {}),
                 input));
   }
 

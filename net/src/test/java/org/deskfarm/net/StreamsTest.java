@@ -30,8 +30,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.TrunkAllowance;
 import org.deskfarm.format.wire.WhoLeads;
 import org.deskfarm.net.BulkStream.Broken;
 import org.deskfarm.net.Office.Node;
@@ -65,23 +68,47 @@ class StreamsTest {
   @Test
   void bothEndsPaceAndCountAStreamBetweenFloorsAndNoOther() throws Exception {
     serve(stream -> stream.send(ByteBuffer.allocate(300_000)));
-    TrunkPacer sender = bob.transport.streams().pacer();
-    sender.limit(1_000_000);
-    ann.transport.streams().sitOn(cable.contact.getFloor());
-    try (BulkStream near = open()) {
+    TrunkPacers sender = bob.transport.streams().pacers();
+    sender.limit(List.of(TrunkAllowance.newBuilder().setBytesPerSecond(1_000_000).build()));
+    Contact attic = cable.contact.toBuilder().setFloor("attic").build();
+    bob.transport.streams().sitOn("attic");
+    ann.transport.streams().sitOn("attic");
+    try (BulkStream near = ann.transport.streams().open(attic)) {
       near.receive(ByteBuffer.allocate(300_000));
     }
-    assertThat(sender.takeUse().getSentBytes()).isZero();
+    assertThat(sender.takeUses().getFirst().getSentBytes()).isZero();
 
     ann.transport.streams().sitOn("cellar");
     long start = System.nanoTime();
-    try (BulkStream far = open()) {
+    try (BulkStream far = ann.transport.streams().open(attic)) {
       far.receive(ByteBuffer.allocate(300_000));
     }
 
     assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(250));
-    assertThat(sender.takeUse().getSentBytes()).isEqualTo(300_000);
-    assertThat(ann.transport.streams().pacer().takeUse().getReceivedBytes()).isEqualTo(300_000);
+    assertThat(sender.takeUses().getFirst().getSentBytes()).isEqualTo(300_000);
+    assertThat(ann.transport.streams().pacers().takeUses().getFirst().getReceivedBytes())
+        .isEqualTo(300_000);
+  }
+
+  @Test
+  void aNamedLinkCountsOnlyWhatCrossesIt() throws Exception {
+    serve(stream -> stream.send(ByteBuffer.allocate(30_000)));
+    TrunkPacers sender = bob.transport.streams().pacers();
+    sender.limit(
+        Stream.of("/a/", "/b/", "/c/")
+            .map(site -> TrunkAllowance.newBuilder().setPlace(site).build())
+            .toList());
+    bob.transport.streams().sitOn("/a/1");
+    for (String floor : List.of("/a/2", "/b/1")) {
+      ann.transport.streams().sitOn(floor);
+      try (BulkStream stream = open()) {
+        stream.receive(ByteBuffer.allocate(30_000));
+      }
+    }
+
+    assertThat(sender.takeUses())
+        .extracting(use -> use.getPlace() + use.getSentBytes())
+        .containsExactlyInAnyOrder("60000", "/a/30000", "/b/30000");
   }
 
   private void serve(Streams.Handler handler) {
@@ -315,7 +342,7 @@ class StreamsTest {
             new BulkConnection(
                 new Identity(Identity.Role.USER, "u"),
                 new Patience(() -> 0),
-                new TrunkPacer(),
+                new TrunkPacers(),
                 opened::add,
                 _ -> {}));
     var bytes =

@@ -273,6 +273,7 @@ public final class Peer implements Closeable {
         .setTaskMemoryBytes(allowed.memoryBytes())
         .setMemoryBytes(Runtime.getRuntime().maxMemory())
         .setMayHoldSeat(config.mayHoldSeat())
+        .setStoresNothing(config.diskAllowanceBytes() == 0)
         .setPortBitsPerSecond(config.portBitsPerSecond())
         .setTrunkBitsPerSecond(config.trunkBitsPerSecond())
         .build();

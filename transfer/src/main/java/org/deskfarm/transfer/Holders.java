@@ -24,7 +24,7 @@ import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.TransferRequest;
 import org.deskfarm.net.BulkStream;
 import org.deskfarm.net.Streams;
-import org.deskfarm.net.TrunkPacer;
+import org.deskfarm.net.TrunkPacers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,8 +131,8 @@ public final class Holders {
     streams.abort(peer);
   }
 
-  public TrunkPacer pacer() {
-    return streams.pacer();
+  public TrunkPacers pacers() {
+    return streams.pacers();
   }
 
   /** Lets the handshakes with peers that are about to be asked in turn run side by side. */

@@ -45,6 +45,7 @@ public final class FsckCommand extends Subcommand implements Callable<Integer> {
     json.addProperty("objects", report.getObjects());
     json.addProperty("under_replicated", report.getUnderReplicated());
     json.addProperty("unprotected", report.getUnprotected());
+    json.addProperty("in_one_site", report.getInOneSite());
     json.addProperty("unreachable", report.getUnreachable());
     json.addProperty("corrupt", report.getCorrupt());
     json.addProperty("unnamed", report.getUnnamed());
@@ -57,6 +58,9 @@ public final class FsckCommand extends Subcommand implements Callable<Integer> {
     table.row(report.getObjects(), "objects");
     table.row(report.getUnderReplicated(), "under-replicated (fewer than three copies)");
     table.row(report.getUnprotected(), "unprotected (waiting for parity)");
+    if (report.getInOneSite() > 0) {
+      table.row(report.getInOneSite(), "in one site (waiting for a copy in another)");
+    }
     table.row(report.getUnreachable(), "unreachable (can't be read or rebuilt now)");
     table.row(report.getCorrupt(), "corrupt");
     return table + String.join("\n", report.getProblemsList());

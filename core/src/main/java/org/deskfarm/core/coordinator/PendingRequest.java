@@ -166,6 +166,11 @@ final class PendingRequest implements Call {
   }
 
   @Override
+  public String host() {
+    return link.host();
+  }
+
+  @Override
   public void answer(Reply.Builder reply) {
     inTurn.remove(request.getId(), this);
     reply

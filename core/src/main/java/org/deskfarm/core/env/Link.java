@@ -14,6 +14,11 @@ public interface Link {
     return 0;
   }
 
+  /** The address of the other end, or "" if that isn't known. */
+  default String host() {
+    return "";
+  }
+
   /** Never blocks or fails. The message may be lost, but those that arrive are mostly in order. */
   void send(Message message);
 

@@ -158,7 +158,9 @@ public final class SessionClient implements Network.Receiver {
         policyListener.hear(orders.getPolicy(), orders.getNumber() == 0);
       }
       boolean wasBusy = taskSlots.busy();
-      storage.limitTrunk(orders.getTrunkAllowance());
+      if (orders.getTrunksCount() > 0) {
+        storage.limitTrunks(orders.getTrunksList());
+      }
       orders.getSilentList().forEach(storage::avoid);
       orders.getDialsList().forEach(this::dial);
       orders.getStoreList().forEach(storage::execute);
@@ -306,7 +308,7 @@ public final class SessionClient implements Network.Receiver {
     // Reports that follow each other closely would give rates over too short a time.
     if (loop.now() - trunkReportedAt >= Timing.BUSY_BEAT_MILLIS / 2) {
       trunkReportedAt = loop.now();
-      report.setTrunk(storage.takeTrunkUse());
+      report.addAllTrunks(storage.takeTrunkUses());
     }
     Report taken =
         report

@@ -1,20 +1,22 @@
 package org.deskfarm.core.node;
 
+import java.util.List;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.format.wire.TrunkAllowance;
 import org.deskfarm.format.wire.TrunkUse;
 
 /** The doing side of a peer's stored objects. It is called on the loop, so it must not block. */
 public interface Storage {
   DiskState state();
 
-  /** The traffic with other floors since the last call. */
-  default TrunkUse takeTrunkUse() {
-    return TrunkUse.getDefaultInstance();
+  /** The traffic since the last call: with other floors, and then across each other link used. */
+  default List<TrunkUse> takeTrunkUses() {
+    return List.of();
   }
 
-  /** Sets the most bytes a second that may be sent to other floors; 0 is no limit. */
-  default void limitTrunk(long bytesPerSecond) {}
+  /** Sets the most bytes a second that may be sent across each link. */
+  default void limitTrunks(List<TrunkAllowance> allowances) {}
 
   /** Orders are carried out in the order given. */
   void execute(StoreOrder order);

@@ -10,6 +10,11 @@ import org.deskfarm.format.wire.Reply;
 public interface Call {
   Identity caller();
 
+  /** The address that it came from, or "" if that isn't known. */
+  default String host() {
+    return "";
+  }
+
   /** Answers at once, from what the leader believes. For hints, such as locations. */
   void answer(Reply.Builder reply);
 

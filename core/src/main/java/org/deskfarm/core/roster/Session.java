@@ -15,6 +15,7 @@ import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.format.wire.TrunkAllowance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class Session {
   private long nextOrders;
   private long policyVersion;
   private @Nullable Seating toldSeating;
+  private List<TrunkAllowance> toldAllowances = List.of();
 
   Session(SessionManager sessionManager, Link link, Hello hello) {
     this.sessionManager = sessionManager;
@@ -146,8 +148,12 @@ public final class Session {
             .addAllStore(storeOrders)
             .addAllJobs(jobOrders)
             .addAllSilent(silentPeers)
-            .setQuarantined(info().getQuarantined())
-            .setTrunkAllowance(sessionManager.trunkAllowances.getOrDefault(floor(), 0L));
+            .setQuarantined(info().getQuarantined());
+    List<TrunkAllowance> allowances = sessionManager.trunkAllowances.getOrDefault(floor, List.of());
+    if (!allowances.equals(toldAllowances)) {
+      orders.addAllTrunks(allowances);
+      toldAllowances = allowances;
+    }
     if (!seating.equals(toldSeating)) {
       orders.setSeating(seating);
       toldSeating = seating;

@@ -30,6 +30,7 @@ import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.TrunkAllowance;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,7 +97,7 @@ public final class SessionManager {
   private double leniency = 1;
   private Topology topology = Topology.UNSTATED;
   Policy policy = Policy.getDefaultInstance();
-  final Map<String, Long> trunkAllowances = new HashMap<>();
+  final Map<String, List<TrunkAllowance>> trunkAllowances = new HashMap<>();
 
   public SessionManager(Loop loop, Replica.Log log, Listener listener) {
     this.loop = loop;
@@ -262,9 +263,9 @@ public final class SessionManager {
     }
   }
 
-  /** The floor's peers hear with their next orders how much each may send to other floors. */
-  public void allowTrunk(String floor, long bytesPerSecond) {
-    trunkAllowances.put(floor, bytesPerSecond);
+  /** The floor's peers hear with their next orders how much each may send across each link. */
+  public void allowTrunks(String floor, List<TrunkAllowance> allowances) {
+    trunkAllowances.put(floor, allowances);
   }
 
   /** Each peer that has another policy is sent it once, with its next orders or heartbeat. */
@@ -273,6 +274,10 @@ public final class SessionManager {
       topology = new Topology(current.getLinksList());
     }
     policy = current;
+  }
+
+  public Policy policy() {
+    return policy;
   }
 
   /** The rates of the links, by the policy as it is now. */

@@ -9,13 +9,15 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 
 /**
- * Chooses whom to read each of many objects from: this floor's peers where it can, and few of them,
- * since each costs a connection.
+ * Chooses whom to read each of many objects from: the nearest peers, and few of them, since each
+ * costs a connection.
  */
 final class Cover {
   private record Candidate(Contact peer, double luck, double worth) {}
@@ -30,10 +32,12 @@ final class Cover {
       RandomGenerator random) {
     Map<Long, List<Contact>> nearest = new LinkedHashMap<>();
     Map<Contact, List<Long>> offers = new LinkedHashMap<>();
+    ToIntFunction<Contact> distance = peer -> Floors.distance(floor, peer.getFloor());
     holders.forEach(
         (object, all) -> {
-          List<Contact> near = all.stream().filter(peer -> peer.getFloor().equals(floor)).toList();
-          List<Contact> choices = near.isEmpty() ? all : near;
+          int least = all.stream().mapToInt(distance).min().orElse(0);
+          List<Contact> choices =
+              all.stream().filter(peer -> distance.applyAsInt(peer) == least).toList();
           nearest.put(object, choices);
           choices.forEach(peer -> offers.computeIfAbsent(peer, _ -> new ArrayList<>()).add(object));
         });

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Edition;
 import org.deskfarm.format.wire.ListMapOutputs;
@@ -381,10 +382,15 @@ public final class FetchPlanner<P> {
                 || (holder.read != null && holder.read.overtaken)
             ? 16
             : 0)
-        + (holder.contact.getFloor().equals(self.getFloor()) ? 0 : 8)
+        + distanceCost(holder)
         + (holder.known ? 0 : 2)
         + (holder.queue.isEmpty() ? 1 : 0)
         + random.nextDouble();
+  }
+
+  private int distanceCost(Holder holder) {
+    int distance = Floors.distance(holder.contact.getFloor(), self.getFloor());
+    return distance == 0 ? 0 : 4 + 4 * distance;
   }
 
   private Read start(Holder holder, long now) {

@@ -14,11 +14,11 @@ import org.deskfarm.format.wire.Contact;
 
 /** What one process's transfers have learned of other peers, and so whom they prefer. */
 public final class PeerChooser {
-  private final String floor;
   private final RandomGenerator random;
   private final Predicate<Contact> connected;
   private final Grace grace;
   private volatile Consumer<String> complaints = _ -> {};
+  private volatile String floor;
   private volatile double leniency = 1;
   final Suspects suspects;
 
@@ -39,6 +39,13 @@ public final class PeerChooser {
 
   public String floor() {
     return floor;
+  }
+
+  /** A client learns its site from the leader. */
+  void seemsToBeIn(String site) {
+    if (floor.isEmpty()) {
+      floor = site;
+    }
   }
 
   public Grace grace() {

@@ -60,6 +60,7 @@ public final class ReadPlan {
   /** Begins a round. The shares may be read side by side. */
   public synchronized List<Share> reads(Locations found) {
     locations = found;
+    peers.seemsToBeIn(found.getReaderSite());
     present.clear();
     // Locations in hand may be old, so a suspect among them isn't worth waiting for.
     boolean fresh = lastQuestion != null;

@@ -8,21 +8,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.HolderFailure;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.Term;
 
 /**
- * Decides who adds up which terms of a recipe. Each holder adds up its own, and each other floor
- * its holders' sums, so that one object's worth of bytes crosses from it however many terms it has.
+ * Decides who adds up which terms of a recipe. Each holder adds up its own, and each other floor or
+ * site its holders' sums, so that one object's worth of bytes crosses from it however many terms it
+ * has.
  */
 public final class SumPlan {
   private SumPlan() {}
 
   /**
    * Whom to ask for what. A holder on this floor is told of no other holders, and the one that
-   * speaks for another floor only of those on its own, so requests go at most two deep.
+   * speaks for another floor or site only of those there, so requests go at most three deep.
    *
    * @param terms of different objects, each with a holder other than this peer
    */
@@ -43,7 +45,8 @@ public final class SumPlan {
             (holder, objects) -> {
               String floor = holder.getFloor();
               boolean near = floor.equals(peers.floor());
-              Contact asked = near ? holder : speakers.computeIfAbsent(floor, _ -> holder);
+              String place = Floors.sameSite(floor, peers.floor()) ? floor : Floors.sitePath(floor);
+              Contact asked = near ? holder : speakers.computeIfAbsent(place, _ -> holder);
               List<Term> share = shares.computeIfAbsent(asked, _ -> new ArrayList<>());
               for (long id : objects) {
                 Term term = Objects.requireNonNull(byObject.get(id));

@@ -60,6 +60,13 @@ public final class Subnets {
         .min(Comparator.comparingInt(row -> range(row).hostBits()));
   }
 
+  /** The site of the narrowest subnet that has this numeric address, if it names one. */
+  public static Optional<String> siteOf(List<Subnet> table, String address) {
+    return find(table, List.of(InetAddress.ofLiteral(address)))
+        .map(Subnet::getSite)
+        .filter(site -> !site.isEmpty());
+  }
+
   private static Range range(Subnet row) {
     Matcher parts = RANGE.matcher(row.getAddresses());
     String objection = "'" + row.getAddresses() + "' is not a subnet, such as 10.2.3.0/24";

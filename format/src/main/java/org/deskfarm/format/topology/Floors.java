@@ -51,6 +51,21 @@ public final class Floors {
     return path.equals(other) ? 0 : sameSite(path, other) ? 1 : 2;
   }
 
+  /** The path of the floor's whole site, such as {@code /north/}. */
+  public static String sitePath(String path) {
+    return path.substring(0, siteEnd(path));
+  }
+
+  /** Whether a floor is at this place, which is the path of a floor or of a site. */
+  public static boolean contains(String place, String floor) {
+    return siteEnd(place) == place.length() ? sameSite(place, floor) : place.equals(floor);
+  }
+
+  /** Whether bytes between two floors cross this place's link. */
+  public static boolean separates(String place, String floor, String other) {
+    return contains(place, floor) != contains(place, other);
+  }
+
   private static int siteEnd(String path) {
     return path.startsWith("/") ? path.indexOf('/', 2) + 1 : 0;
   }

@@ -1,5 +1,7 @@
 package org.deskfarm.lab.night;
 
+import java.util.List;
+import org.deskfarm.format.wire.TrunkAllowance;
 import org.deskfarm.format.wire.TrunkUse;
 import org.deskfarm.lab.pc.ModelStorage;
 import org.deskfarm.lab.pc.Station;
@@ -26,7 +28,7 @@ final class PacedStorage extends ModelStorage {
   }
 
   @Override
-  public TrunkUse takeTrunkUse() {
+  public List<TrunkUse> takeTrunkUses() {
     var use =
         TrunkUse.newBuilder()
             .setMillis((int) Math.max(1, site.timeline.millis() - reportedAt))
@@ -36,13 +38,15 @@ final class PacedStorage extends ModelStorage {
             .setFarDelayMillis((int) roundTripMillis(1 - pc.floor))
             .setNearDelayMillis((int) roundTripMillis(pc.floor));
     startMeasuring();
-    return use.getSentBytes() + use.getReceivedBytes() > 0
-        ? use.build()
-        : TrunkUse.getDefaultInstance();
+    return List.of(
+        use.getSentBytes() + use.getReceivedBytes() > 0
+            ? use.build()
+            : TrunkUse.getDefaultInstance());
   }
 
   @Override
-  public void limitTrunk(long bytesPerSecond) {
+  public void limitTrunks(List<TrunkAllowance> allowances) {
+    long bytesPerSecond = allowances.getFirst().getBytesPerSecond();
     pc.allowance.capacity = bytesPerSecond == 0 ? NightPc.UNLIMITED : (double) bytesPerSecond;
   }
 

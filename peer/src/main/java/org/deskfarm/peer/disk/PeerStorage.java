@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,6 +20,7 @@ import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.format.wire.TrunkAllowance;
 import org.deskfarm.format.wire.TrunkUse;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Streams;
@@ -134,13 +136,13 @@ public final class PeerStorage implements Storage, Closeable {
   }
 
   @Override
-  public TrunkUse takeTrunkUse() {
-    return holders.pacer().takeUse();
+  public List<TrunkUse> takeTrunkUses() {
+    return holders.pacers().takeUses();
   }
 
   @Override
-  public void limitTrunk(long bytesPerSecond) {
-    holders.pacer().limit(bytesPerSecond);
+  public void limitTrunks(List<TrunkAllowance> allowances) {
+    holders.pacers().limit(allowances);
   }
 
   @Override

@@ -28,7 +28,7 @@ public final class SchedulerContext {
   public final ObjectLocations store;
   public final Replica.Log log;
   public final AttemptTimeline attemptTimeline;
-  public final Trunk trunk;
+  public final Trunks trunk;
   public final JobRecordBatcher records;
   public final EligibleWorkers eligible;
 
@@ -53,7 +53,7 @@ public final class SchedulerContext {
     eligible = new EligibleWorkers(working, store);
     records = new JobRecordBatcher(loop, log);
     attemptTimeline = new AttemptTimeline(loop);
-    trunk = new Trunk(loop.now());
+    trunk = new Trunks(loop::now, sessionManager::topology);
     mark = loop.random().nextLong();
     changedAt = loop.now();
   }
@@ -82,9 +82,9 @@ public final class SchedulerContext {
 
   /** Shares the trunk out afresh. */
   public void paceTrunk() {
-    trunk.tick(now());
-    store.trunkCarries(trunk.bytesPerSecond());
-    trunk.floors().forEach(floor -> sessionManager.allowTrunk(floor, trunk.allowance(floor)));
+    trunk.tick();
+    store.linksCarry(trunk);
+    trunk.allowances().forEach(sessionManager::allowTrunks);
   }
 
   /** Those that may be given work. */

@@ -2,22 +2,22 @@ package org.deskfarm.core.jobs.cluster;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.TrunkUse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Schedules the link between floors. Each floor is told one rate, the most that any of its peers
- * may send across, chosen so that together they stay just below the link's speed (max-min fair
+ * Schedules a link between places. Each side is told one rate, the most that any of its peers may
+ * send across, chosen so that together they stay just below the link's speed (max-min fair
  * sharing). The link then has no queue, and heartbeats get through however much there is to send.
  *
- * <p>The speed is the lowest that a peer states. It is lowered to what was delivered whenever round
+ * <p>The speed is the lowest that is stated. It is lowered to what was delivered whenever round
  * trips show a queue, and then raised again while senders want more.
  */
-public final class Trunk {
+final class Trunk {
   private static final Logger log = LoggerFactory.getLogger(Trunk.class);
 
   /** The rest is for packet headers, acknowledgements and control traffic. */
@@ -51,7 +51,7 @@ public final class Trunk {
   /** Reports don't line up with windows, so the peak is of a mean over about this many. */
   private static final int PEAK_WINDOWS = 3;
 
-  /** By floor and then peer, the latest use of those that have any. */
+  /** By side and then peer, the latest use of those that have any. */
   private final Map<String, Map<PeerInfo, TrunkUse>> uses = new TreeMap<>();
 
   private final Map<PeerInfo, Long> stated = new LinkedHashMap<>();
@@ -61,6 +61,8 @@ public final class Trunk {
   private final Map<PeerInfo, Integer> farDelays = new LinkedHashMap<>();
   private final Map<PeerInfo, Integer> nearDelays = new LinkedHashMap<>();
 
+  private final String name;
+  private final Function<PeerInfo, String> sideOf;
   private final SlowdownTrial trial = new SlowdownTrial();
   private double statedRate = Double.POSITIVE_INFINITY;
   private double measuredRate = Double.POSITIVE_INFINITY;
@@ -75,30 +77,32 @@ public final class Trunk {
   private int queuedWindows;
   private long windowStart;
 
+  /** The links between the floors of a site, each floor being one side. */
   Trunk(long now) {
+    this(now, "between floors", peer -> peer.getContact().getFloor());
+  }
+
+  Trunk(long now, String name, Function<PeerInfo, String> sideOf) {
+    this.name = name;
+    this.sideOf = sideOf;
     windowStart = now;
   }
 
   /** Of payload, each way. Infinite if no speed is stated and the link has never been seen full. */
-  public double bytesPerSecond() {
+  double bytesPerSecond() {
     return Math.min(statedRate, measuredRate);
   }
 
-  Set<String> floors() {
-    return uses.keySet();
-  }
-
-  public void joined(PeerInfo peer) {
-    usesOn(peer.getContact().getFloor());
-    long bits = peer.getTrunkBitsPerSecond();
+  /** {@code bits} is the speed that is stated for the peer's end, or 0. */
+  void joined(PeerInfo peer, long bits) {
     if (bits > 0) {
       stated.put(peer, bits);
       statedRate = Math.min(statedRate, payload(bits));
     }
   }
 
-  public void left(PeerInfo peer) {
-    usesOn(peer.getContact().getFloor()).remove(peer);
+  void left(PeerInfo peer) {
+    usesOn(sideOf.apply(peer)).remove(peer);
     Long bits = stated.remove(peer);
     if (bits != null && !stated.containsValue(bits)) {
       statedRate =
@@ -109,13 +113,13 @@ public final class Trunk {
     }
   }
 
-  public void reported(PeerInfo peer, TrunkUse use) {
+  void reported(PeerInfo peer, TrunkUse use) {
     if (use.getMillis() == 0) {
-      usesOn(peer.getContact().getFloor()).remove(peer);
+      usesOn(sideOf.apply(peer)).remove(peer);
       return;
     }
-    usesOn(peer.getContact().getFloor()).put(peer, use);
-    inflow.merge(peer.getContact().getFloor(), use.getReceivedBytes(), Long::sum);
+    usesOn(sideOf.apply(peer)).put(peer, use);
+    inflow.merge(sideOf.apply(peer), use.getReceivedBytes(), Long::sum);
     heldBack |= wantsMore(use);
     if (use.hasFarDelayMillis()) {
       baseDelayMillis = Math.min(baseDelayMillis, use.getFarDelayMillis());
@@ -141,8 +145,7 @@ public final class Trunk {
     queuedWindows = queued && nearPeak ? queuedWindows + 1 : 0;
     boolean onTrial = Double.isFinite(trial.limit());
     if (trial.proves(onTrial ? queued() : queued && !nearPeak, heldBack, delivered)) {
-      log.info(
-          "The link between floors has slowed to about {} Mb/s", (long) trial.rate() / 125_000);
+      log.info("The link {} has slowed to about {} Mb/s", name, (long) trial.rate() / 125_000);
       peakRate = trial.rate();
       recentRate = peakRate;
       measuredRate = PAYLOAD_SHARE * peakRate;
@@ -152,7 +155,7 @@ public final class Trunk {
             ? DOUBTED_WINDOWS
             : 0)) {
       if (Double.isInfinite(measuredRate)) {
-        log.info("The link between floors is full at about {} Mb/s", (long) delivered / 125_000);
+        log.info("The link {} is full at about {} Mb/s", name, (long) delivered / 125_000);
       }
       double lowered = PAYLOAD_SHARE * Math.min(delivered, bytesPerSecond());
       measuredRate = Math.max(lowered, LEAST_OF_PEAK * peakRate);
@@ -185,14 +188,14 @@ public final class Trunk {
     return verifier >= FEWEST_WITNESSES && 2 * verifier > farDelays.size();
   }
 
-  /** The most that each peer on this floor may send across in a second, or 0 for no limit. */
-  long allowance(String floor) {
+  /** The most that each peer on this side may send across in a second, or 0 for no limit. */
+  long allowance(String side) {
     double left = Math.min(bytesPerSecond(), trial.limit());
     if (Double.isInfinite(left)) {
       return 0;
     }
     double[] demands =
-        usesOn(floor).values().stream()
+        usesOn(side).values().stream()
             .mapToDouble(use -> wantsMore(use) ? Double.POSITIVE_INFINITY : rate(use))
             .sorted()
             .toArray();
@@ -204,8 +207,8 @@ public final class Trunk {
     return (long) Math.ceil(left / Math.max(1, sharers));
   }
 
-  private Map<PeerInfo, TrunkUse> usesOn(String floor) {
-    return uses.computeIfAbsent(floor, _ -> new LinkedHashMap<>());
+  private Map<PeerInfo, TrunkUse> usesOn(String side) {
+    return uses.computeIfAbsent(side, _ -> new LinkedHashMap<>());
   }
 
   private static boolean wantsMore(TrunkUse use) {

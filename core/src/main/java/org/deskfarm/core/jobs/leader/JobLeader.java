@@ -160,8 +160,8 @@ public final class JobLeader implements SessionManager.Listener {
 
   @Override
   public void reported(Session peer, Report report) {
-    if (report.hasTrunk()) {
-      context.trunk.reported(peer.info(), report.getTrunk());
+    if (report.getTrunksCount() > 0) {
+      context.trunk.reported(peer.info(), report.getTrunksList());
     }
     scheduler.reported(peer, report);
   }

@@ -23,6 +23,7 @@ import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Selection;
 import org.deskfarm.core.store.state.TreeWalk;
 import org.deskfarm.core.store.tags.UnnamedObjects;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
@@ -65,7 +66,9 @@ final class FileChecker {
     private final List<String> lesserProblems = new ArrayList<>();
     private final Map<ParityGroup, Boolean> parityBuilt = new HashMap<>();
     private final List<Member> takers =
-        members.everyReconciled().stream().filter(member -> !member.failing()).toList();
+        members.everyReconciled().stream()
+            .filter(member -> member.stores() && !member.failing())
+            .toList();
     private final Set<String> silent;
     private final String noCopyLeft = noCopyLeft();
 
@@ -102,6 +105,9 @@ final class FileChecker {
       report.setObjects(report.getObjects() + 1);
       if (unprotected(id, parityBuilt, takers)) {
         report.setUnprotected(report.getUnprotected() + 1);
+      }
+      if (members.inOneOfSeveralSites(table.holders(id))) {
+        report.setInOneSite(report.getInOneSite() + 1);
       }
       if (table.copies(id) < COPIES) {
         report.setUnderReplicated(report.getUnderReplicated() + 1);
@@ -152,15 +158,15 @@ final class FileChecker {
             group, _ -> group.parity().allMatch(parity -> table.copies(parity) > 0))) {
       return true;
     }
-    // An extra copy or a second floor is awaited only while a peer is present that could take it.
+    // An extra copy or a second place is awaited only while a peer is present that could take it.
     List<PeerRecord> holders = table.holders(id);
     if (table.copies(id) < catalogue.holdings.wantedCopies(id)) {
       return takers.stream().anyMatch(taker -> !holders.contains(taker.peer));
     }
-    return balance.shortFloor(id, holders) != null
-        || (members.confined(holders)
-            && takers.stream()
-                .anyMatch(taker -> !taker.floor().equals(holders.getFirst().floor())));
+    String place = members.confinement(holders);
+    return balance.shortZone(id, holders) != null
+        || (place != null
+            && takers.stream().anyMatch(taker -> !Floors.contains(place, taker.floor())));
   }
 
   private static String where(String path, Chunk chunk) {

@@ -5,6 +5,7 @@ import java.util.List;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.tags.Confirmations;
+import org.deskfarm.format.topology.LinkGauge;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Locations;
 
@@ -89,8 +90,8 @@ public interface ObjectLocations {
   /** Whether a write was lately refused for want of room, or most disks stay nearly full. */
   boolean outOfRoom();
 
-  /** Repair's share of the link between floors is a share of this, if it is less than is stated. */
-  void trunkCarries(double bytesPerSecond);
+  /** Repair's share of each link is a share of this, if it is less than is stated. */
+  void linksCarry(LinkGauge gauge);
 
   /** While a job is shuffling, repair keeps to a smaller share of each link. */
   void shuffling(boolean shuffling);

@@ -36,6 +36,7 @@ import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Put;
 import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.core.store.tags.UnnamedObjects;
+import org.deskfarm.format.topology.LinkGauge;
 import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -451,8 +452,8 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
-  public void trunkCarries(double bytesPerSecond) {
-    replicaReports.repairer.trunkCarries(bytesPerSecond);
+  public void linksCarry(LinkGauge gauge) {
+    replicaReports.repairer.linksCarry(gauge);
   }
 
   /** The chance to resume a put gives way to writes that need its room now. */

@@ -46,6 +46,7 @@ final class StoreQueries {
   private final Locator locator;
   private final Placer placer;
   private final FileChecker checker;
+  private final ClientSites clientSites;
   private final PagedAnswers pages;
   private final List<Held> held = new ArrayList<>();
 
@@ -62,6 +63,7 @@ final class StoreQueries {
     this.members = members;
     this.locator = locator;
     this.placer = placer;
+    clientSites = new ClientSites(sessionManager, members.zones);
     pages = new PagedAnswers(loop);
     checker = new FileChecker(catalogue, members, locator, placer.balance);
   }
@@ -190,7 +192,7 @@ final class StoreQueries {
         call.caller().role() == Identity.Role.PEER
             ? sessionManager.session(call.caller().name())
             : null;
-    return session == null ? "" : session.floor();
+    return session == null ? clientSites.of(call.host(), loop.now()) : session.floor();
   }
 
   private static Reply.Builder reply(StoreReply.Builder reply) {

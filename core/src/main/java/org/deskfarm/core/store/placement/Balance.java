@@ -41,7 +41,7 @@ public final class Balance {
   private final Members members;
   private final BitSet shunned = new BitSet();
   private final BitSet crowded = new BitSet();
-  private final Map<String, Integer> welcomingByFloor = new TreeMap<>();
+  private final Map<String, Integer> welcomingByZone = new TreeMap<>();
   private double meanFill = 1;
   private long surveyAt = Long.MIN_VALUE;
   private long draw;
@@ -54,51 +54,56 @@ public final class Balance {
   }
 
   public void tick(long now) {
+    members.zones.tick(peers, now);
     List<Member> present = members.everyReconciled();
     if (now >= surveyAt) {
       survey(now, present);
     } else {
       updateMeanFill(present);
     }
-    welcomingByFloor.clear();
+    welcomingByZone.clear();
     for (Member member : present) {
-      if (welcomes(member) && member.peer.stays() && !member.failing()) {
-        welcomingByFloor.merge(member.floor(), 1, Integer::sum);
+      if (welcomes(member)
+          && member.peer.stays()
+          && !member.failing()
+          && member.stores()
+          && !members.zones.isOutpost(member.floor())) {
+        welcomingByZone.merge(members.zones.of(member.floor()), 1, Integer::sum);
       }
     }
   }
 
   /**
-   * A floor that has less than its share of these copies while another has more, if it has a peer
+   * A zone that has less than its share of these copies while another has more, if it has a peer
    * where one could stay. One that has a copy comes first, since nothing need cross to it.
    */
-  public @Nullable String shortFloor(long id, List<PeerRecord> holders) {
-    // Two on each floor serve the maps. An output is seldom mapped, and one keeps it in reach.
+  public @Nullable String shortZone(long id, List<PeerRecord> holders) {
+    // Two in each zone serve the maps. An output is seldom mapped, and one keeps it in reach.
     if (table.kind(id) == ObjectPurpose.OUTPUT
         || holders.stream().noneMatch(peer -> on(peer.floor(), holders) > COPIES_PER_FLOOR)) {
       return null;
     }
-    long floorsWithAShare =
+    long zonesWithAShare =
         holders.stream()
-            .map(PeerRecord::floor)
+            .map(peer -> members.zones.of(peer.floor()))
             .distinct()
-            .filter(floor -> on(floor, holders) >= COPIES_PER_FLOOR)
+            .filter(zone -> on(zone, holders) >= COPIES_PER_FLOOR)
             .count();
-    if (floorsWithAShare > 1) {
-      // A trim evens these out, with no copy sent to a third floor.
+    if (zonesWithAShare > 1) {
+      // A trim evens these out, with no copy sent to a third zone.
       return null;
     }
-    return welcomingByFloor.entrySet().stream()
-        .filter(floor -> on(floor.getKey(), holders) < Math.min(COPIES_PER_FLOOR, floor.getValue()))
+    return welcomingByZone.entrySet().stream()
+        .filter(zone -> on(zone.getKey(), holders) < Math.min(COPIES_PER_FLOOR, zone.getValue()))
         .map(Map.Entry::getKey)
-        .max(Comparator.comparingInt(floor -> on(floor, holders)))
+        .max(Comparator.comparingInt(zone -> on(zone, holders)))
         .orElse(null);
   }
 
-  private static int on(String floor, List<PeerRecord> holders) {
+  private int on(String place, List<PeerRecord> holders) {
     int count = 0;
     for (PeerRecord holder : holders) {
-      count += holder.floor().equals(floor) ? 1 : 0;
+      count += members.zones.same(place, holder.floor()) ? 1 : 0;
     }
     return count;
   }

@@ -17,6 +17,7 @@ import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
@@ -24,7 +25,7 @@ import org.deskfarm.format.wire.Recipe;
 
 /** Says where an object can be read, or what it can be rebuilt from. */
 public final class Locator {
-  /** Who wants to read: a peer's name and floor, or else empty ones. */
+  /** Who wants to read: a peer's name and floor, or no name and a client's site. */
   public record Reader(String name, String floor, Set<String> avoid) {
     public static Reader at(Member member) {
       return new Reader(member.name(), member.floor(), Set.of());
@@ -133,11 +134,12 @@ public final class Locator {
     if (group == null) {
       return List.of();
     }
-    // Each other floor sends a sum, so a group's terms keep to one of them as far as they can.
+    // Each other place sends a sum, so a group's terms keep to one of them as far as they can.
     // Which one changes with time, so that work that waits for a booked link soon tries another.
     long turn = group.key() + loop.now();
     Comparator<Member> nearer =
         nearestTo(reader)
+            .thenComparingLong(holder -> ObjectIds.hash(turn + holder.session.site().hashCode()))
             .thenComparingLong(holder -> ObjectIds.hash(turn + holder.floor().hashCode()));
     var sources = new ArrayList<Source>();
     for (int block = 0; block < group.blocks(); block++) {
@@ -172,7 +174,7 @@ public final class Locator {
   }
 
   public Locations locate(List<Long> objects, Reader reader) {
-    var locations = Locations.newBuilder();
+    var locations = Locations.newBuilder().setReaderSite(Floors.sitePath(reader.floor));
     var numbers = new HashMap<String, Integer>();
     ToIntFunction<Contact> number =
         contact ->
@@ -210,13 +212,14 @@ public final class Locator {
   }
 
   private boolean onFloor(long id, String floor) {
-    return present(id).stream().anyMatch(holder -> holder.floor().equals(floor));
+    return present(id).stream().anyMatch(holder -> Floors.contains(floor, holder.floor()));
   }
 
   /** A recipe does without a doubtful holder, even if that means crossing floors. */
   private boolean handyOn(long id, String floor) {
     long now = loop.now();
-    return present(id).stream().anyMatch(each -> each.floor().equals(floor) && !each.doubtful(now));
+    return present(id).stream()
+        .anyMatch(each -> Floors.contains(floor, each.floor()) && !each.doubtful(now));
   }
 
   private boolean anyPresent(long id) {
@@ -234,8 +237,8 @@ public final class Locator {
       return 0;
     }
     if (holder.doubtful(now)) {
-      return 3;
+      return 4;
     }
-    return holder.floor().equals(reader.floor) ? 1 : 2;
+    return 1 + Floors.distance(holder.floor(), reader.floor);
   }
 }

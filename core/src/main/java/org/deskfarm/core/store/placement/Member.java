@@ -80,6 +80,11 @@ public final class Member {
     return session.floor();
   }
 
+  /** False for a witness. */
+  public boolean stores() {
+    return !session.info().getStoresNothing();
+  }
+
   public Contact contact() {
     return session.info().getContact();
   }

@@ -8,11 +8,15 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.format.topology.Floors;
 import org.jspecify.annotations.Nullable;
 
 /** The peers that are here, arranged so that no question needs a scan of all of them. */
@@ -25,11 +29,19 @@ public final class Members {
 
   private static final int SAMPLE = 12;
 
+  /** A site with more floors is sampled as a whole, as if it had this many. */
+  private static final int FLOORS_SAMPLED = 3;
+
+  public final Zones zones;
+
   private final Loop loop;
   private final SessionManager sessionManager;
   private final Map<String, Member> byName = new HashMap<>();
   private final Map<String, List<Member>> reconciledByFloor = new TreeMap<>();
 
+  private final Map<String, Set<String>> floorsBySite = new TreeMap<>();
+  private final Map<String, List<Member>> storingBySite = new HashMap<>();
+  private final Map<String, Integer> storingByFloor = new HashMap<>();
   private final Map<List<String>, List<Member>> reconciledBySwitch = new HashMap<>();
 
   /** By peer's number, since every look at an object asks these of each of its holders. */
@@ -41,10 +53,12 @@ public final class Members {
   private final LongArrayList graceUntil = new LongArrayList();
 
   private int reconciledCount;
+  private int storingCount;
 
   public Members(Loop loop, SessionManager sessionManager) {
     this.loop = loop;
     this.sessionManager = sessionManager;
+    zones = new Zones(sessionManager::topology);
   }
 
   public @Nullable Member named(String name) {
@@ -118,25 +132,70 @@ public final class Members {
     return sessionManager.settled() && reconciledCount == sessionManager.present().size();
   }
 
-  /** Whether these peers are all on one floor, although another floor has a peer present. */
+  /**
+   * Whether these peers are all on one floor or in one site, although another has a peer present.
+   */
   public boolean confined(List<PeerRecord> peers) {
-    if (peers.isEmpty()) {
-      return false;
+    return confinement(peers) != null;
+  }
+
+  /** The path of that site, or else of that floor. */
+  public @Nullable String confinement(List<PeerRecord> peers) {
+    if (confinedToASite(peers)) {
+      return Floors.sitePath(peers.getFirst().floor());
     }
-    String floor = peers.getFirst().floor();
+    return together(peers, String::equals)
+            && storingByFloor.getOrDefault(peers.getFirst().floor(), 0) < storingCount
+        ? peers.getFirst().floor()
+        : null;
+  }
+
+  public boolean confinedToASite(List<PeerRecord> peers) {
+    return inOneOfSeveralSites(peers)
+        && storingIn(Floors.sitePath(peers.getFirst().floor())).size() < storingCount;
+  }
+
+  /** Whether or not another site has a peer present. */
+  public boolean inOneOfSeveralSites(List<PeerRecord> peers) {
+    return zones.areSites() && together(peers, Floors::sameSite);
+  }
+
+  private static boolean together(List<PeerRecord> peers, BiPredicate<String, String> floors) {
     for (PeerRecord peer : peers) {
-      if (!peer.floor().equals(floor)) {
+      if (!floors.test(peer.floor(), peers.getFirst().floor())) {
         return false;
       }
     }
-    return reconciledOn(floor) < reconciledCount;
+    return !peers.isEmpty();
+  }
+
+  private List<Member> storingIn(String site) {
+    return storingBySite.computeIfAbsent(site, _ -> new ArrayList<>());
   }
 
   /** Every reconciled peer of a small floor, and a random few of a large one. */
   List<Member> sample() {
     var sample = new ArrayList<Member>();
-    reconciledByFloor.values().forEach(floor -> sample.addAll(sample(floor)));
+    floorsBySite.forEach(
+        (site, floors) -> {
+          if (floors.size() > FLOORS_SAMPLED) {
+            sample.addAll(sample(storingIn(site), FLOORS_SAMPLED));
+          } else {
+            floors.forEach(floor -> sample.addAll(sample(floor)));
+          }
+        });
     return sample;
+  }
+
+  /** Peers of those of these floors that {@link #sample()} might miss. */
+  public List<Member> sampleMissed(Stream<String> floors) {
+    return floors
+        .distinct()
+        .filter(
+            floor ->
+                floorsBySite.getOrDefault(Floors.sitePath(floor), Set.of()).size() > FLOORS_SAMPLED)
+        .flatMap(floor -> sample(floor).stream())
+        .toList();
   }
 
   List<Member> sample(String floor) {
@@ -170,6 +229,14 @@ public final class Members {
       member.loads.putAll(any(floor).loads);
     }
     floor.add(member);
+    String site = Floors.sitePath(member.floor());
+    floorsBySite.computeIfAbsent(site, _ -> new TreeSet<>()).add(member.floor());
+    if (member.stores()) {
+      storingIn(site).add(member);
+      storingByFloor.merge(member.floor(), 1, Integer::sum);
+      storingCount++;
+      zones.count(member.peer);
+    }
     member.switchName = Spread.switchOf(member.peer);
     reconciledBySwitch.computeIfAbsent(member.switchName, _ -> new ArrayList<>()).add(member);
     member.reconciled = true;
@@ -187,13 +254,24 @@ public final class Members {
     if (member.reconciled) {
       requireNonNull(reconciledByFloor.get(member.floor())).remove(member);
       requireNonNull(reconciledBySwitch.get(member.switchName)).remove(member);
+      if (member.stores()) {
+        storingIn(Floors.sitePath(member.floor())).remove(member);
+        storingByFloor.merge(member.floor(), -1, Integer::sum);
+        storingCount--;
+      }
       member.reconciled = false;
       reconciledCount--;
     }
   }
 
   private List<Member> sample(List<Member> all) {
-    return all.size() <= SMALL_FLOOR ? all : Stream.generate(() -> any(all)).limit(SAMPLE).toList();
+    return sample(all, 1);
+  }
+
+  private List<Member> sample(List<Member> all, int floors) {
+    return all.size() <= floors * SMALL_FLOOR
+        ? all
+        : Stream.generate(() -> any(all)).limit((long) floors * SAMPLE).toList();
   }
 
   private Member any(List<Member> floor) {

@@ -13,9 +13,11 @@ public enum Need {
   LOST_COPY,
   /** A running job wrote it, and fewer holders answer than the job wants. */
   RENEWAL,
+  /** All its copies are in one site, and another has a peer present. */
+  SECOND_SITE,
   /** One copy is present, and a job that is due would have to rebuild it if that one went. */
   COVERED_LAST_COPY,
-  /** Fewer copies than its layout has, or too few of them on a floor. */
+  /** Fewer copies than its layout has, or too few of them in a zone. */
   EXTRA_COPY,
   /** A parity object that has no copy. */
   PARITY,
@@ -42,6 +44,6 @@ public enum Need {
   }
 
   public boolean protection() {
-    return this == EXTRA_COPY || this == PARITY;
+    return this == SECOND_SITE || this == EXTRA_COPY || this == PARITY;
   }
 }

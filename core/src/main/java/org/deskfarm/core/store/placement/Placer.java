@@ -15,11 +15,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Peers;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.Placements;
@@ -85,7 +87,7 @@ public final class Placer {
     String floor = holders.isEmpty() ? writerFloor : holders.getFirst().floor();
     var placements = Placements.newBuilder();
     for (int i = 0; i < request.getCount(); i++) {
-      placements.addPlacements(inPassingOrder(targets(request, holders), floor));
+      placements.addPlacements(inPassingOrder(targets(request, holders, floor), floor));
     }
     return placements.build();
   }
@@ -130,7 +132,7 @@ public final class Placer {
     return member -> member.freeBytes() > size && member.peer.stays() && eligible.test(member);
   }
 
-  private List<Member> targets(Place request, List<PeerRecord> holders) {
+  private List<Member> targets(Place request, List<PeerRecord> holders, String writerFloor) {
     Member.Load load =
         request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
     Set<String> avoid = new HashSet<>(request.getAvoidList());
@@ -155,12 +157,6 @@ public final class Placer {
                 request, holders.isEmpty() ? List.of(targets.getFirst().peer) : holders, avoid));
         continue;
       }
-      // A file's second copy goes to another floor. Every other copy stays where one is already.
-      boolean wantsNewFloor = load == Member.Load.CHUNKS && spread.floors() < 2;
-      Predicate<Member> rightFloor =
-          request.hasFloor()
-              ? member -> member.floor().equals(request.getFloor())
-              : member -> (spread.onFloor(member.peer) == 0) == wantsNewFloor;
       Predicate<Member> eligible =
           member -> spread.onPeer(member.peer) == 0 && !avoid.contains(member.name());
       boolean beside = largeRun && holders.size() + targets.size() == 1;
@@ -168,7 +164,9 @@ public final class Placer {
           member ->
               Spread.rank(
                   spread.onMachine(member.peer),
-                  failing.contains(member.floor()) ? 2 : rightFloor.test(member) ? 0 : 1,
+                  failing.contains(member.floor())
+                      ? Integer.MAX_VALUE
+                      : placeCost(request, writerFloor, spread, member),
                   ahead.test(member) ? 1 : 0,
                   Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
@@ -176,7 +174,8 @@ public final class Placer {
           beside
               ? members.sampleBeside(
                   holders.isEmpty() ? targets.getFirst().peer : holders.getFirst())
-              : List.of();
+              : members.sampleMissed(
+                  request.hasFloor() ? Stream.of(request.getFloor()) : spread.eachFloor());
       Member target = choose(request.getSize(), nominees, eligible, rank, load);
       if (target == null) {
         Refused refusal = refusal(request, avoid);
@@ -193,6 +192,26 @@ public final class Placer {
       targets.forEach(target -> depots.include(target.name()));
     }
     return targets;
+  }
+
+  /**
+   * A file's copies go to different sites, unless the writer would wait for a slow link: repair
+   * then carries one across. In one site its second copy goes to another floor. Every other copy
+   * stays where one is already.
+   */
+  private int placeCost(Place request, String writerFloor, Spread spread, Member member) {
+    if (request.hasFloor()) {
+      return Floors.contains(request.getFloor(), member.floor())
+          ? 0
+          : Floors.distance(request.getFloor(), member.floor());
+    } else if (request.getPurpose() == Purpose.MAP_OUTPUT) {
+      return spread.distance(member.peer);
+    } else if (!members.zones.areSites()) {
+      return (spread.onFloor(member.peer) == 0) == (spread.floors() < 2) ? 0 : 1;
+    }
+    return members.zones.slowBetween(writerFloor, member.floor())
+        ? Zones.BEYOND_COSTS + spread.distance(member.peer)
+        : members.zones.cost(spread, member, balance.avoided(member));
   }
 
   private Set<String> failingFloors(Set<String> avoid) {
@@ -242,11 +261,17 @@ public final class Placer {
     return best;
   }
 
-  /** The writer's floor first, then floor by floor, so that no link is crossed twice. */
+  /**
+   * The writer's floor first, then site by site and floor by floor, so that no link is crossed
+   * twice.
+   */
   private static Placement inPassingOrder(List<Member> targets, String writerFloor) {
     var floors = new ArrayList<>(List.of(writerFloor));
     targets.forEach(target -> floors.add(target.floor()));
-    targets.sort(Comparator.comparingInt(target -> floors.indexOf(target.floor())));
+    List<String> sites = floors.stream().map(Floors::site).toList();
+    targets.sort(
+        Comparator.comparingInt((Member target) -> sites.indexOf(target.session.site()))
+            .thenComparingInt(target -> floors.indexOf(target.floor())));
     return Placement.newBuilder()
         .addAllTargets(targets.stream().map(Member::contact).toList())
         .build();

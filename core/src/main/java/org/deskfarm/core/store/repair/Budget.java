@@ -2,24 +2,24 @@ package org.deskfarm.core.store.repair;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.format.topology.LinkGauge;
+import org.deskfarm.format.topology.Tier;
+import org.deskfarm.format.topology.Topology;
+import org.deskfarm.format.wire.PeerInfo;
 
 /**
- * A share of every port, switch's uplink and link between floors. Each link is booked for as long
- * as a transfer's bytes take at that share, and takes on nothing new until its bookings have run
- * out.
+ * A share of every port, switch's uplink, floor's link and site's link. Each link is booked for as
+ * long as a transfer's bytes take at that share, and takes on nothing new until its bookings have
+ * run out.
  */
 public final class Budget {
   /** Bytes that go from one peer to another. */
   public record Flow(Member from, Member to, long bytes) {}
-
-  private static final long USUAL_BITS_PER_SECOND = 1_000_000_000;
-
-  /** An office switch's uplink is usually this many times as fast as its ports. */
-  private static final int PORTS_PER_UPLINK = 10;
 
   /** A link may be booked this far ahead, so that it isn't idle until the next tick. */
   private static final long LOOKAHEAD_MILLIS = 100;
@@ -30,21 +30,27 @@ public final class Budget {
   /** For the same reason, further still for large objects: this many reads at full speed. */
   private static final int SENDER_LOOKAHEAD_READS = 16;
 
-  private enum Part {
-    IN,
-    OUT,
-    LEAVING_SWITCH,
-    ENTERING_SWITCH,
-    LEAVING_FLOOR,
-    ENTERING_FLOOR
+  /** One direction of the link of a place, which is named within its floor or its site. */
+  private record Lane(Tier tier, boolean outward, String within, String name) {
+    static Lane of(Tier tier, boolean outward, Member member) {
+      return switch (tier) {
+        case SITE -> new Lane(tier, outward, member.session.site(), "");
+        case FLOOR -> new Lane(tier, outward, member.floor(), "");
+        case SWITCH ->
+            new Lane(tier, outward, member.floor(), member.session.info().getSwitchName());
+        case MACHINE -> new Lane(tier, outward, member.floor(), member.name());
+      };
+    }
   }
 
-  private record Lane(Part part, String floor, String name) {}
-
   private final Map<Lane, Double> bookedUntil = new HashMap<>();
+  private final Supplier<Topology> topology;
 
-  /** What the link between floors has been found to carry. */
-  double trunkBitsPerSecond = Double.POSITIVE_INFINITY;
+  LinkGauge gauge = (_, _) -> Double.POSITIVE_INFINITY;
+
+  Budget(Supplier<Topology> topology) {
+    this.topology = topology;
+  }
 
   /** The bytes a second at which a transfer takes the time that was booked for it. */
   public static long rate(long bytes, double millis) {
@@ -52,15 +58,18 @@ public final class Budget {
   }
 
   boolean canReceive(Member target, long now) {
-    return free(new Lane(Part.IN, target.floor(), target.name()), 0, now);
+    return free(Lane.of(Tier.MACHINE, false, target), 0, now);
   }
 
-  boolean canEnter(String floor, long now) {
-    return free(new Lane(Part.ENTERING_FLOOR, floor, ""), 0, now);
+  /** Whether the links into the peer's site and floor have time. */
+  boolean canEnter(Member target, long now) {
+    return free(Lane.of(Tier.SITE, false, target), 0, now)
+        && free(Lane.of(Tier.FLOOR, false, target), 0, now);
   }
 
   boolean allows(List<Flow> flows, long now) {
-    double oneRead = flows.getFirst().bytes * 8_000.0 / port(flows.getFirst().from);
+    double oneRead =
+        flows.getFirst().bytes * 8_000.0 / bitsPerSecond(Tier.MACHINE, flows.getFirst().from);
     return fullSpeedMillis(flows, true).keySet().stream()
         .allMatch(lane -> free(lane, oneRead, now));
   }
@@ -68,7 +77,8 @@ public final class Budget {
   /**
    * Books a transfer, and returns the milliseconds that it must take to keep within every share.
    *
-   * @param summed whether another floor adds up what it sends, so that only one flow leaves it
+   * @param summed whether another floor or site adds up what it sends, so that only one flow leaves
+   *     it
    */
   double book(List<Flow> flows, boolean summed, double share, long now) {
     double longest = 0;
@@ -93,36 +103,31 @@ public final class Budget {
   private boolean free(Lane lane, double readMillis, long now) {
     double senderMillis = SENDER_LOOKAHEAD_READS * readMillis;
     double lookahead =
-        switch (lane.part) {
-          case OUT -> Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis);
-          case LEAVING_SWITCH, ENTERING_SWITCH ->
-              Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis / PORTS_PER_UPLINK);
-          case IN, LEAVING_FLOOR, ENTERING_FLOOR -> LOOKAHEAD_MILLIS;
+        switch (lane.tier) {
+          case MACHINE ->
+              lane.outward ? Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis) : LOOKAHEAD_MILLIS;
+          case SWITCH ->
+              Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis / Topology.PORTS_PER_UPLINK);
+          case SITE, FLOOR -> LOOKAHEAD_MILLIS;
         };
     return bookedUntil.getOrDefault(lane, (double) now) <= now + lookahead;
   }
 
   private Map<Lane, Double> fullSpeedMillis(List<Flow> flows, boolean summed) {
     var uses = new HashMap<Lane, Double>();
-    var crossing = new TreeMap<String, Flow>();
+    var leaving = new LinkedHashMap<List<Lane>, Flow>();
     for (Flow flow : flows) {
-      Member from = flow.from;
-      Member to = flow.to;
-      add(uses, new Lane(Part.OUT, from.floor(), from.name()), flow, port(from));
-      add(uses, new Lane(Part.IN, to.floor(), to.name()), flow, port(to));
-      boolean crosses = !from.floor().equals(to.floor());
-      if (crosses || !switchName(from).equals(switchName(to))) {
-        addUplink(uses, Part.LEAVING_SWITCH, from, flow);
-        addUplink(uses, Part.ENTERING_SWITCH, to, flow);
-      }
-      if (crosses) {
-        crossing.merge(from.floor(), flow, (a, b) -> combined(a, b, summed));
+      cross(uses, Tier.MACHINE, flow);
+      for (Tier tier : Tier.between(flow.from.session.info(), flow.to.session.info())) {
+        if (tier == Tier.SWITCH) {
+          cross(uses, tier, flow);
+        } else if (tier != Tier.MACHINE) {
+          List<Lane> ends = List.of(Lane.of(tier, true, flow.from), Lane.of(tier, false, flow.to));
+          leaving.merge(ends, flow, (a, b) -> combined(a, b, summed));
+        }
       }
     }
-    for (Flow flow : crossing.values()) {
-      add(uses, new Lane(Part.LEAVING_FLOOR, flow.from.floor(), ""), flow, trunk(flow.from));
-      add(uses, new Lane(Part.ENTERING_FLOOR, flow.to.floor(), ""), flow, trunk(flow.to));
-    }
+    leaving.forEach((ends, flow) -> cross(uses, ends.getFirst().tier, flow));
     return uses;
   }
 
@@ -130,35 +135,25 @@ public final class Budget {
     return new Flow(a.from, a.to, summed ? Math.max(a.bytes, b.bytes) : a.bytes + b.bytes);
   }
 
-  private static void addUplink(Map<Lane, Double> uses, Part part, Member member, Flow flow) {
-    var lane = new Lane(part, member.floor(), switchName(member));
-    add(uses, lane, flow, PORTS_PER_UPLINK * port(member));
-  }
-
-  private static void add(Map<Lane, Double> uses, Lane lane, Flow flow, long bitsPerSecond) {
-    uses.merge(lane, flow.bytes * 8_000.0 / bitsPerSecond, Double::sum);
-  }
-
-  private static String switchName(Member member) {
-    return member.session.info().getSwitchName();
-  }
-
-  private static long port(Member member) {
-    long stated = member.session.info().getPortBitsPerSecond();
-    return stated > 0 ? stated : USUAL_BITS_PER_SECOND;
+  private void cross(Map<Lane, Double> uses, Tier tier, Flow flow) {
+    double millibits = flow.bytes * 8_000.0;
+    uses.merge(
+        Lane.of(tier, true, flow.from), millibits / bitsPerSecond(tier, flow.from), Double::sum);
+    uses.merge(
+        Lane.of(tier, false, flow.to), millibits / bitsPerSecond(tier, flow.to), Double::sum);
   }
 
   /** How many times its floor's stated link is of what is shared out, which leaves out headers. */
   double statedOverBooked(Member member) {
-    return (double) statedTrunk(member) / trunk(member);
+    return (double) topology.get().bitsPerSecond(Tier.FLOOR, member.session.info())
+        / bitsPerSecond(Tier.FLOOR, member);
   }
 
-  private long trunk(Member member) {
-    return (long) Math.min((double) statedTrunk(member), trunkBitsPerSecond);
-  }
-
-  private static long statedTrunk(Member member) {
-    long stated = member.session.info().getTrunkBitsPerSecond();
-    return stated > 0 ? stated : port(member);
+  private long bitsPerSecond(Tier tier, Member member) {
+    PeerInfo peer = member.session.info();
+    return (long)
+        Math.min(
+            (double) topology.get().bitsPerSecond(tier, peer),
+            Byte.SIZE * gauge.bytesPerSecond(tier, peer));
   }
 }

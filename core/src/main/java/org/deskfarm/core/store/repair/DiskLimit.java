@@ -60,7 +60,7 @@ final class DiskLimit {
       return false;
     }
     // A full list of holders drops the one that has been away longest, or one that is draining.
-    boolean vital = need.urgent() || need == Need.LOST_COPY;
+    boolean vital = need.urgent() || need == Need.LOST_COPY || need == Need.SECOND_SITE;
     if (table.copies(id) == ObjectTable.MAX_HOLDERS
         && !(vital && table.anyHolder(id, holder -> holder.away || !holder.stays()))) {
       return false;

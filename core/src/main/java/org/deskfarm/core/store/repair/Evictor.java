@@ -82,7 +82,7 @@ final class Evictor {
             table.holders(id).stream()
                 .filter(peer -> peer.stays() && !peer.equals(member.peer))
                 .toList();
-        if (!parity && suffice(keepers)) {
+        if (!parity && suffice(keepers) && !isOnlyOneOffSite(member, keepers)) {
           shortfall -= table.size(id);
           trimmer.trim(member, id, keepers, begin(member, id));
         } else if (parity
@@ -115,6 +115,11 @@ final class Evictor {
   /** Whether these copies are enough for the promise, and leave nothing to rescue. */
   private boolean suffice(List<PeerRecord> keepers) {
     return keepers.size() >= COPIES && members.reconciled(keepers).size() > 1;
+  }
+
+  private boolean isOnlyOneOffSite(Member holder, List<PeerRecord> others) {
+    return members.inOneOfSeveralSites(others)
+        && !members.zones.same(holder.floor(), others.getFirst().floor());
   }
 
   /** Parity stays while it is what keeps a chunk safe, or in reach. */

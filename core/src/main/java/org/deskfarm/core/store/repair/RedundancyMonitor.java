@@ -223,7 +223,7 @@ public final class RedundancyMonitor {
     // A surplus is trimmed first, or there might be no room for the copy that a floor lacks.
     if (committed
         && present <= wanted + 1
-        && (members.confined(holders) || balance.shortFloor(id, holders) != null)) {
+        && (members.confined(holders) || balance.shortZone(id, holders) != null)) {
       wanted = holders.size() + 1;
     }
     Health.Cover cover = Health.Cover.AMPLE;
@@ -253,6 +253,9 @@ public final class RedundancyMonitor {
     boolean renewed = kind == ObjectPurpose.UNCOMMITTED || live > COPIES || churn.fast();
     if (need == null && present > 0 && present < live && renewed) {
       return Need.RENEWAL;
+    }
+    if (need == Need.EXTRA_COPY && members.confinedToASite(holders)) {
+      return Need.SECOND_SITE;
     }
     if (committed && (need == null || need == Need.EXTRA_COPY) && overdrawn(id, present)) {
       // Chunks that had each borrowed room, and waited for more, would wait for ever.

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.store.placement.Balance;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.placement.Spread;
 import org.deskfarm.core.store.state.AvailabilityHistory;
@@ -38,12 +39,19 @@ final class RepairTargets {
       group.all().forEach(id -> table.holders(id).forEach(all::add));
     }
 
+    private int zoneCost(Member member) {
+      if (members.zones.isOutpost(member.floor())) {
+        return Integer.MAX_VALUE;
+      }
+      return members.zones.areSites() ? parity.onSite(member.peer) : parity.onFloor(member.peer);
+    }
+
     @Nullable Member next(Predicate<Member> eligible, Predicate<Member> ready) {
       ToLongFunction<Member> rank =
           member ->
               Spread.rank(
                   parity.onPeer(member.peer),
-                  parity.onFloor(member.peer),
+                  zoneCost(member),
                   all.onPeer(member.peer),
                   all.onMachine(member.peer),
                   staysByDay(member.peer) && !balance.avoided(member) ? 0 : 1,
@@ -60,11 +68,13 @@ final class RepairTargets {
   }
 
   private final ObjectTable table;
+  private final Members members;
   private final Locator locator;
   private final Placer placer;
   private final Balance balance;
 
-  RepairTargets(ObjectTable table, Locator locator, Placer placer) {
+  RepairTargets(ObjectTable table, Members members, Locator locator, Placer placer) {
+    this.members = members;
     this.table = table;
     this.locator = locator;
     this.placer = placer;
@@ -73,8 +83,9 @@ final class RepairTargets {
 
   /**
    * A copy that is wanted {@code nearby}, and any map output, stays on a floor that has a source.
-   * Other copies even out two floors, or those that have one already, and one of them lies on a
-   * peer that stays by day. Of peers that are equally good, one that is ready is taken.
+   * Other copies even out the sites, or else two floors or those that have one already, and one of
+   * them lies on a peer that stays by day. Of peers that are equally good, one that is ready is
+   * taken.
    */
   @Nullable Member forCopy(
       long id, boolean nearby, Predicate<Member> eligible, Predicate<Member> ready) {
@@ -85,23 +96,26 @@ final class RepairTargets {
     var sources = new Spread(present.stream().map(member -> member.peer).toList());
     boolean coveredByDay = table.anyHolder(id, AvailabilityHistory::staysByDay);
     boolean enoughFloors = staying.floors() > 1 && table.kind(id) != ObjectPurpose.CODE;
-    ToIntFunction<PeerRecord> floorCost =
-        nearby || mapOutput
-            ? peer -> sources.onFloor(peer) > 0 ? 0 : 1
-            : peer ->
-                enoughFloors && staying.onFloor(peer) == 0
-                    ? ObjectTable.MAX_HOLDERS
-                    : staying.onFloor(peer);
+    ToIntFunction<Member> placeCost =
+        member -> {
+          if (nearby || mapOutput) {
+            return sources.distance(member.peer);
+          } else if (members.zones.areSites()) {
+            return members.zones.cost(staying, member, balance.avoided(member));
+          }
+          int onFloor = staying.onFloor(member.peer);
+          return enoughFloors && onFloor == 0 ? ObjectTable.MAX_HOLDERS : onFloor;
+        };
     return placer.choose(
         table.size(id),
         mapOutput && !present.isEmpty()
             ? placer.depots.some(present.getFirst().floor())
-            : List.of(),
+            : members.sampleMissed(holders.eachFloor()),
         member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
         member ->
             Spread.rank(
                 holders.onMachine(member.peer),
-                floorCost.applyAsInt(member.peer),
+                placeCost.applyAsInt(member),
                 holders.onSwitch(member.peer),
                 mapOutput && !placer.depots.includes(member) ? 1 : 0,
                 mapOutput
@@ -112,7 +126,7 @@ final class RepairTargets {
   }
 
   /**
-   * A group's parity goes to different peers, half on each floor so that either can rebuild alone,
+   * A group's parity goes to different peers, alike in each zone so that each can rebuild alone,
    * away from its chunks so that they don't fail together, and if it can to peers that stay by day.
    */
   @Nullable Member forParity(
@@ -133,14 +147,19 @@ final class RepairTargets {
         .toList();
   }
 
-  /** A misplaced copy; or else the one with most in common with the others, on the fullest disk. */
+  /**
+   * A misplaced copy; or else the one with most in common with the others, on the fullest disk. The
+   * only copy in a second site stays.
+   */
   Member toTrim(long id, List<Member> present) {
     var spread = new Spread(present.stream().map(member -> member.peer).toList());
     Comparator<Member> crowding =
         Comparator.comparingLong(
             member ->
                 Spread.rank(
+                    spread.sites() == 2 && spread.onSite(member.peer) == 1 ? 0 : 1,
                     balance.misplaced(id, member.peer) ? 1 : 0,
+                    spread.onSite(member.peer),
                     spread.onFloor(member.peer),
                     spread.onMachine(member.peer),
                     spread.onSwitch(member.peer),

@@ -18,11 +18,14 @@ import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Need;
 import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.placement.Recorder;
+import org.deskfarm.core.store.placement.Zones;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.format.topology.Floors;
+import org.deskfarm.format.topology.LinkGauge;
 import org.jspecify.annotations.Nullable;
 
 /** Works through the repair queue: orders copies, rebuilds and parity, and trims the surplus. */
@@ -57,6 +60,7 @@ public final class Repairer {
   private static final int TRIES = 256;
 
   private static final int WAITS = 24;
+  private static final int FEW_ZONES = 3;
 
   private static final int EARLY_PASSES_PER_TICK = 8;
 
@@ -70,14 +74,15 @@ public final class Repairer {
   private final Catalogue catalogue;
   private final ObjectTable table;
   private final Members members;
+  private final Zones zones;
   private final Locator locator;
   private final Placer placer;
   private final RepairTargets targets;
   private final Function<Member, Reconciler> reconcilers;
   private final RepairQueue queue = new RepairQueue();
   public final RedundancyMonitor monitor;
-  private final Budget urgentBudget = new Budget();
-  private final Budget routineBudget = new Budget();
+  private final Budget urgentBudget;
+  private final Budget routineBudget;
   public final PendingRepairs underway;
   public final ReplicaVerifier verifier;
   public final SealChecks seals;
@@ -113,7 +118,10 @@ public final class Repairer {
     this.placer = placer;
     this.reconcilers = reconcilers;
     table = catalogue.objects;
-    targets = new RepairTargets(table, locator, placer);
+    zones = members.zones;
+    urgentBudget = new Budget(zones::topology);
+    routineBudget = new Budget(zones::topology);
+    targets = new RepairTargets(table, members, locator, placer);
     monitor = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
     underway = new PendingRepairs(loop, table, monitor);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
@@ -142,9 +150,9 @@ public final class Repairer {
     verifier.shuffling = value;
   }
 
-  public void trunkCarries(double bytesPerSecond) {
-    urgentBudget.trunkBitsPerSecond = Byte.SIZE * bytesPerSecond;
-    routineBudget.trunkBitsPerSecond = Byte.SIZE * bytesPerSecond;
+  public void linksCarry(LinkGauge gauge) {
+    urgentBudget.gauge = gauge;
+    routineBudget.gauge = gauge;
   }
 
   public void left(PeerRecord peer) {
@@ -324,13 +332,13 @@ public final class Repairer {
     Predicate<Member> ready = member -> ready(member, need);
     if (table.kind(id) != ObjectPurpose.PARITY) {
       if (need.protection() && table.copies(id) >= catalogue.holdings.wantedCopies(id)) {
-        // It has enough copies, but too many of them are on one floor.
-        eligible = eligible.and(onAFloorThatLacks(id, table.holders(id)));
+        // It has enough copies, but too many of them are in one place.
+        eligible = eligible.and(inAPlaceThatLacks(id, table.holders(id)));
       }
       List<PeerRecord> staying = placer.balance.staying(id, table.holders(id));
       if (need == Need.MOVE && members.confined(staying)) {
         // Or its floor would be given another copy as soon as this one had left.
-        eligible = eligible.and(onAFloorThatLacks(id, staying));
+        eligible = eligible.and(inAPlaceThatLacks(id, staying));
       }
       if (need.protection()) {
         // An extra copy waits for the peer whose turn it is: even counts matter more than haste.
@@ -344,18 +352,20 @@ public final class Repairer {
   }
 
   private boolean linkIsFree(Member member) {
-    return routineBudget.canEnter(member.floor(), loop.now())
-        || urgentBudget.canEnter(member.floor(), loop.now());
+    return routineBudget.canEnter(member, loop.now()) || urgentBudget.canEnter(member, loop.now());
   }
 
-  private Predicate<Member> onAFloorThatLacks(long id, List<PeerRecord> holders) {
-    if (members.confined(holders)) {
-      return member -> !member.floor().equals(holders.getFirst().floor());
+  private Predicate<Member> inAPlaceThatLacks(long id, List<PeerRecord> holders) {
+    String place = members.confinement(holders);
+    if (place != null) {
+      return member -> !Floors.contains(place, member.floor());
     }
-    String floor = placer.balance.shortFloor(id, holders);
+    String zone = placer.balance.shortZone(id, holders);
     // One at a time, or a disk could go from welcome to crowded, and have them moved back.
     return member ->
-        member.floor().equals(floor) && member.acquiring == 0 && placer.balance.welcomes(member);
+        zones.of(member.floor()).equals(zone)
+            && member.acquiring == 0
+            && placer.balance.welcomes(member);
   }
 
   /** Only repair is worth trying on a peer that keeps failing, and then as the last choice. */
@@ -400,11 +410,11 @@ public final class Repairer {
     return shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
   }
 
-  /** While that share is idle, and one order at a time, for protection that has to cross floors. */
+  /** While that share is idle, and one order at a time, for protection that has to cross zones. */
   private boolean mayBorrowUrgentShare(Need need, List<Budget.Flow> reads) {
     return !shuffling
         && need.protection()
-        && reads.stream().anyMatch(read -> !read.from().floor().equals(read.to().floor()))
+        && reads.stream().anyMatch(read -> !zones.same(read.from(), read.to()))
         && queue.lines().stream().noneMatch(line -> line.need.urgent() && line.size() > 0);
   }
 
@@ -414,7 +424,10 @@ public final class Repairer {
     return Math.min(both, MOST_OF_TRUNK) - IDLE_SHARE;
   }
 
-  /** A peer that reads a whole group builds all the parity that its floor is to have of it. */
+  /**
+   * A peer that reads a whole group builds all the parity that its zone is to have of it. If the
+   * group is strewn over many zones, no other would read it more cheaply, so it builds theirs too.
+   */
   private void addDeliveries(RepairTask repairTask, Need need) {
     ParityGroup group = requireNonNull(table.group(repairTask.id));
     long[] unbuilt =
@@ -431,29 +444,39 @@ public final class Repairer {
             unbuilt.length,
             member ->
                 !member.doubtful(loop.now()) && placer.headroom.hasSpare(member, group.length));
-    long sharing =
-        1 + chosen.stream().filter(to -> to.floor().equals(repairTask.target.floor())).count();
+    boolean strewn =
+        repairTask.terms.stream()
+                .map(term -> zones.of(term.holders().getFirst().floor()))
+                .distinct()
+                .count()
+            > FEW_ZONES;
+    Predicate<Member> served = to -> strewn || zones.same(to, repairTask.target);
+    long sharing = 1 + chosen.stream().filter(served).count();
     if (routineBudget.quickerApart(repairTask.flows(), sharing)) {
       return;
     }
     for (int i = 0; i < chosen.size(); i++) {
       Member to = chosen.get(i);
-      if (to.floor().equals(repairTask.target.floor())
-          && !to.equals(repairTask.target)
-          && mayTake(to, unbuilt[i], need)) {
+      if (served.test(to) && !to.equals(repairTask.target) && mayTake(to, unbuilt[i], need)) {
         repairTask.deliveries.put(unbuilt[i], to);
         placer.charge(to, Member.Load.PARITY);
       }
     }
   }
 
-  /** Parity doesn't read across floors what is about to be copied to its own floor anyway. */
+  /** Parity doesn't read across zones what is about to be copied to its own zone anyway. */
   private boolean awaitsNearerCopies(RepairTask repairTask, Need need) {
+    Predicate<Member> near = holder -> zones.same(holder, repairTask.target);
     return need.protection()
-        && repairTask.terms.stream()
-            .filter(term -> !term.holders().getFirst().floor().equals(repairTask.target.floor()))
-            .anyMatch(
-                term -> queue.contains(term.id(), Need.EXTRA_COPY) || underway.busy(term.id()));
+        && !repairTask.terms.stream().allMatch(term -> near.test(term.holders().getFirst()))
+        && requireNonNull(table.group(repairTask.id))
+            .data()
+            .filter(
+                id ->
+                    queue.contains(id, Need.SECOND_SITE)
+                        || queue.contains(id, Need.EXTRA_COPY)
+                        || underway.busy(id))
+            .anyMatch(id -> locator.present(id).stream().noneMatch(near));
   }
 
   private Outcome trim(long id) {
@@ -486,7 +509,8 @@ public final class Repairer {
   private boolean yields(RepairQueue.Line line) {
     long sinceLull = loop.now() - lullAt;
     return switch (line.need) {
-      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, LOST_COPY, RENEWAL, SURPLUS -> false;
+      case LAST_COPY, LAST_MAP_OUTPUT, THIN_COVER, LOST_COPY, RENEWAL, SECOND_SITE, SURPLUS ->
+          false;
       case COVERED_LAST_COPY -> shuffling;
       case EXTRA_COPY, PARITY ->
           line.demand != Demand.RESULT

@@ -16,7 +16,7 @@ class TrunkTest {
 
   @Test
   void thoseWhoWantMoreShareWhatTheOthersLeave() {
-    trunk.joined(pc("up", 0).toBuilder().setTrunkBitsPerSecond(800_000_000).build());
+    trunk.joined(pc("up", 0), 800_000_000);
     assertThat(trunk.allowance("up")).isEqualTo(92_000_000);
 
     trunk.reported(pc("up", 1), use().setSentBytes(2_000_000).build());
@@ -65,7 +65,7 @@ class TrunkTest {
 
   @Test
   void aStatedSpeedYieldsOnlyToALastingQueue() {
-    trunk.joined(pc("up", 0).toBuilder().setTrunkBitsPerSecond(800_000_000).build());
+    trunk.joined(pc("up", 0), 800_000_000);
     window(10, 1, 5, 100_000, 0);
     window(10, 1, 400, 500_000, 0);
     window(10, 1, 5, 1_500_000, 0);

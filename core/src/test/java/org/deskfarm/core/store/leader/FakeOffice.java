@@ -86,6 +86,9 @@ public final class FakeOffice {
 
   public List<String> floors = List.of("low", "high");
 
+  /** The address that requests come from. */
+  public String clientHost = "";
+
   /** From 100 on, the office is a crowd. */
   public int publishedSize;
 
@@ -453,6 +456,11 @@ public final class FakeOffice {
     @Override
     public Identity caller() {
       return caller;
+    }
+
+    @Override
+    public String host() {
+      return clientHost;
     }
 
     @Override

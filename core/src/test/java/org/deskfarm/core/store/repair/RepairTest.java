@@ -16,6 +16,7 @@ import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.state.Peers;
 import org.deskfarm.core.store.state.RedundancyPolicy;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.Presence;
@@ -374,7 +375,9 @@ class RepairTest {
   void theShareIsOfWhatTheTrunkWasFoundToCarry() {
     double bytesPerSecond = FakeOffice.TRUNK_BITS_PER_SECOND / 8.0 / 3;
     office.leader().shuffling(true);
-    office.leader().trunkCarries(bytesPerSecond);
+    office
+        .leader()
+        .linksCarry((tier, _) -> tier == Tier.FLOOR ? bytesPerSecond : Double.POSITIVE_INFINITY);
     LongStream.range(0, 100).forEach(_ -> office.store(Purpose.FILE, office.peers.subList(0, 2)));
     office.run(180_000);
     double fifth = 0.2 * bytesPerSecond * 180;

@@ -1,0 +1,101 @@
+package org.deskfarm.core.jobs.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.deskfarm.format.topology.Topology;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.LinkRate;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.TrunkAllowance;
+import org.deskfarm.format.wire.TrunkUse;
+import org.junit.jupiter.api.Test;
+
+class TrunksTest {
+  private static final long FAST = 92_000_000;
+  private static final long SLOW = 920_000;
+
+  private Topology topology = Topology.UNSTATED;
+  private long now;
+  private final Trunks trunks = new Trunks(() -> now, () -> topology);
+
+  @Test
+  void aSlowFloorSlowsOnlyWhatEntersOrLeavesIt() {
+    Stream.of("1", "2", "annex").forEach(floor -> trunks.joined(pc(floor, 0)));
+    narrow("floor", "annex");
+
+    assertThat(allowed("1")).isEqualTo(Map.of("", FAST, "annex", SLOW));
+    assertThat(trunks.bytesPerSecond("1", "2")).isEqualTo((double) FAST);
+    assertThat(trunks.bytesPerSecond("1", "annex")).isEqualTo((double) SLOW);
+  }
+
+  @Test
+  void twoFloorsHaveOneLink() {
+    Stream.of("1", "2").forEach(floor -> trunks.joined(pc(floor, 0)));
+    narrow("floor", "2");
+
+    assertThat(allowed("1")).isEqualTo(Map.of("", SLOW));
+  }
+
+  @Test
+  void sendersInAllOtherSitesShareTheWayIntoOne() {
+    Stream.of("/a/1", "/b/1", "/c/1").forEach(floor -> trunks.joined(pc(floor, 0)));
+    narrow("site", "c");
+    for (String floor : List.of("/a/1", "/b/1")) {
+      report(pc(floor, 0), TrunkUse.newBuilder().setPlace("/c/").setHeldMillis(900));
+    }
+
+    assertThat(allowed("/a/1")).isEqualTo(Map.of("", FAST, "/a/", 0L, "/b/", 0L, "/c/", SLOW / 2));
+    assertThat(allowed("/c/1")).containsEntry("/c/", SLOW);
+  }
+
+  @Test
+  void aQueueOnASitesLinkGivesThatAloneASpeed() {
+    Stream.of("/a/1", "/a/2", "/b/1").forEach(floor -> trunks.joined(pc(floor, 0)));
+    for (int delay : new int[] {30, 400}) {
+      for (int pc = 0; pc < 4; pc++) {
+        report(
+            pc("/b/1", pc),
+            TrunkUse.newBuilder()
+                .setPlace("/b/")
+                .setFarDelayMillis(delay)
+                .setReceivedBytes(250_000));
+      }
+      now += Trunk.WINDOW_MILLIS;
+      trunks.tick();
+    }
+
+    assertThat(allowed("/a/1")).isEqualTo(Map.of("", FAST, "/a/", 0L, "/b/", SLOW));
+  }
+
+  private void report(PeerInfo peer, TrunkUse.Builder use) {
+    trunks.reported(peer, List.of(TrunkUse.getDefaultInstance(), use.setMillis(1_000).build()));
+  }
+
+  private void narrow(String tier, String place) {
+    topology =
+        new Topology(
+            List.of(
+                LinkRate.newBuilder()
+                    .setTier(tier)
+                    .setPlace(place)
+                    .setBitsPerSecond(8_000_000)
+                    .build()));
+    trunks.tick();
+  }
+
+  private Map<String, Long> allowed(String floor) {
+    return trunks.allowances().getOrDefault(floor, List.of()).stream()
+        .collect(Collectors.toMap(TrunkAllowance::getPlace, TrunkAllowance::getBytesPerSecond));
+  }
+
+  private static PeerInfo pc(String floor, int number) {
+    return PeerInfo.newBuilder()
+        .setContact(Contact.newBuilder().setName(floor + "-" + number).setFloor(floor))
+        .setTrunkBitsPerSecond(800_000_000)
+        .build();
+  }
+}
