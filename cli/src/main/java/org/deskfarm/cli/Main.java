@@ -43,6 +43,7 @@ import org.deskfarm.cli.office.DiskFreeCommand;
 import org.deskfarm.cli.office.PeerCommand;
 import org.deskfarm.cli.office.StatusCommand;
 import org.deskfarm.cli.office.UserCommand;
+import org.deskfarm.cli.sql.SqlCommand;
 import org.deskfarm.cli.tables.DescribeCommand;
 import org.deskfarm.cli.tables.HeadCommand;
 import org.deskfarm.cli.text.Causes;
@@ -77,6 +78,7 @@ public final class Main {
           RemoveCommand.class,
           TrashCommand.class,
           FsckCommand.class,
+          SqlCommand.class,
           RunCommand.class,
           StreamCommand.class,
           JobCommand.class,
@@ -98,7 +100,8 @@ public final class Main {
   /** The commands that nearly always need the cluster. */
   private static final Set<String> USE_CLUSTER =
       Set.of(
-          "ls", "put", "get", "cat", "mv", "rm", "trash", "fsck", "run", "stream", "job", "status");
+          "ls", "put", "get", "cat", "mv", "rm", "trash", "fsck", "sql", "run", "stream", "job",
+          "status");
 
   /** How the services start a peer. */
   private static final List<String> SERVICE = List.of("peer", "run", "--folder");

@@ -3,6 +3,7 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.deskfarm.client.table.Queries;
 import org.deskfarm.client.table.Tables;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
@@ -40,6 +41,10 @@ public final class Cluster implements AutoCloseable {
 
   public Tables tables() {
     return new Tables(names(), store(), jobs());
+  }
+
+  public Queries queries() {
+    return new Queries(tables(), store(), jobs());
   }
 
   public Jobs jobs() {

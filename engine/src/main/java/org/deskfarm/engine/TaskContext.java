@@ -27,6 +27,7 @@ public final class TaskContext {
   private volatile String status = "";
   private volatile boolean started;
   private volatile boolean cancelled;
+  private Runnable onCancel = () -> {};
 
   public TaskContext(long memoryBytes) {
     this.memoryBytes = memoryBytes;
@@ -127,8 +128,14 @@ public final class TaskContext {
   }
 
   /** Makes the task's next sign of life throw. */
-  public void cancel() {
+  public synchronized void cancel() {
     cancelled = true;
+    onCancel.run();
+  }
+
+  /** For work that shows no signs of life. The last action isn't run once this has returned. */
+  public synchronized void onCancel(Runnable action) {
+    onCancel = action;
   }
 
   public boolean cancelled() {

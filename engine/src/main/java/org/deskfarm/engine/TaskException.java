@@ -1,6 +1,8 @@
 package org.deskfarm.engine;
 
 import java.io.IOException;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -36,6 +38,20 @@ public final class TaskException extends RuntimeException {
     return new TaskException(
         TaskFailure.newBuilder()
             .setBlame(Blame.NOBODY)
+            .setMessage(message)
+            .setDamagedObject(object)
+            .build(),
+        cause);
+  }
+
+  /** A piece of a map's output has its checksums right, and yet contradicts itself. */
+  public static TaskException writtenWrong(long object, int section, MalformedException cause) {
+    String message =
+        "Piece %d of map output %s was written wrong: %s."
+            .formatted(section, ObjectIds.name(object), cause.getMessage());
+    return new TaskException(
+        TaskFailure.newBuilder()
+            .setBlame(Blame.CORRUPTION)
             .setMessage(message)
             .setDamagedObject(object)
             .build(),

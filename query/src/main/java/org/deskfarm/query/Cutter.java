@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanNode;
 import org.deskfarm.format.wire.PlanNode.Expressions;
@@ -48,6 +49,26 @@ public final class Cutter {
       }
     }
     return cutter.chain.ready();
+  }
+
+  /** For tasks with this memory cap. */
+  public static CutLimits usualLimits(long memoryBytes) {
+    return CutLimits.newBuilder()
+        .setBroadcastBytes(memoryBytes / 32)
+        .setTaskBytes(memoryBytes / 64)
+        .setSmallTableBytes(memoryBytes / 256)
+        .build();
+  }
+
+  public static List<SqlColumn> answerColumns(QueryPlan plan) {
+    return IntStream.range(0, plan.getResultsCount())
+        .mapToObj(
+            at ->
+                SqlColumn.newBuilder()
+                    .setName(plan.getNames(at))
+                    .setType(plan.getResults(at).getType())
+                    .build())
+        .toList();
   }
 
   private void visit(int node) {
@@ -123,14 +144,7 @@ public final class Cutter {
             List.of(),
             List.of(),
             ExpressionPrinter.orderBy(plan.getOrderList())),
-        IntStream.range(0, plan.getResultsCount())
-            .mapToObj(
-                at ->
-                    SqlColumn.newBuilder()
-                        .setName(plan.getNames(at))
-                        .setType(plan.getResults(at).getType())
-                        .build())
-            .toList());
+        answerColumns(plan));
   }
 
   private List<Relation> inputs(PlanNode node) throws UncommittedException {

@@ -13,7 +13,8 @@ sealed interface FragmentInput {
    * What a map fragment of the same job sends.
    *
    * @param partitions as in {@code SqlProgram}
+   * @param keys as in {@code SqlFragment}
    */
-  record Exchanged(SelectText map, List<SqlColumn> columns, int partitions)
+  record Exchanged(SelectText map, List<SqlColumn> columns, int partitions, List<Integer> keys)
       implements FragmentInput {}
 }

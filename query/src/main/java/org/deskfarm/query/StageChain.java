@@ -68,12 +68,17 @@ final class StageChain {
   Relation shuffle(Relation rows, List<PlanColumn> keys) throws UncommittedException {
     // DuckDB's own hash agrees with its equality, as on -0.0, or on a month and 30 days.
     String hash = "hash(" + ExpressionPrinter.names(keys) + ")";
-    return route(inMaps(List.of(rows)).getFirst(), rows.columns(), hash, HASHED)
+    return route(inMaps(List.of(rows)).getFirst(), rows.columns(), hash, HASHED, keys)
         .lying(Partitioning.hashed(keys));
   }
 
   /** Sends some columns of maps' rows through their job's exchange. */
   static Relation route(Relation maps, List<PlanColumn> sent, String route, int partitions) {
+    return route(maps, sent, route, partitions, List.of());
+  }
+
+  private static Relation route(
+      Relation maps, List<PlanColumn> sent, String route, int partitions, List<PlanColumn> keys) {
     String items =
         (sent.isEmpty() ? "true" : ExpressionPrinter.names(sent))
             + ", CAST("
@@ -84,7 +89,10 @@ final class StageChain {
             .map(
                 map ->
                     new FragmentInput.Exchanged(
-                        map.select(items, ""), PlanColumns.described(sent), partitions))
+                        map.select(items, ""),
+                        PlanColumns.described(sent),
+                        partitions,
+                        keys.stream().map(sent::indexOf).toList()))
             .map(input -> SelectText.reading(input, sent))
             .toList();
     return new Relation(
@@ -160,12 +168,18 @@ final class StageChain {
     for (FragmentInput input : select.inputs()) {
       switch (input) {
         case FragmentInput.Stored(SqlSource source) -> fragment.addSources(source);
-        case FragmentInput.Exchanged(SelectText map, List<SqlColumn> sent, int partitions) -> {
+        case FragmentInput.Exchanged(
+                SelectText map,
+                List<SqlColumn> sent,
+                int partitions,
+                List<Integer> keys) -> {
           if (program.getMapsCount() > 0 && program.getPartitions() != partitions) {
             throw new IllegalStateException("the maps of one job route their rows in two ways");
           }
           fragment.addSourcesBuilder().setExchange(program.getMapsCount()).addAllColumns(sent);
-          program.setPartitions(partitions).addMaps(fragment(map, sent, program));
+          program
+              .setPartitions(partitions)
+              .addMaps(fragment(map, sent, program).toBuilder().addAllKeys(keys));
         }
       }
     }

@@ -25,6 +25,11 @@ public interface TextDatabase extends AutoCloseable {
     run("SET lock_configuration = true");
   }
 
+  /** One of DuckDB's messages, less the line of the statement that it quotes. */
+  static String withoutStatement(String message) {
+    return message.split("\\s+LINE \\d+:", -1)[0];
+  }
+
   @Override
   void close();
 }

@@ -3,6 +3,9 @@ package org.deskfarm.cli.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.deskfarm.cli.text.Terminal;
@@ -59,6 +62,17 @@ public abstract class Subcommand {
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Splits each at its first equals sign. Picocli's own splitting gives quotes a meaning. */
+  protected final Map<String, String> assignments(String option, List<String> given) {
+    Map<String, String> values = new LinkedHashMap<>();
+    for (String assignment : given) {
+      int sign = assignment.indexOf('=');
+      require(sign > 0, option + " takes NAME=VALUE, not '" + assignment + "'");
+      values.put(assignment.substring(0, sign), assignment.substring(sign + 1));
+    }
+    return values;
   }
 
   public final ParameterException usage(String objection) {

@@ -50,6 +50,11 @@ public final class JobJson {
     json.add("left_out", leftOut);
     json.addProperty("left_out_total", job.getLeftOutTotal());
     json.addProperty("input_bytes", job.getInputBytes());
+    if (job.hasQuery()) {
+      json.addProperty("scanned_bytes", job.getInputBytes() - job.getQuery().getSkippedBytes());
+      json.addProperty("stages", job.getQuery().getStagesDone());
+      json.addProperty("stages_redone", job.getQuery().getStagesRedone());
+    }
     json.addProperty("input_records", figures.getInputRecords());
     json.addProperty("output_bytes", figures.getOutputBytes());
     json.addProperty("output_records", figures.getOutputRecords());

@@ -89,9 +89,7 @@ final class JobText {
     String time = duration(job.getElapsedMillis());
     return switch (job.getState()) {
       case COMMITTED ->
-          ended
-              + " "
-              + job.getOutput()
+          (ended + " " + job.getOutput()).strip()
               + " in "
               + time
               + ": "
@@ -166,6 +164,9 @@ final class JobText {
     if (job.hasOutputDigest()) {
       String altered = job.getOutputAltered() ? " as committed; its files have since changed" : "";
       table.row("output digest", outputDigest(job) + altered);
+    }
+    if (job.hasQuery()) {
+      table.row("stages", job.getQuery().getStagesDone() + " done");
     }
     table.row("maps", job.getMapsDone() + " done");
     table.row("reducers", job.getReducersDone() + " of " + job.getReducers() + " done");

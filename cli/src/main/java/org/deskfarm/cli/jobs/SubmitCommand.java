@@ -3,12 +3,9 @@ package org.deskfarm.cli.jobs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.ReadingOptions;
-import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Jobs;
@@ -16,10 +13,8 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.TextOptionsCheck;
-import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.OpenedFiles;
-import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SubmitJob;
@@ -52,9 +47,6 @@ abstract class SubmitCommand extends Subcommand {
       description = "The names of the output's columns, which are kept with it.")
   private @Nullable String outputColumns;
 
-  @Option(names = "--replace", description = "Swap an existing output for the new one, at commit.")
-  private boolean replace;
-
   @Option(
       names = "--reducers",
       paramLabel = "R",
@@ -83,36 +75,6 @@ abstract class SubmitCommand extends Subcommand {
   List<String> files = new ArrayList<>();
 
   @Option(
-      names = "--memory",
-      paramLabel = "SIZE",
-      description = "The most that one task may use. Default: 1GB.")
-  private @Nullable Size memory;
-
-  @Option(
-      names = "--task-timeout",
-      paramLabel = "TIME",
-      description = "Fail a task that is silent this long; 0 never does. Default: 600s.")
-  private @Nullable Duration taskTimeout;
-
-  @Option(
-      names = "--priority",
-      paramLabel = "P",
-      converter = Priority.class,
-      description =
-          "A number, or low (-1), normal (0) or high (1). Higher goes first, and above normal"
-              + " needs an administrator's grant.")
-  private int priority;
-
-  @Option(
-      names = "--deadline",
-      paramLabel = "TIME",
-      converter = Deadlines.class,
-      description =
-          "A time of day (06:30) or a duration (90m). A job that is forecast to miss it shows as"
-              + " late, and goes on.")
-  private Deadlines.Deadline deadline = Deadlines.Deadline.NONE;
-
-  @Option(
       names = "--holder-wait",
       paramLabel = "TIME",
       description =
@@ -127,33 +89,7 @@ abstract class SubmitCommand extends Subcommand {
           "Keep this many copies of finished tasks' output on PCs that answer: 2 to 4. Default: 3.")
   private @Nullable Integer liveCopies;
 
-  @Option(
-      names = "--after",
-      paramLabel = "JOB",
-      description =
-          "Start, and choose the input, when that job commits; fail if it doesn't. May be"
-              + " repeated.")
-  private List<Long> after = new ArrayList<>();
-
-  @Option(
-      names = "--current-input",
-      description = "Read the input as it is, though a job of yours is about to change it.")
-  private boolean currentInput;
-
-  @Option(names = "--name", paramLabel = "NAME", description = "What `job list` calls the job.")
-  private @Nullable String name;
-
-  @Option(
-      names = "--token",
-      paramLabel = "TEXT",
-      description =
-          "Makes the command safe to repeat: it joins your job with this token, unless that one"
-              + " failed.")
-  private String token = "";
-
-  @Option(names = "--detach", description = "Print the job's id, and don't wait.")
-  private boolean detach;
-
+  @Mixin private JobOptions common = new JobOptions();
   @Mixin private Waiting waiting = new Waiting();
 
   @Mixin private ReadingOptions reading = new ReadingOptions();
@@ -169,30 +105,15 @@ abstract class SubmitCommand extends Subcommand {
     return assignments("--reduce-param", kept.reduceParameters);
   }
 
-  /** Splits each at its first equals sign. Picocli's own splitting gives quotes a meaning. */
-  final Map<String, String> assignments(String option, List<String> given) {
-    Map<String, String> values = new LinkedHashMap<>();
-    for (String assignment : given) {
-      int sign = assignment.indexOf('=');
-      require(sign > 0, option + " takes NAME=VALUE, not '" + assignment + "'");
-      values.put(assignment.substring(0, sign), assignment.substring(sign + 1));
-    }
-    return values;
-  }
-
   /** Lays the options that were given over the job's defaults. */
   final SubmitJob complete(SubmitJob.Builder job) {
-    job.addAllInputs(inputs).setOutput(output).setReplace(replace);
-    job.setPriority(priority).setToken(token);
-    job.setDeadlineMillis(deadline.left().toMillis()).setDeadlineAtMillis(deadline.atMillis());
-    job.addAllAfter(after).setCurrentInput(currentInput);
+    job.addAllInputs(inputs).setOutput(output);
+    common.apply(this, job);
     job.setHolderWaitMillis(holderWait.toMillis());
     if (liveCopies != null) {
       job.setLiveCopies(liveCopies);
     }
-    if (name != null) {
-      job.setName(name);
-    }
+
     if (reducers != null) {
       applyReducers(reducers, job);
     }
@@ -202,14 +123,7 @@ abstract class SubmitCommand extends Subcommand {
     }
     applyOutputColumns(job);
     applyReading(job);
-    Program.Builder program = job.getProgramBuilder();
-    if (memory != null) {
-      require(memory.bytes() >= LEAST_MEMORY, "--memory must be at least 32MB");
-      program.setMemoryBytes(memory.bytes());
-    }
-    if (taskTimeout != null) {
-      program.setTimeoutMillis(taskTimeout.toMillis());
-    }
+
     return checked(() -> kept.apply(job, reduceParameters().keySet())).build();
   }
 
@@ -253,8 +167,7 @@ abstract class SubmitCommand extends Subcommand {
     return new Shipping(
         (form, remote, local) -> {
           try (Cluster cluster = connect()) {
-            var order = SubmitJob.newBuilder().addAllAfter(after).setCurrentInput(currentInput);
-            cluster.jobs().checkReadAtSubmit(order.build(), List.of(remote), "--files");
+            cluster.jobs().checkReadAtSubmit(common.order(), List.of(remote), "--files");
             OpenedFiles opened = cluster.names().open(remote);
             form.fetch(cluster.store(), opened, local);
             return opened;
@@ -302,9 +215,7 @@ abstract class SubmitCommand extends Subcommand {
   /** Returns the command's exit status. */
   final int submit(SubmitJob job, Shipping shipping) throws IOException, InterruptedException {
     require(!output.isEmpty(), "--output is missing");
-    require(
-        !(detach && waiting.wantsReport()),
-        "--detach doesn't wait for a report; ask `deskfarm job wait ID --report FILE` for it");
+    common.checkReport(this, waiting);
     waiting.prepare();
     try (Cluster cluster = connect()) {
       JobStatus submitted =
@@ -322,16 +233,8 @@ abstract class SubmitCommand extends Subcommand {
                 "This job has one reducer, as in Hadoop, which may be slow. If the reducer needn't"
                     + " see every key, --reducers auto shares the work.");
       }
-      terminal().message(JobText.leftOut(submitted));
-      if (detach) {
-        waiting.printId(terminal(), cluster.jobs(), submitted);
-        return ExitStatus.DONE;
-      }
-      if (submitted.getState() == JobState.RUNNING) {
-        terminal().message("job " + submitted.getJob() + " submitted; it goes on if you leave");
-        terminal().message(advice(submitted));
-      }
-      return waiting.await(terminal(), cluster.jobs(), submitted);
+      return waiting.follow(
+          terminal(), cluster.jobs(), submitted, common.detaches(), advice(submitted));
     }
   }
 

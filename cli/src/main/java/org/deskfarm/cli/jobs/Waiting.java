@@ -33,8 +33,12 @@ public final class Waiting {
     return report != null;
   }
 
+  public boolean wantsJson() {
+    return format.wanted();
+  }
+
   /** Finds a bad name now, rather than after a night's work. */
-  void prepare() throws IOException {
+  public void prepare() throws IOException {
     if (report == null) {
       return;
     }
@@ -44,6 +48,43 @@ public final class Waiting {
     }
     if (Files.isDirectory(report) || !Files.isWritable(Files.exists(report) ? report : folder)) {
       throw new IOException("the report can't be written to " + report);
+    }
+  }
+
+  /** Takes over a job that has just been submitted, and returns the command's exit status. */
+  public int follow(
+      Terminal terminal, Jobs jobs, JobStatus submitted, boolean detach, String advice)
+      throws IOException, InterruptedException {
+    terminal.message(JobText.leftOut(submitted));
+    if (detach) {
+      printId(terminal, jobs, submitted);
+      return ExitStatus.DONE;
+    }
+    if (submitted.getState() == JobState.RUNNING) {
+      terminal.message("job " + submitted.getJob() + " submitted; it goes on if you leave");
+      terminal.message(advice);
+    }
+    return await(terminal, jobs, submitted);
+  }
+
+  /** For a query whose answer is printed, and so says nothing more if it commits. */
+  public JobStatus awaitAnswer(Terminal terminal, Jobs jobs, JobStatus submitted)
+      throws IOException, InterruptedException {
+    terminal.message(JobText.leftOut(submitted));
+    JobStatus job;
+    try (var watch = new JobWatch(terminal)) {
+      job = jobs.await(submitted, watch);
+    }
+    if (job.getState() != JobState.COMMITTED) {
+      terminal.message(JobText.outcome(job));
+    }
+    writeReport(job);
+    return job;
+  }
+
+  private void writeReport(JobStatus job) throws IOException {
+    if (report != null) {
+      Files.writeString(report, Terminal.toJson(JobJson.of(job)) + "\n");
     }
   }
 
@@ -84,9 +125,7 @@ public final class Waiting {
     terminal.message(JobText.outcome(job));
     terminal.message(JobText.counters(job.getFigures().getCountersMap()));
     format.print(terminal, () -> JobJson.of(job), () -> "");
-    if (report != null) {
-      Files.writeString(report, Terminal.toJson(JobJson.of(job)) + "\n");
-    }
+    writeReport(job);
     if (job.getState() == JobState.FAILED) {
       try {
         terminal.message(JobText.lastWords(job, jobs.logs(job.getJob())));

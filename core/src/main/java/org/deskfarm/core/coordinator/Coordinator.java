@@ -111,6 +111,10 @@ public final class Coordinator implements Replica {
     return parts;
   }
 
+  public JobTable jobs() {
+    return jobs;
+  }
+
   public Catalogue catalogue() {
     return catalogue;
   }

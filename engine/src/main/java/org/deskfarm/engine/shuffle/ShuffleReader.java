@@ -8,12 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.ReduceTask;
 import org.deskfarm.format.wire.Task;
-import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
@@ -134,17 +132,7 @@ public final class ShuffleReader implements AutoCloseable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (MalformedException e) {
-      long object = piece.extent().getObject();
-      String message =
-          "Piece %d of map output %s was written wrong: %s."
-              .formatted(piece.section(), ObjectIds.name(object), e.getMessage());
-      throw new TaskException(
-          TaskFailure.newBuilder()
-              .setBlame(Blame.CORRUPTION)
-              .setMessage(message)
-              .setDamagedObject(object)
-              .build(),
-          e);
+      throw TaskException.writtenWrong(piece.extent().getObject(), piece.section(), e);
     }
   }
 

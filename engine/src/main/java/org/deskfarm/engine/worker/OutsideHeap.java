@@ -40,7 +40,7 @@ final class OutsideHeap {
   }
 
   synchronized void starting(Task task) {
-    if (task.getProgram().getJava().getSelfContained()) {
+    if (Tenant.isSelfContained(task)) {
       return;
     }
     if (tasks++ == 0) {
@@ -71,7 +71,7 @@ final class OutsideHeap {
 
   /** Throws OutOfMemoryError if it succeeded, and yet too much was left. */
   synchronized void ended(Task task, boolean succeeded) {
-    if (task.getProgram().getJava().getSelfContained()) {
+    if (Tenant.isSelfContained(task)) {
       return;
     }
     allowedBytes -= capOf(task);

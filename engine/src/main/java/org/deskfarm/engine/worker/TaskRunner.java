@@ -14,6 +14,7 @@ import org.deskfarm.engine.job.JavaTasks;
 import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.engine.stage.StageRunner;
 import org.deskfarm.engine.stream.StreamingTasks;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
@@ -24,6 +25,7 @@ final class TaskRunner {
   private final Path folder;
   private final UnpackedCode code;
   private final Isolator isolator;
+  private final StageRunner stages = new StageRunner();
 
   TaskRunner(Path folder) {
     this.folder = folder;
@@ -34,6 +36,9 @@ final class TaskRunner {
   TaskOutput run(Workload workload, TaskContext context, LogTail log)
       throws IOException, InterruptedException {
     loadCompression();
+    if (workload.getTask().getProgram().hasStage()) {
+      return stages.run(workload, context);
+    }
     return code.use(workload, context, shipped -> run(workload, shipped, context, log));
   }
 

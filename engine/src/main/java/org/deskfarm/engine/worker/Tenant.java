@@ -13,10 +13,15 @@ import org.deskfarm.format.wire.Task;
 record Tenant(String owner, long memoryBytes) {
   static Tenant of(Task task, Launcher launcher) {
     boolean byJob =
-        (launcher.keepsApart() && !task.getProgram().getJava().getSelfContained())
+        (launcher.keepsApart() && !isSelfContained(task))
             || task.getShippedList().stream().anyMatch(file -> file.getCopiedFromCount() > 0);
     return new Tenant(
         (byJob ? task.getJob() : "") + ":" + task.getUser(), task.getProgram().getMemoryBytes());
+  }
+
+  /** Whether it can reach no file and start no program. */
+  static boolean isSelfContained(Task task) {
+    return task.getProgram().getJava().getSelfContained() || task.getProgram().hasStage();
   }
 
   /** Whether the task's code could notice or disturb another task in the same process. */
@@ -26,6 +31,9 @@ record Tenant(String owner, long memoryBytes) {
 
   /** Equal for tasks whose shipped files unpack to the same folder. */
   static List<String> code(Task task) {
+    if (task.getProgram().hasStage()) {
+      return List.of();
+    }
     return task.getShippedList().stream()
         .map(file -> String.join(file.getArchive() ? "/" : ":", file.getDigest(), file.getName()))
         .toList();

@@ -99,7 +99,7 @@ public final class WorkerMain {
 
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private void start(Workload workload) {
-    if (!workload.getTask().getProgram().getJava().getSelfContained()) {
+    if (!Tenant.isSelfContained(workload.getTask())) {
       provideSharedMemory();
     }
     long attempt = workload.getTask().getAttempt();

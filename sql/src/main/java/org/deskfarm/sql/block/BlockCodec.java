@@ -1,5 +1,7 @@
 package org.deskfarm.sql.block;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -13,8 +15,11 @@ import org.deskfarm.sql.block.BlockColumn.Layout;
 /** Packs blocks as in docs/formats/blocks.md. One writer serves blocks that have the same types. */
 public final class BlockCodec {
   private static final int VERSION = 1;
-  private static final int HEADER_BYTES = 1 + Short.BYTES + Integer.BYTES + Long.BYTES;
-  private static final String CUT_SHORT = "a block is cut short";
+  static final int ROWS_AT = 1;
+  static final int LENGTH_AT = ROWS_AT + Short.BYTES;
+  private static final int DIGEST_AT = LENGTH_AT + Integer.BYTES;
+  static final int HEADER_BYTES = DIGEST_AT + Long.BYTES;
+  static final String CUT_SHORT = "a block is cut short";
 
   /** For each packed run of a block, since a codec keeps the choices that suit its values. */
   private final Map<String, ColumnCodec> codecs = new HashMap<>();
@@ -43,6 +48,14 @@ public final class BlockCodec {
         .putInt(length)
         .putLong(digest)
         .rewind();
+  }
+
+  /** Gives the block's digest. */
+  @SuppressWarnings("ByteBufferBackingArray") // It is no slice.
+  public long write(RowBlock block, OutputStream stream) throws IOException {
+    ByteBuffer packed = write(block);
+    stream.write(packed.array(), 0, packed.limit());
+    return digest(packed);
   }
 
   private void write(List<BlockColumn> columns, String parent) {
@@ -110,6 +123,10 @@ public final class BlockCodec {
     int ofMembers =
         column.layout == Layout.LIST ? layOut(column, RowBlock.MOST_BYTES / Long.BYTES) : count;
     column.members.forEach(member -> read(in, member, ofMembers));
+  }
+
+  static long digest(ByteBuffer packed) {
+    return packed.getLong(DIGEST_AT);
   }
 
   private static int layOut(BlockColumn column, int most) {

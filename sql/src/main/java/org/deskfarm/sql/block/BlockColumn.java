@@ -1,5 +1,7 @@
 package org.deskfarm.sql.block;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -82,6 +84,37 @@ public final class BlockColumn {
       }
     }
     return (int) end;
+  }
+
+  /** Of a column of text. A NULL is empty. */
+  public String text(int at) {
+    return new String(text, (int) high[at], (int) low[at], UTF_8);
+  }
+
+  public void addText(String value) {
+    byte[] bytes = value.getBytes(UTF_8);
+    int at = count;
+    resize(at + 1);
+    nulls[at] = 0;
+    low[at] = bytes.length;
+    layOut(at);
+    System.arraycopy(bytes, 0, text, (int) high[at], bytes.length);
+  }
+
+  void clear() {
+    count = 0;
+    textBytes = 0;
+    members.forEach(BlockColumn::clear);
+  }
+
+  boolean hasText() {
+    return layout == Layout.TEXT || members.stream().anyMatch(BlockColumn::hasText);
+  }
+
+  long heapBytes() {
+    return 3L * Long.BYTES * count
+        + textBytes
+        + members.stream().mapToLong(BlockColumn::heapBytes).sum();
   }
 
   public boolean hasNull() {

@@ -28,6 +28,20 @@ public record RowBlock(List<BlockColumn> columns) {
     }
   }
 
+  public void clear() {
+    columns.forEach(BlockColumn::clear);
+  }
+
+  /** Whether its types allow for any. */
+  public boolean hasText() {
+    return columns.stream().anyMatch(BlockColumn::hasText);
+  }
+
+  /** About what its rows take in their arrays. */
+  public long heapBytes() {
+    return columns.stream().mapToLong(BlockColumn::heapBytes).sum();
+  }
+
   /** What a {@code StageSize} counts. */
   public long unpackedBytes() {
     return columns.stream().mapToLong(BlockColumn::unpackedBytes).sum();

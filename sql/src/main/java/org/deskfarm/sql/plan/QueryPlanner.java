@@ -64,18 +64,7 @@ public final class QueryPlanner implements AutoCloseable {
       Map<String, PlanExpression> parameters,
       Function<String, QueryTable> tables,
       CutLimits limits) {
-    if (statement.length() > LONGEST_STATEMENT) {
-      throw new RefusedStatementException(
-          "A statement may have a million characters at most. Put a long list in a table.");
-    }
-    if (statement.indexOf(0) >= 0) {
-      throw new RefusedStatementException(
-          "The statement holds a zero byte. If it is from a file, save that as UTF-8.");
-    }
-    var parsed =
-        new ParsedStatement(
-            statement,
-            select("json_serialize_sql(" + SqlText.literal(statement) + ")::VARCHAR").getFirst());
+    ParsedStatement parsed = parse(statement);
     var plan = QueryPlan.newBuilder().setLimits(limits);
     parsed.paths().forEach(path -> plan.addTables(tables.apply(path).toBuilder().setPath(path)));
     // It also holds the clock still, and its end drops the views.
@@ -96,9 +85,28 @@ public final class QueryPlanner implements AutoCloseable {
     }
   }
 
+  /** Those of the plan's tables, in their order. */
+  public synchronized List<String> paths(String statement) {
+    return parse(statement).paths();
+  }
+
   @Override
   public void close() {
     database.close();
+  }
+
+  private ParsedStatement parse(String statement) {
+    if (statement.length() > LONGEST_STATEMENT) {
+      throw new RefusedStatementException(
+          "A statement may have a million characters at most. Put a long list in a table.");
+    }
+    if (statement.indexOf(0) >= 0) {
+      throw new RefusedStatementException(
+          "The statement holds a zero byte. If it is from a file, save that as UTF-8.");
+    }
+    return new ParsedStatement(
+        statement,
+        select("json_serialize_sql(" + SqlText.literal(statement) + ")::VARCHAR").getFirst());
   }
 
   private void bind(List<String> wanted, Map<String, PlanExpression> given) {
@@ -128,7 +136,7 @@ public final class QueryPlanner implements AutoCloseable {
       return database.run(statement);
     } catch (IllegalArgumentException e) {
       // The line that DuckDB quotes is of the planner's own statement.
-      String message = String.valueOf(e.getMessage()).split("\\s+LINE \\d+:", -1)[0];
+      String message = TextDatabase.withoutStatement(String.valueOf(e.getMessage()));
       boolean noTable =
           message.contains("Table with name") || message.startsWith("Permission Error");
       throw new RefusedStatementException(

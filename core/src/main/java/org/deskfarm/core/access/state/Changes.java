@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.RecordedChange;
@@ -38,7 +39,7 @@ public final class Changes {
     String what =
         switch (record.getKindCase()) {
           case STORE -> describe(record.getStore(), outcome);
-          case JOB -> describe(record.getJob());
+          case JOB -> onlyReads(outcome.getJob().getStatus()) ? "" : describe(record.getJob());
           case ACCESS -> describe(record.getAccess(), outcome);
           case READS, INSTALMENT, KIND_NOT_SET -> "";
         };
@@ -62,6 +63,11 @@ public final class Changes {
     return Stream.concat(ofAccess.stream(), others.stream())
         .sorted(Comparator.comparingLong(RecordedChange::getTimeMillis))
         .toList();
+  }
+
+  /** There may be tens of thousands a day, and they would push every change out. */
+  private static boolean onlyReads(JobStatus job) {
+    return job.hasQuery() && job.getOutput().isEmpty();
   }
 
   private static String describe(StoreRecord change, ReplyOrBuilder outcome) {

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.jobs.state.JobHistory;
+import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.JobTimeline;
 import org.deskfarm.format.wire.Span;
@@ -42,7 +43,7 @@ public final class AttemptTimeline {
     long submitted = loop.now() - (loop.wallClock() - history.status().getSubmittedMillis());
     var timeline = JobTimeline.newBuilder();
     Stream.concat(
-            ended.stream().filter(entry -> entry.job == history.id()),
+            ended.stream().filter(entry -> StageIds.shown(entry.job) == history.id()),
             running.stream().limit(KEPT).map(attempt -> entry(attempt, Span.Outcome.RUNNING)))
         .forEach(
             entry ->

@@ -45,6 +45,7 @@ public final class Admission {
   private static final int MAX_RUNNING = 1_000;
   private static final int MAX_REDUCERS = 10_000;
   private static final int MAX_MAPS = 1_000_000;
+  private static final int MAX_TABLES = 1_000;
   private static final Duration LONGEST_DEADLINE = Duration.ofDays(366);
   private static final Duration LONGEST_HOLDER_WAIT = Duration.ofDays(1);
 
@@ -81,7 +82,7 @@ public final class Admission {
    */
   public Submission.Builder decide(SubmitJob typed, Identity user, int slots) {
     try {
-      String output = storage.spelling(Paths.tidy(typed.getOutput()));
+      String output = onlyAnswers(typed) ? "" : storage.spelling(Paths.tidy(typed.getOutput()));
       typed.getReadMap().forEach(this::checkUnchanged);
       checkOutputsOfEarlier(typed, typed.getReadMap().keySet(), Long.MAX_VALUE);
       return admit(typed.toBuilder().setOutput(output).clearRead().build(), user, slots);
@@ -162,12 +163,42 @@ public final class Admission {
     if (jobs.running().size() + jobs.waiting().size() >= MAX_RUNNING) {
       throw new Refused(Reason.UNAVAILABLE, MAX_RUNNING + " jobs are running already");
     }
-    admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
+    if (!onlyAnswers(job)) {
+      admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
+    }
+    if (job.getProgram().hasQuery()) {
+      return submission.setAdmitted(withTables(job, admitted, input, slots));
+    }
     if (input == null) {
       checkRoom(2 * Footprint.ofMessage(job.getSerializedSize()), 0, slots);
       return submission.setDeferred(admitted);
     }
     return submission.setAdmitted(size(job, user, admitted, input.files(), slots));
+  }
+
+  private static boolean onlyAnswers(SubmitJob job) {
+    return job.getProgram().hasQuery() && job.getOutput().isEmpty();
+  }
+
+  /** A query's plan is for the tables as its client saw them, so it can't wait for others. */
+  private Admitted.Builder withTables(
+      SubmitJob query, Admitted.Builder admitted, Selection.@Nullable Input input, int slots) {
+    if (input == null) {
+      throw new Refused(Reason.INVALID, "a query can follow only jobs that have committed");
+    } else if (query.getInputsCount() != query.getProgram().getQuery().getTablesCount()
+        || query.getShippedCount() > 0) {
+      throw new Refused(Reason.INVALID, "a query reads just the tables of its plan");
+    }
+    within("a query's tables", query.getInputsCount(), 0, MAX_TABLES);
+    long bytes = 2 * Footprint.ofMessage(query.getSerializedSize());
+    for (String table : query.getInputsList()) {
+      FileList files = storage.select(List.of(table)).files();
+      admitted.addTables(files.ids());
+      // A stage that reads it has a list of its own.
+      bytes += 2 * Footprint.ofJob(files);
+    }
+    checkRoom(bytes, 0, slots);
+    return admitted.clearInput();
   }
 
   private static Admitted.Builder defer(SubmitJob job) {
@@ -178,7 +209,9 @@ public final class Admission {
   private Selection.Input select(SubmitJob job, long submittedMillis) {
     checkOutputsOfEarlier(job, job.getInputsList(), submittedMillis);
     Selection.Input input = storage.select(job.getInputsList());
-    checkApart(job, input.named());
+    if (!onlyAnswers(job)) {
+      checkApart(job, input.named());
+    }
     checkOptionsAreUsed(job, input.files());
     return input;
   }
@@ -310,8 +343,15 @@ public final class Admission {
   }
 
   private static void checkOptions(SubmitJob job) {
+    if (job.getProgram().hasStage()) {
+      throw new Refused(Reason.INVALID, "only the coordinator starts the stages of a query");
+    }
     within("reducers", job.getReducers(), 0, MAX_REDUCERS);
-    within("maps", job.getMaps(), job.getInputsCount() == 0 ? 1 : 0, MAX_MAPS);
+    within(
+        "maps",
+        job.getMaps(),
+        job.getInputsCount() == 0 && !job.getProgram().hasQuery() ? 1 : 0,
+        MAX_MAPS);
     int bytes = job.toBuilder().clearMapsByFile().build().getSerializedSize();
     if (bytes > MAX_BYTES) {
       throw new Refused(

@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs.leader;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.deskfarm.core.access.state.PrincipalRegistry;
@@ -9,6 +10,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.schedule.Forecasts;
@@ -17,6 +19,8 @@ import org.deskfarm.core.jobs.schedule.JobStatusView;
 import org.deskfarm.core.jobs.schedule.Scheduler;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobTable;
+import org.deskfarm.core.jobs.state.LoggedQuery;
+import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
@@ -57,6 +61,7 @@ public final class JobLeader implements SessionManager.Listener {
   private final Retries retries;
   private final Forecasts forecasts;
   private final JobQueries queries;
+  private final QueryDriver driver;
   private final List<Held> held = new ArrayList<>();
 
   public JobLeader(
@@ -75,6 +80,7 @@ public final class JobLeader implements SessionManager.Listener {
     chains = new Chains(jobs, admission, principals, retries, context, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
     queries = new JobQueries(jobs, this::status);
+    driver = new QueryDriver(jobs, scheduler, context, this::follow);
   }
 
   public void handle(JobRequest request, Call call) {
@@ -126,6 +132,7 @@ public final class JobLeader implements SessionManager.Listener {
   /** To be called when a job's record has been applied. */
   public void follow() {
     scheduler.follow();
+    driver.follow();
     chains.startDue();
     answerHeld();
   }
@@ -133,6 +140,7 @@ public final class JobLeader implements SessionManager.Listener {
   public void tick() {
     context.paceTrunk();
     scheduler.tick();
+    driver.tick();
     chains.startDue();
     retries.review(scheduler.memory.review() || scheduler.heldUpBySuspended());
     forecasts.tick();
@@ -234,8 +242,11 @@ public final class JobLeader implements SessionManager.Listener {
       return history.status();
     }
     JobExecution run = scheduler.run(history.id());
+    LoggedQuery query = jobs.queries().running(history.id());
     JobStatus.Builder status =
-        run == null ? history.status().toBuilder() : JobStatusView.of(run, context);
+        query != null
+            ? QueryStatusView.of(query, jobs.queries().runningStages(query), this::status)
+            : run == null ? history.status().toBuilder() : JobStatusView.of(run, context);
     String putOff = chains.obstacle(history.id());
     if (run == null && jobs.running(history.id()) != null) {
       status.getStallBuilder().setObstacle("other large jobs have the coordinator's memory");
@@ -252,11 +263,15 @@ public final class JobLeader implements SessionManager.Listener {
   }
 
   private JobReply.Builder timeline(long job) {
-    JobExecution run = scheduler.run(job);
+    List<Attempt> running =
+        jobs.running().stream()
+            .filter(each -> StageIds.shown(each.id()) == job)
+            .map(each -> scheduler.run(each.id()))
+            .filter(Objects::nonNull)
+            .flatMap(run -> run.attempts().stream())
+            .toList();
     return JobReply.newBuilder()
-        .setTimeline(
-            context.attemptTimeline.timeline(
-                jobs.history(job), run == null ? List.of() : run.attempts()));
+        .setTimeline(context.attemptTimeline.timeline(jobs.history(job), running));
   }
 
   private void mapOutputs(ListMapOutputs request, Call call) {

@@ -34,7 +34,15 @@ final class JobQueries {
 
   JobStatus status(WatchJob watch, Identity caller) {
     if (watch.getOutput().isEmpty()) {
-      return withRecipe(jobs.history(watch.getJob()), caller);
+      JobHistory job = jobs.history(watch.getJob());
+      JobStatus.Builder status = withRecipe(job, caller).toBuilder();
+      if (job.user().equals(caller.name())) {
+        jobs.queries()
+            .answers
+            .of(job.id())
+            .ifPresent(rows -> status.getQueryBuilder().setAnswer(rows));
+      }
+      return status.build();
     }
     String path = Paths.tidy(watch.getOutput());
     long job = storage.writerOf(path);
@@ -51,7 +59,11 @@ final class JobQueries {
     long writer = storage.writerOf(output);
     Iterator<JobHistory> found =
         (filter.getArchived() ? jobs.histories().all() : jobs.histories().recent().stream())
-            .filter(job -> job.id() == writer || Paths.within(job.view().getOutput(), output))
+            .filter(
+                job ->
+                    filter.getOutput().isEmpty()
+                        || job.id() == writer
+                        || Paths.within(job.view().getOutput(), output))
             .filter(job -> passes(job, filter, caller))
             .sorted(Comparator.comparingLong(JobHistory::id).reversed())
             .iterator();

@@ -77,7 +77,8 @@ public final class PendingOutputs {
     List<String> parts = Paths.names(Paths.tidyPattern(typed));
     List<String> names = Paths.names(folder);
     int shared = Math.min(parts.size(), names.size());
-    return Selection.covers("/" + String.join("/", parts.subList(0, shared)), folder)
+    return !folder.isEmpty()
+        && Selection.covers("/" + String.join("/", parts.subList(0, shared)), folder)
         && names.subList(shared, names.size()).stream()
             .allMatch(name -> InputNames.kindOf(name) == InputNames.Kind.INPUT);
   }

@@ -9,6 +9,7 @@ import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Preparation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,10 @@ final class JobCommit {
       return;
     } else if (tags == null && job.flaw() != null) {
       append(JobRecord.newBuilder().setStop(job.flaw()));
+    } else if (!job.publishes()) {
+      if (job.outputObjects().allMatch(this::hasHolderThatAnswers)) {
+        append(JobRecord.newBuilder().setCommit(Preparation.getDefaultInstance()));
+      }
     } else if (tags == null || (tags.isOver() && taggedObjects != job.digestOfObjects())) {
       close();
       taggedObjects = job.digestOfObjects();

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
+import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.format.wire.JobStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +15,9 @@ final class JobEventLog {
   private JobEventLog() {}
 
   static void announce(JobStatus job) {
+    if (StageIds.isStage(job.getJob())) {
+      return;
+    }
     String which = "Job " + job.getJob() + " of " + job.getUser();
     double seconds = job.getElapsedMillis() / 1e3;
     switch (job.getState()) {

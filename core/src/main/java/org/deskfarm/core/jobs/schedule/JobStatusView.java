@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.JobInput;
+import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.store.leader.ObjectLocations;
 import org.deskfarm.format.Replication;
@@ -21,6 +22,8 @@ public final class JobStatusView {
 
   /** Long enough for extra copies and parity to have made way. */
   private static final long STORING_MILLIS = 3_000;
+
+  private record Part(String file, List<Chunk> chunks) {}
 
   private JobStatusView() {}
 
@@ -102,23 +105,37 @@ public final class JobStatusView {
         free / 1_000_000);
   }
 
-  private static Stall stall(JobExecution run, ObjectLocations store) {
-    record Part(String file, List<Chunk> chunks) {}
+  /** The chunks of input and of shipped files that the job needs, and can't reach. */
+  public static List<Long> missingObjects(JobExecution run, ObjectLocations store) {
+    return missingObjects(missingParts(run, store), store);
+  }
+
+  private static List<Long> missingObjects(List<Part> parts, ObjectLocations store) {
+    return parts.stream()
+        .flatMap(part -> Tasks.objects(part.chunks).stream())
+        .distinct()
+        .filter(object -> !store.readable(object))
+        .toList();
+  }
+
+  private static List<Part> missingParts(JobExecution run, ObjectLocations store) {
     JobInput splits = run.job.splits;
     List<ShippedFile> code = run.job.spec.getShippedList();
-    List<Part> parts =
-        Stream.concat(
-                run.planner.stranded().stream()
-                    .map(s -> new Part(splits.path(s), splits.chunks(s))),
-                code.stream().map(f -> new Part(f.getName(), f.getManifest().getChunksList())))
-            .filter(part -> !Tasks.objects(part.chunks).stream().allMatch(store::readable))
-            .toList();
-    List<Long> missing =
-        parts.stream()
-            .flatMap(part -> Tasks.objects(part.chunks).stream())
-            .distinct()
-            .filter(object -> !store.readable(object))
-            .toList();
+    return Stream.concat(
+            run.planner.stranded().stream().map(s -> new Part(splits.path(s), splits.chunks(s))),
+            code.stream()
+                .map(
+                    f ->
+                        new Part(
+                            StageIds.isStage(run.job.id()) ? f.getPath() : f.getName(),
+                            f.getManifest().getChunksList())))
+        .filter(part -> !Tasks.objects(part.chunks).stream().allMatch(store::readable))
+        .toList();
+  }
+
+  private static Stall stall(JobExecution run, ObjectLocations store) {
+    List<Part> parts = missingParts(run, store);
+    List<Long> missing = missingObjects(parts, store);
     Stream<String> absent = missing.stream().flatMap(object -> store.awayHolders(object).stream());
     return Stall.newBuilder()
         .setChunks(missing.size())

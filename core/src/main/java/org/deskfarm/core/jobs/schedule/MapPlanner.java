@@ -413,7 +413,7 @@ final class MapPlanner {
           break;
         }
         if (stillOffered(split, offer, worker, outlook, backlog) && splits.add(split)) {
-          if (job.spec.getReducers() == 0) {
+          if (job.spec.getReducers() == 0 && !job.spec.getProgram().hasStage()) {
             return name(neighbours(split, room, backlog), offer);
           }
           room -= backlog.weight(split);

@@ -1,7 +1,5 @@
 package org.deskfarm.core.jobs.state;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs that are remembered: the unfinished ones, the last 500 others, and any older one whose
- * output is still stored. Those are archived, which keeps all but their tasks' logs.
+ * output is still stored. Those are archived, which keeps all but their tasks' logs. Queries with
+ * no output are counted apart, so that a day of them pushes out no job.
  */
 public final class JobHistories {
   private static final int ENDED_KEPT = 500;
@@ -86,17 +85,27 @@ public final class JobHistories {
   /** To be called once for each new job. */
   void forgetOldest(LongPredicate inUse, JobStorage storage) {
     archivedFootprint = -1;
-    List<Long> ended = recent.keySet().stream().filter(job -> !inUse.test(job)).toList();
+    boolean writes = hasOutput(recent.lastEntry().getValue());
+    List<JobHistory> alike =
+        recent.values().stream().filter(job -> hasOutput(job) == writes).toList();
+    List<JobHistory> ended = alike.stream().filter(job -> !inUse.test(job.id())).toList();
     if (ended.size() > ENDED_KEPT) {
-      long first =
-          Collections.min(
-              ended, Comparator.comparingLong(job -> requireNonNull(recent.get(job)).endedAt()));
-      JobHistory oldest = requireNonNull(recent.remove(first));
-      oldest.archive();
-      archived.put(oldest.id(), oldest);
+      JobHistory oldest = Collections.min(ended, Comparator.comparingLong(JobHistory::endedAt));
+      recent.remove(oldest.id());
+      if (writes) {
+        oldest.archive();
+        archived.put(oldest.id(), oldest);
+      }
     }
-    if (!archived.isEmpty() && recent.lastKey() % JOBS_PER_SWEEP == 0) {
+    long previous = alike.size() > 1 ? alike.get(alike.size() - 2).id() : 0;
+    if (writes
+        && !archived.isEmpty()
+        && recent.lastKey() / JOBS_PER_SWEEP > previous / JOBS_PER_SWEEP) {
       archived.keySet().retainAll(storage.storedOutputs());
     }
+  }
+
+  private static boolean hasOutput(JobHistory job) {
+    return !job.view().getOutput().isEmpty();
   }
 }

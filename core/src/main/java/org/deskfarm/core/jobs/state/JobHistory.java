@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.JobRecipe;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.JobStatusOrBuilder;
+import org.deskfarm.format.wire.QueryStatus;
 import org.deskfarm.format.wire.Tally;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskName;
@@ -243,6 +244,21 @@ public final class JobHistory {
   void published(OptionalLong digest, int splits) {
     digest.ifPresent(status::setOutputDigest);
     status.setSplits(splits);
+  }
+
+  /** Of a query. */
+  QueryStatus.Builder query() {
+    return status.getQueryBuilder();
+  }
+
+  /** Takes in the figures and the logs of a query's stage that has ended. */
+  void absorb(JobHistory stage) {
+    StageFigures.add(status, stage.status());
+    if (stage.state() == JobState.COMMITTED) {
+      query().setStagesDone(query().getStagesDone() + 1);
+    }
+    logs.addAll(stage.logs);
+    logs.subList(0, Math.max(0, logs.size() - LOGS_KEPT)).clear();
   }
 
   void add(Tally tally) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.format.text.Splits;
@@ -36,6 +37,9 @@ public final class JobInput {
   private final Map<String, Integer> mapsByFile;
   private final int generators;
 
+  /** Of a query's stage: each map fragment's first file, and then the number of files. */
+  private final int[] fragmentStarts;
+
   /** Each file's first split, and then the number of splits. */
   private final int[] fileStarts;
 
@@ -55,6 +59,11 @@ public final class JobInput {
     records = spec.getProgram().getRecords();
     wholeFileBytes = spec.getWholeFileBytes();
     generators = spec.getInputsCount() == 0 ? spec.getMaps() : 0;
+    fragmentStarts =
+        Stream.concat(
+                spec.getProgram().getStage().getFirstFilesList().stream(), Stream.of(files.count()))
+            .mapToInt(Integer::intValue)
+            .toArray();
     fileStarts = new int[files.count() + 1];
     for (int file = 0; file < files.count(); file++) {
       long splits = cut(file);
@@ -158,7 +167,10 @@ public final class JobInput {
 
   Split describe(int split) {
     Place place = place(split);
-    return unnamed(place).setPath(files.path(place.file)).build();
+    return unnamed(place)
+        .setPath(files.path(place.file))
+        .setFragment(runOf(place.file, fragmentStarts))
+        .build();
   }
 
   private Split.Builder unnamed(Place place) {

@@ -15,6 +15,7 @@ import org.deskfarm.core.store.state.FileMarks;
 import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.Admitted;
+import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobRecipe;
@@ -47,11 +48,13 @@ public final class JobTable {
   /** Failed jobs that can be retried. */
   private final NavigableMap<Long, LoggedJob> suspended = new TreeMap<>();
 
+  private final LoggedQueries queries;
   private long lastJob;
   private long erasures;
 
   public JobTable(JobStorage storage, CoordinatorImage image) {
     this.storage = storage;
+    queries = new LoggedQueries(storage, running, this::queryEnded);
     storage.onPurged(this::purged);
     lastJob = image.getLastJob();
     image.getJobsList().forEach(this::enter);
@@ -67,8 +70,10 @@ public final class JobTable {
     for (JobHistory history : histories.recent()) {
       LoggedJob job = running.getOrDefault(history.id(), suspended.get(history.id()));
       WaitingJob next = waiting.get(history.id());
-      image.addJobs(job != null ? job.image() : next != null ? next.image() : history.image());
+      image.addJobs(
+          job != null ? job.image() : next != null ? next.image() : queries.image(history));
     }
+    running.headMap(0L).values().forEach(stage -> image.addJobs(stage.image()));
   }
 
   /**
@@ -77,6 +82,7 @@ public final class JobTable {
    */
   public void recovered(long time, RandomGenerator random) {
     lastJob += RECOVERY_BLOCK * (1 + random.nextInt(MOST_RECOVERY_BLOCKS));
+    queries.failAll("the cluster was recovered", time);
     running.values().forEach(job -> job.end(JobState.FAILED, "the cluster was recovered", time));
     running.clear();
     List.copyOf(waiting.values())
@@ -94,14 +100,17 @@ public final class JobTable {
       return Reply.newBuilder();
     }
     long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
-    JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(id);
+    JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(StageIds.shown(id));
     if (record.hasResume() && !suspended.containsKey(id)) {
       throw JobStates.notRetryable(history.status());
     } else if (record.hasPriority() && !inUse(id)) {
       throw new Refused(Reason.INVALID, "job " + id + " has already ended");
+    } else if ((record.hasCancel() || record.hasAbandon()) && queries.answers.has(id)) {
+      queries.answers.giveUp(id);
     } else if (record.hasCancel() && history.state() == JobState.COMMITTED) {
       throw new Refused(Reason.INVALID, "job " + id + " has already committed");
     }
+    queries.apply(record, user, time);
     WaitingJob next = waiting.get(id);
     if (next != null) {
       advanceWaiting(next, record, user, time);
@@ -132,6 +141,7 @@ public final class JobTable {
   /** About how much of a seat's memory the jobs take, but for their inputs and their work. */
   public long footprint() {
     return histories.footprint()
+        + queries.footprint()
         + waiting.values().stream()
             .mapToLong(job -> Footprint.ofMessage(job.spec().getSerializedSize()))
             .sum()
@@ -142,6 +152,7 @@ public final class JobTable {
 
   /** Has all that a PC won for unfinished jobs done again. */
   public void discardWorkOf(String peer) {
+    queries.redoCommittedStages();
     running.values().forEach(job -> job.discardWorkOf(peer));
     suspended.values().forEach(job -> job.discardWorkOf(peer));
     storage.states().dropWorkOf(peer);
@@ -170,6 +181,11 @@ public final class JobTable {
     return storage;
   }
 
+  public LoggedQueries queries() {
+    return queries;
+  }
+
+  /** With queries' stages, and without the queries. */
   public Collection<LoggedJob> running() {
     return running.values();
   }
@@ -191,11 +207,16 @@ public final class JobTable {
   }
 
   public boolean unfinished(long id) {
-    return running.containsKey(id) || waiting.containsKey(id);
+    return running.containsKey(id) || waiting.containsKey(id) || queries.running(id) != null;
   }
 
   public List<JobStatus> unfinished() {
-    return Stream.concat(running.keySet().stream(), waiting.keySet().stream())
+    return Stream.of(
+            running.keySet().stream(),
+            waiting.keySet().stream(),
+            queries.running().stream().map(LoggedQuery::id))
+        .flatMap(ids -> ids)
+        .filter(id -> !StageIds.isStage(id))
         .map(id -> history(id).status())
         .toList();
   }
@@ -237,14 +258,26 @@ public final class JobTable {
       case REVOKE -> job.revoke(record.getRevoke());
       case PURITY -> job.judge(record.getPurity());
       case CANCEL -> job.end(JobState.CANCELLED, "cancelled by " + user.name(), time);
-      case PRIORITY -> setPriority(job, record.getPriority());
+      case PRIORITY -> job.setPriority(record.getPriority());
       case STOP -> job.end(JobState.FAILED, record.getStop(), time);
-      case COMMIT, SUBMIT, RESTART_UNDER, START, RESUME, ABANDON, REFUSAL, KIND_NOT_SET -> {}
+      case COMMIT,
+          SUBMIT,
+          RESTART_UNDER,
+          START,
+          RESUME,
+          ABANDON,
+          REFUSAL,
+          START_STAGES,
+          REDO_STAGE,
+          KIND_NOT_SET -> {}
     }
     if (job.history.state() == JobState.RUNNING && record.hasCommit() && job.ready()) {
       job.commit(record.getCommit(), time);
     }
-    if (job.history.state() != JobState.RUNNING) {
+    if (job.history.state() != JobState.RUNNING && StageIds.isStage(job.id())) {
+      running.remove(job.id());
+      queries.stageEnded(job, time);
+    } else if (job.history.state() != JobState.RUNNING) {
       running.remove(job.id());
       if (job.suspended()) {
         suspended.put(job.id(), job);
@@ -256,6 +289,13 @@ public final class JobTable {
       }
       failFollowers(job.history, time);
     }
+  }
+
+  private void queryEnded(JobHistory query, long time) {
+    if (query.inputPurged()) {
+      erase(query);
+    }
+    failFollowers(query, time);
   }
 
   /** A running job keeps what it has until it ends. */
@@ -305,7 +345,7 @@ public final class JobTable {
         job.resume(record.getResume(), time);
         running.put(job.id(), job);
       }
-      case PRIORITY -> setPriority(job, record.getPriority());
+      case PRIORITY -> job.setPriority(record.getPriority());
       case ABANDON -> job.abandon(record.getAbandon());
       case CANCEL -> job.abandon(user.name() + " gave its work up");
       default -> {}
@@ -313,11 +353,6 @@ public final class JobTable {
     if (!job.suspended()) {
       suspended.remove(job.id());
     }
-  }
-
-  private static void setPriority(LoggedJob job, int priority) {
-    job.spec = job.spec.toBuilder().setPriority(priority).build();
-    job.history.setPriority(priority);
   }
 
   private void end(WaitingJob job, JobState state, String failure, long time) {
@@ -357,10 +392,17 @@ public final class JobTable {
   private long admitted(Submission submission, Identity user, long time) {
     Admitted admitted = submission.getAdmitted();
     FileList input = find(admitted, user);
+    List<FileList> tables = admitted.getTablesList().stream().map(this::find).toList();
     SubmitJob spec = withCode(submission.getJob()).build();
-    reserve(admitted, user);
+    if (admitted.hasOutput()) {
+      reserve(admitted, user);
+    }
     JobHistory history = create(spec, submission, user, time);
-    start(history, spec, admitted, input, submission.getLeader(), time);
+    if (spec.getProgram().hasQuery()) {
+      queries.start(history, spec, admitted, tables, time);
+    } else {
+      start(history, spec, admitted, input, submission.getLeader(), time);
+    }
     return numbered();
   }
 
@@ -379,7 +421,11 @@ public final class JobTable {
   /** Refuses if the log has overtaken the leader's choice of files, or of kept runs. */
   private FileList find(Admitted admitted, Identity user) {
     KeptWork.check(admitted.getReuse(), user, storage.states());
-    FileList input = storage.find(admitted.getInput());
+    return find(admitted.getInput());
+  }
+
+  private FileList find(ChosenFiles chosen) {
+    FileList input = storage.find(chosen);
     if (input == null) {
       throw new Refused(Reason.CHANGED, "the input changed while the job was being submitted");
     }
@@ -459,8 +505,11 @@ public final class JobTable {
   }
 
   private void enter(JobImage image) {
-    JobHistory history = histories.add(image);
-    if (image.getStatus().getWaiting()) {
+    JobHistory history =
+        StageIds.isStage(image.getStatus().getJob()) ? new JobHistory(image) : histories.add(image);
+    if (image.hasQuery()) {
+      queries.enter(history, image);
+    } else if (image.getStatus().getWaiting()) {
       waiting.put(history.id(), new WaitingJob(history, image.getSpec()));
     } else if (image.hasSuspension()) {
       suspended.put(history.id(), new LoggedJob(image, history, storage));

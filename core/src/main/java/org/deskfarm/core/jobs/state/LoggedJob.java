@@ -115,6 +115,16 @@ public final class LoggedJob {
     return history.id();
   }
 
+  /** Otherwise it is a query's stage, whose output gets no name. */
+  public boolean publishes() {
+    return !spec.getProgram().hasStage() || spec.getProgram().getStage().getPublishes();
+  }
+
+  void setPriority(int priority) {
+    spec = spec.toBuilder().setPriority(priority).build();
+    history.setPriority(priority);
+  }
+
   /** What each of its tasks takes of a PC's allowance. */
   public long taskMemory() {
     return TaskMemory.need(spec.getProgram());
@@ -270,7 +280,7 @@ public final class LoggedJob {
     if (!setback.getExcused() && retryBudget.add(setback)) {
       String where = Tasks.label(setback.getTask()) + " on PC " + setback.getPeer();
       String why = failure.getMessage() + " (" + where + ")";
-      if (setback.getKeepMillis() > 0) {
+      if (setback.getKeepMillis() > 0 && !StageIds.isStage(id())) {
         suspend(why, setback.getKeepMillis(), time);
       } else {
         end(JobState.FAILED, why, time);
@@ -333,14 +343,20 @@ public final class LoggedJob {
       end(JobState.FAILED, flaw, time);
       return;
     }
-    storage.publish(spec.getOutput(), history.user(), outputFiles(), preparation);
+    if (publishes()) {
+      storage.publish(spec.getOutput(), history.user(), outputFiles(), preparation);
+    } else {
+      storage.freezeInput(
+          StageIds.outputOf(id()), StageOutputs.blocks(winners.parts(), spec.getKey()));
+    }
     history.published(JobDigests.output(winners.parts()), splits.count());
     kept.publish();
     end(JobState.COMMITTED, "", time);
   }
 
   void end(JobState state, String failure, long time) {
-    if (state != JobState.COMMITTED) {
+    // A stage's output is reserved by its query.
+    if (state != JobState.COMMITTED && !StageIds.isStage(id())) {
       storage.unreserve(spec.getOutput());
       kept.unreserve();
     }
@@ -497,7 +513,9 @@ public final class LoggedJob {
   private NamedFile file(String name, List<Winner> writers, TextOptions reading) {
     var manifest =
         JoinedFile.of(writers.stream().map(Winner::getOutput).toList()).setKey(spec.getKey());
-    if (!writers.isEmpty() && reading.getSerializedSize() > 0) {
+    if (!writers.isEmpty() && spec.getProgram().hasStage()) {
+      StageOutputs.addSchema(manifest, spec.getProgram().getStage().getSql(), writers);
+    } else if (!writers.isEmpty() && reading.getSerializedSize() > 0) {
       manifest.setReading(reading);
     }
     return NamedFile.newBuilder().setPath(name).setManifest(manifest).build();

@@ -53,7 +53,7 @@ final class Provenance {
       case RUNNING -> {}
       case COMMITTED -> {
         BitSet workers = running.remove(job.getJob());
-        if (workers != null) {
+        if (workers != null && !job.getOutput().isEmpty()) {
           committed.put(job.getJob(), new Output(job.getOutput(), workers));
         }
         if (committed.size() > COMMITTED_KEPT) {

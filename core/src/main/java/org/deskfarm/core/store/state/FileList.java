@@ -3,11 +3,14 @@ package org.deskfarm.core.store.state;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.FolderFiles;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Program;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,20 @@ public final class FileList {
     runStarts = builder.runStarts.toIntArray();
   }
 
+  /** One file that is in no folder. Its name is only for people. */
+  public static FileList nameless(String name, Manifest manifest) {
+    var one = new Builder();
+    one.add(Paths.ROOT, "(" + name + ")", Inode.file(Inode.SHARED, 0, manifest));
+    return one.build();
+  }
+
+  /** A file may be in several of them. */
+  public static FileList concat(List<FileList> lists) {
+    var all = new Builder();
+    lists.forEach(list -> list.addTo(all, _ -> true));
+    return all.build();
+  }
+
   public int count() {
     return files.length;
   }
@@ -64,7 +81,9 @@ public final class FileList {
    * such a file whole, as it would from Hadoop.
    */
   public FileList asReadBy(Program program) {
-    return program.hasJava() || program.hasSurvey() ? new FileList(this) : this;
+    return program.hasJava() || program.hasSurvey() || program.hasQuery() || program.hasStage()
+        ? new FileList(this)
+        : this;
   }
 
   /** When its put, or the job that wrote it, committed. */
@@ -82,14 +101,18 @@ public final class FileList {
 
   public FileList withoutEmptyFiles() {
     var kept = new Builder();
+    addTo(kept, file -> manifest(file).chunkCount() > 0);
+    return kept.build();
+  }
+
+  private void addTo(Builder list, IntPredicate wanted) {
     for (int run = 0; run < runs(); run++) {
       for (int file = start(run); file < start(run + 1); file++) {
-        if (manifest(file).chunkCount() > 0) {
-          kept.add(folders[run], names[file], files[file]);
+        if (wanted.test(file)) {
+          list.add(folders[run], names[file], files[file]);
         }
       }
     }
-    return kept.build();
   }
 
   /** The files by their ids, for the log. {@link #find} is the inverse. */

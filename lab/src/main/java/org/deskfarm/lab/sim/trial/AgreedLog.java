@@ -11,6 +11,7 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.Winner;
@@ -84,6 +85,11 @@ final class AgreedLog {
       books = new Books(spare.snapshot());
     }
     return books;
+  }
+
+  /** Of a committed query with no output. */
+  Manifest answer(long query) {
+    return spare.jobs().queries().answers.of(query).orElseThrow();
   }
 
   void leads(String seat, Replica replica, Replica.Log log) {

@@ -13,6 +13,7 @@ record Code(Kind kind, long taskMillis) {
   static final long AMPLE_MEMORY = 2_000_000_000;
 
   private static final int KEYS = 40;
+  private static final int STAGE_TASK_MILLIS = 300;
   private static final int RECORDS_PER_FICKLE_ONE = 50;
 
   enum Kind {
@@ -31,6 +32,10 @@ record Code(Kind kind, long taskMillis) {
   }
 
   static Code of(Program program) {
+    if (program.hasStage()) {
+      return new Code(Kind.HUNGRY, STAGE_TASK_MILLIS);
+    }
+
     return new Code(
         Kind.valueOf(program.getParametersOrThrow("kind")),
         Long.parseLong(program.getParametersOrThrow("millis")));

@@ -276,7 +276,9 @@ final class JobLedger {
     boolean deferred = earlier.stream().anyMatch(Job::unfinished);
     List<String> read = read(spec);
     boolean replaceable =
-        spec.getReplace() && jobs.values().stream().anyMatch(job -> wrote(job, output));
+        spec.getReplace()
+            && (jobs.values().stream().anyMatch(job -> wrote(job, output))
+                || office.ledger.queries.wrote(output));
     boolean allowed =
         !reserved(output)
             && !tokenTaken(spec)

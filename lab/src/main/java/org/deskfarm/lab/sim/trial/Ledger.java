@@ -33,6 +33,7 @@ final class Ledger {
   final NamespaceModel names;
   final StateChecks states;
   final JobLedger jobs;
+  final QueryLedger queries;
   private final Office office;
   private final TrialLog trace;
   private final Contents contents;
@@ -48,6 +49,7 @@ final class Ledger {
     names = new NamespaceModel(office.history);
     states = new StateChecks(office, names);
     jobs = new JobLedger(office, names, this::commit);
+    queries = new QueryLedger(office, names, this::publish);
   }
 
   List<Integer> openPuts() {
@@ -64,7 +66,8 @@ final class Ledger {
 
   /** The chunks that must stay readable: of files, the trash, code and running jobs' input. */
   Stream<Long> promised() {
-    return Stream.concat(Stream.concat(names.kept(), code.stream()), jobs.pinned());
+    return Stream.concat(
+        Stream.concat(names.kept(), code.stream()), Stream.concat(jobs.pinned(), queries.pinned()));
   }
 
   void committed(LogRecord record, Reply reply) {
@@ -73,6 +76,8 @@ final class Ledger {
       trace.require(first.equals(reply), "a repeated request got", reply, "after", first);
     } else if (record.hasStore()) {
       store(record.getStore(), reply);
+    } else if (QueryLedger.follows(record.getJob(), reply)) {
+      queries.follow(record.getJob(), reply);
     } else if (record.hasJob()) {
       jobs.follow(record, reply);
     } else if (!reply.hasRefusal()) {
@@ -106,7 +111,8 @@ final class Ledger {
     long job = contents.job(object);
     return promised().anyMatch(id -> id == object)
         || states.needs(object)
-        || (jobs.keeps(job)
+        || queries.isOfAnswer(object)
+        || ((jobs.keeps(job) || queries.keeps(job))
             && office.history.books().winners(job).stream()
                 .anyMatch(winner -> Books.objects(winner).contains(object)));
   }
@@ -205,10 +211,14 @@ final class Ledger {
             && figures.getOutputRecords() == actual.size(),
         "the job's figures miscount its records:",
         figures);
+    publish(name, chunks);
+    return chunks;
+  }
+
+  private void publish(String name, List<Long> chunks) {
     requireSafe("promise 1: the output " + name, chunks);
     requireTagged(name, chunks);
     names.create(name, chunks);
-    return chunks;
   }
 
   /** Whether each part file, after {@code _SUCCESS}, has just its partition's keys, in order. */

@@ -40,7 +40,9 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
       String path =
           map.getGenerators() > 0 ? "" : map.getSplits(output.getSplitHashesCount()).getPath();
       List<Row> emitted =
-          split.stream().map(record -> new Row(key(code, record, path), record, 0)).toList();
+          task.getProgram().hasStage()
+              ? ofStage(map.getSplits(output.getSplitHashesCount()))
+              : split.stream().map(record -> new Row(key(code, record, path), record, 0)).toList();
       output.addSplitHashes(hash(emitted));
       rows.addAll(emitted);
     }
@@ -125,8 +127,21 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
   }
 
   private List<Long> records(Split split) {
+    return rows(split).stream().map(Row::record).toList();
+  }
+
+  private List<Row> ofStage(Split split) {
+    return ModelQuery.map(task, split, rows(split), contents, random);
+  }
+
+  private List<Row> rows(Split split) {
     List<Long> chunks = Books.objects(split.getChunksList().stream());
-    List<Long> all = contents.records(split.getWholeFile() ? chunks : chunks.subList(0, 1));
+    List<Row> all =
+        (split.getWholeFile() ? chunks : chunks.subList(0, 1))
+            .stream()
+                .flatMap(id -> contents.rows(id).stream())
+                .sorted(Comparator.comparingLong(Row::record))
+                .toList();
     return all.subList(
         all.size() * split.getSlice() / split.getSlices(),
         all.size() * (split.getSlice() + 1) / split.getSlices());
@@ -180,6 +195,9 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
           .setOffset((long) from * Contents.RECORD_BYTES)
           .setLength(some.size() * Contents.RECORD_BYTES)
           .setLine(1L + from);
+    }
+    if (task.getProgram().hasStage()) {
+      output.setUnpackedBytes((long) rows.size() * Contents.RECORD_BYTES);
     }
     return output.setOutputRecords(rows.size()).setWholeLines(rows.size());
   }

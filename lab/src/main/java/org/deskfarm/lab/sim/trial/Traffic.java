@@ -39,6 +39,15 @@ final class Traffic implements Users {
     var _ = new Administrator(office, () -> stopped);
   }
 
+  /** Adds two users who ask queries. */
+  Traffic withQueries() {
+    for (int added = 0; added < 2; added++, busy++) {
+      var user = new User(office);
+      query(user, new QueryUser(office, user));
+    }
+    return this;
+  }
+
   @Override
   public void stop() {
     stopped = true;
@@ -54,6 +63,14 @@ final class Traffic implements Users {
     if (!stopped) {
       user.station.loop.after(
           POLL_MILLIS, () -> user.open(office.ledger.names.lastChanged(), _ -> poll(user)));
+    }
+  }
+
+  private void query(User user, QueryUser asker) {
+    if (stopped) {
+      busy--;
+    } else {
+      user.station.loop.after(random.nextLong(500), () -> asker.askAny(() -> query(user, asker)));
     }
   }
 

@@ -27,6 +27,9 @@ public final class Trial {
   /** From this seed on, one job meets {@link EndlessChurn}. */
   static final long FIRST_RESTLESS = 5_000_000;
 
+  /** From this seed on, users also ask queries. Every third office has a narrow trunk. */
+  static final long FIRST_QUERYING = 6_000_000;
+
   private static final int[] RESTLESS_SIZES = {30, 60, 120};
   private static final int[] BANDED_SIZES = {6, 9, 12, 12, 16, 24};
   private static final int[] CROWDS = {70, 105, 120, 150};
@@ -44,12 +47,14 @@ public final class Trial {
     office.trace.note(plan);
     String failure = null;
     try {
-      if (seed >= FIRST_RESTLESS) {
+      if (seed >= FIRST_QUERYING) {
+        play(office, seed);
+      } else if (seed >= FIRST_RESTLESS) {
         new EndlessChurn(office).play();
       } else if (seed >= FIRST_DISASTROUS) {
         new Disasters(office).play();
       } else {
-        play(office, banded(seed), seed >= FIRST_NIGHTLY);
+        play(office, seed);
       }
     } catch (AssertionError violation) {
       failure = violation.getMessage();
@@ -63,7 +68,7 @@ public final class Trial {
 
   private static Office.Plan plan(long seed) {
     var random = new SplittableRandom(~seed);
-    if (seed >= FIRST_RESTLESS) {
+    if (seed >= FIRST_RESTLESS && seed < FIRST_QUERYING) {
       int pcs = RESTLESS_SIZES[random.nextInt(RESTLESS_SIZES.length)];
       return new Office.Plan(pcs, 1 + random.nextInt(2), 1, 0);
     } else if (banded(seed)) {
@@ -83,16 +88,29 @@ public final class Trial {
   }
 
   private static boolean banded(long seed) {
+    if (seed >= FIRST_QUERYING) {
+      return seed % 3 == 0;
+    }
+
     return seed >= FIRST_BANDED
         && seed < FIRST_DISASTROUS
         && (seed < FIRST_NIGHTLY || seed % 2 == 0);
   }
 
-  private static void play(Office office, boolean banded, boolean nightly) {
+  private static Users users(Office office, long seed, User first) {
+    if (seed >= FIRST_QUERYING) {
+      return new Traffic(office, 2, false).withQueries();
+    }
+    return seed >= FIRST_NIGHTLY
+        ? new NightlyTraffic(office, first)
+        : new Traffic(office, 3, banded(seed));
+  }
+
+  private static void play(Office office, long seed) {
     var first = new User(office);
     first.await("the code was put", first::putCode);
-    Users traffic = nightly ? new NightlyTraffic(office, first) : new Traffic(office, 3, banded);
-    var faults = new FaultInjector(office, banded);
+    Users traffic = users(office, seed, first);
+    var faults = new FaultInjector(office, banded(seed));
     faults.runFor(STORM_MILLIS);
     office.trace.note("the faults stop");
     traffic.stop();

@@ -114,10 +114,10 @@ final class User {
   }
 
   void submit(SubmitJob.Builder job, Consumer<Reply> done) {
-    job.setKey(job.getKey().isEmpty() ? KEY : job.getKey())
-        .addShippedBuilder()
-        .setName("job.jar")
-        .setPath(CODE_PATH);
+    job.setKey(job.getKey().isEmpty() ? KEY : job.getKey());
+    if (!job.getProgram().hasQuery()) {
+      job.addShippedBuilder().setName("job.jar").setPath(CODE_PATH);
+    }
     var request = Request.newBuilder().setJob(JobRequest.newBuilder().setSubmit(job));
     change(request, done);
   }

@@ -65,6 +65,15 @@ class SeedsTest {
   }
 
   @Test
+  @Tag("slow")
+  void aQueryAnswersForItsTablesAsTheyWereAtItsSubmit() {
+    List<Trial.Outcome> outcomes =
+        Seeds.run(Trial.FIRST_QUERYING, Trial.FIRST_QUERYING + 39, THREADS);
+
+    assertThat(outcomes).hasSize(40).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();

@@ -1,0 +1,199 @@
+package org.deskfarm.cli.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.cli.jobs.JobOptions;
+import org.deskfarm.cli.jobs.JobWatch;
+import org.deskfarm.cli.jobs.Waiting;
+import org.deskfarm.cli.text.Causes;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Jobs;
+import org.deskfarm.client.table.Queries;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.query.QueryExplanation;
+import org.deskfarm.sql.plan.QueryParameters;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.plan.RefusedStatementException;
+import org.deskfarm.sql.run.DuckDbDatabase;
+import org.deskfarm.sql.run.DuckDbLibrary;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code deskfarm sql}. */
+@Command(
+    name = "sql",
+    description = "Run a SELECT on stored tables, and print or store its answer.",
+    customSynopsis = {
+      "deskfarm sql \"SELECT count(*) FROM '/claims'\" [OPTIONS]",
+      "       deskfarm sql -f FILE [--output REMOTE] [OPTIONS]"
+    })
+public final class SqlCommand extends Subcommand implements Callable<Integer> {
+  private static final int NAME_LENGTH = 60;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "QUERY",
+      description = "In DuckDB's dialect. A table is a path or a pattern, in single quotes.")
+  private @Nullable String query;
+
+  @Option(
+      names = {"-f", "--file"},
+      paramLabel = "FILE",
+      description = "Read the query from this file.")
+  private @Nullable Path file;
+
+  @Option(
+      names = {"-D", "--param"},
+      paramLabel = "NAME=VALUE",
+      description = "The value of $NAME in the query. May be repeated.")
+  private List<String> parameters = new ArrayList<>();
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "table, csv or json. Default: table on a terminal, and otherwise csv.")
+  private AnswerPrinter.@Nullable Format format;
+
+  @Option(names = "--explain", description = "Show the query's stages, and run nothing.")
+  private boolean explain;
+
+  @Option(
+      names = "--output",
+      paramLabel = "REMOTE",
+      description = "Store the answer as a table in this folder, and don't print it.")
+  private String output = "";
+
+  @Mixin private JobOptions options = new JobOptions();
+  @Mixin private Waiting waiting = new Waiting();
+  @Mixin private CutOptions cut = new CutOptions();
+
+  private boolean printed;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    require((query == null) != (file == null), "give either a query or -f FILE");
+    require(
+        output.isEmpty() || format == null,
+        "--format is for an answer that is printed, and --output stores it");
+    require(
+        !output.isEmpty() || !(options.detaches() || options.replaces() || waiting.wantsJson()),
+        "--detach, --replace and --json need --output; --format json prints rows as JSON");
+    options.checkReport(this, waiting);
+    // Loading DuckDB takes as long as connecting does.
+    var planner =
+        new FutureTask<>(() -> new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load())));
+    Thread.ofPlatform().daemon().start(planner);
+    String text = file == null ? requireNonNull(query) : StatementFile.read(file);
+    Map<String, String> values = assignments("-D", parameters);
+    SubmitJob job = job(text, values);
+    Map<String, PlanExpression> typed = new LinkedHashMap<>();
+    values.forEach((name, value) -> typed.put(name, QueryParameters.typed(value)));
+    var statement =
+        new Queries.Statement(text, typed, cut.limits(job.getProgram().getMemoryBytes()));
+    waiting.prepare();
+    try (Cluster cluster = connect()) {
+      return run(cluster, planner, statement, job);
+    } catch (RefusedStatementException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException noLibrary) {
+        throw noLibrary;
+      }
+      throw e;
+    }
+  }
+
+  private SubmitJob job(String text, Map<String, String> values) {
+    String line = text.strip().replaceAll("\\s+", " ");
+    boolean fits = line.codePointCount(0, line.length()) <= NAME_LENGTH;
+    SubmitJob.Builder job =
+        Jobs.newSubmit(
+            fits ? line : line.substring(0, line.offsetByCodePoints(0, NAME_LENGTH)) + "...");
+    job.setOutput(output).getProgramBuilder().putAllParameters(values);
+    options.apply(this, job);
+    cut.apply(this, job);
+    return job.build();
+  }
+
+  private int run(
+      Cluster cluster, Future<QueryPlanner> planner, Queries.Statement statement, SubmitJob job)
+      throws IOException, InterruptedException, ExecutionException {
+    Queries.SubmittedQuery submitted;
+    try (var watch = new JobWatch(terminal())) {
+      if (explain) {
+        SubmitJob planned = cluster.queries().plan(planner.get(), statement, job, watch);
+        terminal().result(QueryExplanation.of(planned.getProgram().getQuery()));
+        return ExitStatus.DONE;
+      }
+      // The plan depends on the columns that those jobs write.
+      for (long earlier : job.getAfterList()) {
+        var _ = cluster.jobs().await(cluster.jobs().status(earlier), watch);
+      }
+      submitted = cluster.queries().submit(planner.get(), statement, job, watch);
+    }
+    if (!output.isEmpty()) {
+      return waiting.follow(terminal(), cluster.jobs(), submitted.job(), options.detaches(), "");
+    }
+    try {
+      return answer(cluster, submitted);
+    } catch (Queries.AnswerOutOfReach lost) {
+      if (printed) {
+        throw lost;
+      }
+      terminal().message(lost.getMessage() + "; running the query again");
+      return run(cluster, planner, statement, job);
+    }
+  }
+
+  private int answer(Cluster cluster, Queries.SubmittedQuery submitted)
+      throws IOException, InterruptedException {
+    try (var _ = new AnswerClaim(cluster.jobs(), submitted.job().getJob())) {
+      JobStatus ended = waiting.awaitAnswer(terminal(), cluster.jobs(), submitted.job());
+      if (ended.getState() != JobState.COMMITTED) {
+        return ExitStatus.FAILED;
+      }
+      var printer = AnswerPrinter.of(chosenFormat(), submitted.columns(), terminal().bytes());
+      cluster
+          .queries()
+          .read(
+              ended,
+              submitted.columns().size(),
+              rows -> {
+                printed = true;
+                printer.accept(rows);
+              });
+      printer.finish();
+    } catch (IOException e) {
+      if (!Causes.isClosedPipe(e)) {
+        throw e;
+      }
+    }
+    return ExitStatus.DONE;
+  }
+
+  @SuppressWarnings("SystemConsoleNull") // From Java 25 it is null again without a terminal.
+  private AnswerPrinter.Format chosenFormat() {
+    return Objects.requireNonNullElseGet(
+        format,
+        () -> System.console() == null ? AnswerPrinter.Format.CSV : AnswerPrinter.Format.TABLE);
+  }
+}

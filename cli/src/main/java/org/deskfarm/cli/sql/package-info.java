@@ -1,0 +1,2 @@
+/** {@code deskfarm sql}. */
+package org.deskfarm.cli.sql;

@@ -1,0 +1,140 @@
+package org.deskfarm.client.table;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.client.Jobs;
+import org.deskfarm.client.Store;
+import org.deskfarm.client.get.NotATable;
+import org.deskfarm.client.get.RangeReader;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.wire.CutLimits;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.query.Cutter;
+import org.deskfarm.query.Fragments;
+import org.deskfarm.query.StoredColumns;
+import org.deskfarm.sql.block.BlockStream;
+import org.deskfarm.sql.block.RowBlock;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.plan.QueryTables;
+
+/** Plans statements on this PC, submits them, and reads the answers of those with no output. */
+public final class Queries {
+  /** Takes a block of an answer, all of whose columns are text. It holds until the call returns. */
+  public interface AnswerSink {
+    void accept(RowBlock rows) throws IOException;
+  }
+
+  /** A statement, with the values of its parameters by their names. */
+  public record Statement(String text, Map<String, PlanExpression> parameters, CutLimits limits) {}
+
+  private static final int READ_BYTES = 1 << 20;
+
+  private final Tables tables;
+  private final Store store;
+  private final Jobs jobs;
+
+  public Queries(Tables tables, Store store, Jobs jobs) {
+    this.tables = tables;
+    this.store = store;
+    this.jobs = jobs;
+  }
+
+  /**
+   * Adds the statement's plan to a job, with its tables as the job's input.
+   *
+   * @param watcher hears of any job that has to find a table's types first
+   * @throws RefusedStatementException with the reason
+   */
+  public SubmitJob plan(
+      QueryPlanner planner, Statement statement, SubmitJob job, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    SubmitJob.Builder query = job.toBuilder();
+    Map<String, QueryTable> found = new HashMap<>();
+    for (String path : planner.paths(statement.text())) {
+      TableDescription description = tables.describe(path, watcher);
+      found.put(path, QueryTables.of(path, description.table()));
+      query.addInputs(path).putRead(path, description.version());
+    }
+    QueryPlan plan =
+        planner.plan(
+            statement.text(),
+            statement.parameters(),
+            path -> requireNonNull(found.get(path)),
+            statement.limits());
+    if (!job.getOutput().isEmpty()) {
+      try {
+        var _ = StoredColumns.of(plan);
+      } catch (IllegalArgumentException e) {
+        throw new NotATable(String.valueOf(e.getMessage()), e);
+      }
+    }
+    query.getProgramBuilder().setQuery(plan);
+    return query.build();
+  }
+
+  /** As {@link #plan}, which is done again if a table changes before the submit. */
+  public SubmittedQuery submit(
+      QueryPlanner planner, Statement statement, SubmitJob job, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      SubmitJob query = plan(planner, statement, job, watcher);
+      try {
+        return new SubmittedQuery(
+            jobs.submit(query), Cutter.answerColumns(query.getProgram().getQuery()));
+      } catch (Refused refused) {
+        if (refused.reason() != Refusal.Reason.CHANGED || tries == Jobs.MOST_SUBMITS) {
+          throw refused;
+        }
+      }
+    }
+  }
+
+  /** Reads the answer of a query that {@link Jobs#await} has seen commit, in its order. */
+  public void read(JobStatus committed, int columns, AnswerSink sink) throws IOException {
+    if (!committed.getQuery().hasAnswer()) {
+      throw new IOException(
+          "the answer of job "
+              + committed.getJob()
+              + " is no longer kept; --output stores one for good");
+    }
+    var file =
+        NamedFile.newBuilder()
+            .setPath("the answer")
+            .setManifest(committed.getQuery().getAnswer())
+            .build();
+    try (RangeReader chunks = store.rangeReader()) {
+      var in = new BufferedInputStream(new FetchedBytes(file, chunks).asStream(), READ_BYTES);
+      var blocks = new BlockStream();
+      RowBlock rows = RowBlock.of(Fragments.texts(columns));
+      while (blocks.next(in)) {
+        blocks.unpack(rows);
+        sink.accept(rows);
+      }
+    } catch (TaskException e) {
+      throw new AnswerOutOfReach(e);
+    }
+  }
+
+  /** A query's status at its submit, and the columns of its answer. */
+  public record SubmittedQuery(JobStatus job, List<SqlColumn> columns) {}
+
+  /** The PCs that hold a part of an answer have left since the commit. */
+  public static final class AnswerOutOfReach extends IOException {
+    AnswerOutOfReach(TaskException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+}

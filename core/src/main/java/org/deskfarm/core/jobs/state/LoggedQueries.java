@@ -1,0 +1,179 @@
+package org.deskfarm.core.jobs.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.format.wire.Admitted;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.QueryImage;
+import org.deskfarm.format.wire.QueryStatus;
+import org.deskfarm.format.wire.StageStart;
+import org.deskfarm.format.wire.StageStarts;
+import org.deskfarm.format.wire.SubmitJob;
+import org.jspecify.annotations.Nullable;
+
+/** The running queries, and how each of their records changes them. Their stages are jobs. */
+public final class LoggedQueries {
+  public final KeptAnswers answers;
+  private final JobStorage storage;
+  private final Map<Long, LoggedJob> jobs;
+  private final ObjLongConsumer<JobHistory> ended;
+  private final NavigableMap<Long, LoggedQuery> running = new TreeMap<>();
+
+  /**
+   * Shares the table's running jobs.
+   *
+   * @param ended hears of a query's end, and its time
+   */
+  LoggedQueries(JobStorage storage, Map<Long, LoggedJob> jobs, ObjLongConsumer<JobHistory> ended) {
+    this.storage = storage;
+    this.jobs = jobs;
+    this.ended = ended;
+    answers = new KeptAnswers(storage);
+  }
+
+  public Collection<LoggedQuery> running() {
+    return running.values();
+  }
+
+  public @Nullable LoggedQuery running(long id) {
+    return running.get(id);
+  }
+
+  public List<LoggedJob> runningStages(LoggedQuery query) {
+    return query.stages().keySet().stream().map(jobs::get).filter(Objects::nonNull).toList();
+  }
+
+  /** Of any job that has no tasks of its own, and doesn't wait. */
+  JobImage.Builder image(JobHistory history) {
+    LoggedQuery query = running.get(history.id());
+    return query != null ? query.image() : answers.addTo(history.image());
+  }
+
+  void enter(JobHistory history, JobImage image) {
+    if (history.state() == JobState.RUNNING) {
+      running.put(
+          history.id(), new LoggedQuery(history, image.getSpec(), image.getQuery(), storage));
+    } else {
+      answers.enter(history.id(), image.getQuery());
+    }
+  }
+
+  long footprint() {
+    return running.values().stream()
+        .mapToLong(query -> Footprint.ofMessage(query.spec().getSerializedSize()))
+        .sum();
+  }
+
+  /** Freezes all its tables in this one step. */
+  void start(
+      JobHistory history, SubmitJob spec, Admitted admitted, List<FileList> tables, long time) {
+    for (int place = 0; place < tables.size(); place++) {
+      storage.freezeInput(StageIds.of(history.id(), place), tables.get(place).withoutEmptyFiles());
+    }
+    FileList all = FileList.concat(tables);
+    history.started(admitted, all.asReadBy(spec.getProgram()), time);
+    history.remember(all);
+    history.query().clear();
+    var image = QueryImage.newBuilder().setSerial(tables.size());
+    running.put(history.id(), new LoggedQuery(history, spec, image.build(), storage));
+  }
+
+  /** Does nothing unless the record is of a running query. */
+  void apply(JobRecord record, Identity user, long time) {
+    LoggedQuery query = running.get(record.getJob());
+    if (query == null) {
+      return;
+    }
+    switch (record.getKindCase()) {
+      case START_STAGES -> startStages(query, record.getStartStages(), time);
+      case REDO_STAGE -> redo(query, record.getRedoStage());
+      case PRIORITY -> {
+        query.setPriority(record.getPriority());
+        runningStages(query).forEach(stage -> stage.setPriority(record.getPriority()));
+      }
+      case CANCEL -> end(query, JobState.CANCELLED, "cancelled by " + user.name(), time);
+      case STOP -> end(query, JobState.FAILED, record.getStop(), time);
+      default -> {}
+    }
+  }
+
+  /** It has been taken out of the running jobs. */
+  void stageEnded(LoggedJob stage, long time) {
+    LoggedQuery query = requireNonNull(running.get(StageIds.shown(stage.id())));
+    query.stageEnded(stage);
+    if (stage.history.state() != JobState.COMMITTED) {
+      end(query, JobState.FAILED, stage.history.view().getFailure(), time);
+    } else if (stage.spec.getProgram().getStage().getSql().getAnswer()) {
+      if (!stage.publishes()) {
+        answers.keep(query.id(), query.takeOutput(stage.id()));
+      }
+      end(query, JobState.COMMITTED, "", time);
+    }
+  }
+
+  /** Who worked on a committed stage isn't remembered, so one doubted PC voids them all. */
+  void redoCommittedStages() {
+    running.values().forEach(query -> query.committedJobs().forEach(job -> redo(query, job)));
+  }
+
+  void failAll(String why, long time) {
+    List.copyOf(running.values()).forEach(query -> end(query, JobState.FAILED, why, time));
+    answers.queries().forEach(answers::giveUp);
+  }
+
+  private void startStages(LoggedQuery query, StageStarts decision, long time) {
+    if (decision.getSerial() == query.serial()) {
+      for (StageStart start : decision.getStagesList()) {
+        LoggedJob stage = query.start(start, decision, time);
+        jobs.put(stage.id(), stage);
+      }
+    }
+  }
+
+  private void redo(LoggedQuery query, long job) {
+    if (query.committedJobs().contains(job)) {
+      QueryStatus.Builder status = query.history.query();
+      status.setStagesRedone(status.getStagesRedone() + 1);
+      giveUp(query, query.withSequels(job));
+      status.setStagesDone(query.committedJobs().size());
+    }
+  }
+
+  private void giveUp(LoggedQuery query, List<Long> stages) {
+    for (long job : stages.reversed()) {
+      LoggedJob stage = jobs.remove(job);
+      if (stage == null) {
+        storage.releaseInput(query.takeOutput(job));
+      } else {
+        stage.end(JobState.CANCELLED, "", stage.history.view().getSubmittedMillis());
+        query.stageEnded(stage);
+      }
+    }
+  }
+
+  private void end(LoggedQuery query, JobState state, String failure, long time) {
+    running.remove(query.id());
+    giveUp(query, List.copyOf(query.stages().keySet()));
+    for (int place = 0; place < query.spec().getInputsCount(); place++) {
+      storage.releaseInput(StageIds.of(query.id(), place));
+    }
+    if (state != JobState.COMMITTED && !query.spec().getOutput().isEmpty()) {
+      storage.unreserve(query.spec().getOutput());
+    }
+    query.history.ended(state, failure, time);
+    ended.accept(query.history, time);
+  }
+}

@@ -1,0 +1,173 @@
+package org.deskfarm.core.jobs.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.JobStorage;
+import org.deskfarm.format.wire.Admitted;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.QueryImage;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.StageImage;
+import org.deskfarm.format.wire.StageSize;
+import org.deskfarm.format.wire.StageStart;
+import org.deskfarm.format.wire.StageStarts;
+import org.deskfarm.format.wire.SubmitJob;
+
+/**
+ * What the log knows of a query: its tables as they were at the submit, its stages, and the output
+ * of each that has committed. All of those are kept until it ends, so any stage can run again.
+ */
+public final class LoggedQuery {
+  public final JobHistory history;
+  private final JobStorage storage;
+
+  /** By their jobs' numbers, in the order in which they started. */
+  private final Map<Long, StageImage> stages = new LinkedHashMap<>();
+
+  private SubmitJob spec;
+  private int serial;
+
+  LoggedQuery(JobHistory history, SubmitJob spec, QueryImage image, JobStorage storage) {
+    this.history = history;
+    this.spec = spec;
+    this.storage = storage;
+    serial = image.getSerial();
+    image.getStagesList().forEach(stage -> stages.put(StageIds.of(id(), stage.getSerial()), stage));
+  }
+
+  JobImage.Builder image() {
+    return history
+        .image()
+        .setSpec(spec)
+        .setQuery(QueryImage.newBuilder().setSerial(serial).addAllStages(stages.values()));
+  }
+
+  public long id() {
+    return history.id();
+  }
+
+  public SubmitJob spec() {
+    return spec;
+  }
+
+  public QueryPlan plan() {
+    return spec.getProgram().getQuery();
+  }
+
+  /** Changes whenever a stage starts or is given up. */
+  public int serial() {
+    return serial;
+  }
+
+  /** Running or committed, by their jobs' numbers. */
+  public Map<Long, StageImage> stages() {
+    return Collections.unmodifiableMap(stages);
+  }
+
+  /** By the stages' own numbers, as the cutter takes them. */
+  public Map<Integer, StageSize> committed() {
+    return stages.values().stream()
+        .filter(StageImage::hasSize)
+        .collect(Collectors.toMap(StageImage::getNumber, StageImage::getSize));
+  }
+
+  /** The jobs of those. */
+  public List<Long> committedJobs() {
+    return stages.keySet().stream().filter(job -> stage(job).hasSize()).toList();
+  }
+
+  public StageImage stage(long job) {
+    return requireNonNull(stages.get(job));
+  }
+
+  /** Of a table, or of a committed stage. */
+  public FileList files(SqlSource source) {
+    if (source.hasTable()) {
+      return table(Objects.checkIndex(source.getTable(), spec.getInputsCount()));
+    }
+    long job =
+        committedJobs().stream()
+            .filter(each -> stage(each).getNumber() == source.getStage())
+            .findFirst()
+            .orElseThrow();
+    return storage.input(StageIds.outputOf(job));
+  }
+
+  void setPriority(int priority) {
+    spec = spec.toBuilder().setPriority(priority).build();
+    history.setPriority(priority);
+  }
+
+  LoggedJob start(StageStart start, StageStarts decision, long time) {
+    long job = StageIds.of(id(), serial);
+    SubmitJob stageSpec = StageSpecs.spec(this, start);
+    FileList input = StageSpecs.input(this, start.getStage().getProgram());
+    stages.put(
+        job,
+        StageImage.newBuilder()
+            .setNumber(start.getStage().getNumber())
+            .setSerial(serial)
+            .setRelease(decision.getRelease())
+            .setStartedMillis(time)
+            .build());
+    serial += StageIds.PER_STAGE;
+    storage.freezeInput(job, input);
+    LoggedJob.code(stageSpec).forEach(chunk -> storage.pin(chunk.getObject().getId()));
+    var image =
+        JobImage.newBuilder()
+            .setSpec(stageSpec)
+            .setSliceBytes(start.getSliceBytes())
+            .setRelease(decision.getRelease());
+    image.getStatusBuilder().setJob(job).setUser(history.user()).setSubmittedMillis(time);
+    var stageHistory = new JobHistory(image.build());
+    stageHistory.started(
+        Admitted.newBuilder().setReducers(start.getReducers()).build(),
+        input.asReadBy(spec.getProgram()),
+        time);
+    var stage = new LoggedJob(image.build(), stageHistory, storage);
+    stage.openLease(decision.getLeader());
+    return stage;
+  }
+
+  /** In any way. */
+  void stageEnded(LoggedJob job) {
+    history.absorb(job.history);
+    if (job.history.state() == JobState.COMMITTED && !job.publishes()) {
+      StageImage.Builder stage = stage(job.id()).toBuilder().setSerialAtCommit(serial);
+      stages.put(job.id(), stage.setSize(StageOutputs.size(job.winners.parts())).build());
+    } else {
+      stages.remove(job.id());
+    }
+  }
+
+  /**
+   * A committed stage, and all that started after its commit. A second run may give other rows, as
+   * with ties, and its size may lead to another cut. So nothing that could have known it may stay.
+   */
+  List<Long> withSequels(long job) {
+    int from = stage(job).getSerialAtCommit();
+    return stages.keySet().stream()
+        .filter(each -> each == job || stage(each).getSerial() >= from)
+        .toList();
+  }
+
+  /** Forgets a committed stage, and returns the number under which its output is still frozen. */
+  long takeOutput(long job) {
+    stages.remove(job);
+    serial++;
+    return StageIds.outputOf(job);
+  }
+
+  private FileList table(int place) {
+    return storage.input(StageIds.of(id(), place));
+  }
+}

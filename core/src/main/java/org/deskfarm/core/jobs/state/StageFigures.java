@@ -1,0 +1,66 @@
+package org.deskfarm.core.jobs.state;
+
+import com.google.protobuf.Message;
+import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.TaskTimes;
+
+/** Adds up a query's figures from those of its stages. */
+public final class StageFigures {
+  private StageFigures() {}
+
+  /** Counts and times are summed, unless they are named here. */
+  public static void add(JobStatus.Builder query, JobStatus stage) {
+    JobFigures before = query.getFigures();
+    JobFigures more = stage.getFigures();
+    JobFigures.Builder all = before.toBuilder();
+    sum(all, more);
+    long began = stage.getSubmittedMillis() - query.getSubmittedMillis();
+    all.setMapTimes(sum(before.getMapTimes(), more.getMapTimes()))
+        .setReduceTimes(sum(before.getReduceTimes(), more.getReduceTimes()))
+        // The answer's stage is the last.
+        .setOutputRecords(more.getOutputRecords())
+        .setOutputBytes(more.getOutputBytes())
+        .setLocalInputBytes(Math.min(all.getLocalInputBytes(), query.getInputBytes()))
+        .setLargestRangeBytes(Math.max(before.getLargestRangeBytes(), more.getLargestRangeBytes()))
+        .setMostAbsentPeers(Math.max(before.getMostAbsentPeers(), more.getMostAbsentPeers()))
+        .setFirstMapDoneMillis(
+            query.getMapsDone() > 0
+                ? before.getFirstMapDoneMillis()
+                : began + more.getFirstMapDoneMillis())
+        .setMapsDoneMillis(Math.max(before.getMapsDoneMillis(), began + more.getMapsDoneMillis()));
+    query
+        .setFigures(all)
+        .setMappedBytes(
+            Math.min(query.getInputBytes(), query.getMappedBytes() + stage.getMappedBytes()))
+        .setMapsDone(query.getMapsDone() + stage.getMapsDone())
+        .setReducers(query.getReducers() + stage.getReducers())
+        .setReducersDone(query.getReducersDone() + stage.getReducersDone())
+        .setRanges(query.getRanges() + stage.getRanges())
+        .setRangesDone(query.getRangesDone() + stage.getRangesDone())
+        .setRunningAttempts(query.getRunningAttempts() + stage.getRunningAttempts())
+        .setSplits(query.getSplits() + stage.getSplits());
+    if (stage.hasOutputDigest()) {
+      query.setOutputDigest(stage.getOutputDigest());
+    }
+  }
+
+  private static TaskTimes.Builder sum(TaskTimes one, TaskTimes other) {
+    TaskTimes.Builder both = one.toBuilder();
+    sum(both, other);
+    return both.setLongestRunMillis(
+        Math.max(one.getLongestRunMillis(), other.getLongestRunMillis()));
+  }
+
+  private static void sum(Message.Builder total, Message more) {
+    more.getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (value instanceof Long amount) {
+                total.setField(field, (Long) total.getField(field) + amount);
+              } else if (value instanceof Integer amount) {
+                total.setField(field, (Integer) total.getField(field) + amount);
+              }
+            });
+  }
+}

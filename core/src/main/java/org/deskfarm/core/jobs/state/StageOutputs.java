@@ -1,0 +1,54 @@
+package org.deskfarm.core.jobs.state;
+
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.List;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.format.text.JoinedFile;
+import org.deskfarm.format.wire.ColumnList;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.OutputLines;
+import org.deskfarm.format.wire.Quoting;
+import org.deskfarm.format.wire.SqlProgram;
+import org.deskfarm.format.wire.StageSize;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.format.wire.Winner;
+import org.deskfarm.query.StoredColumns;
+
+/** The files that a stage's winners make. */
+final class StageOutputs {
+  private StageOutputs() {}
+
+  /** One file of all their blocks, in the order of the parts. */
+  static FileList blocks(Collection<Winner> parts, ByteString key) {
+    Manifest.Builder file = JoinedFile.of(parts.stream().map(Winner::getOutput).toList());
+    // A block needs no header, and none runs on into another chunk.
+    return FileList.nameless(
+        "an earlier stage's rows", file.setKey(key).clearJoined().clearIndivisible().build());
+  }
+
+  static StageSize size(Collection<Winner> parts) {
+    return StageSize.newBuilder()
+        .setRows(parts.stream().mapToLong(part -> part.getOutput().getOutputRecords()).sum())
+        .setBytes(parts.stream().mapToLong(part -> part.getOutput().getUnpackedBytes()).sum())
+        .build();
+  }
+
+  /** Gives a published part its schema, so that no reader has to find or guess one. */
+  static void addSchema(Manifest.Builder part, SqlProgram program, List<Winner> writers) {
+    List<TypedColumn> columns =
+        StoredColumns.of(
+            (program.hasReduce() ? program.getReduce() : program.getMaps(0)).getColumnsList());
+    part.setColumns(ColumnList.newBuilder().addAllColumns(columns).build().toByteString())
+        .setSummary(FileSummary.newBuilder().setRows(size(writers).getRows()))
+        .setReading(
+            TextOptions.newBuilder()
+                .addAllColumns(columns.stream().map(TypedColumn::getName).toList())
+                .addAllTypes(columns)
+                .setDelimiter(",")
+                .setQuoting(Quoting.DOUBLED)
+                .setOutput(OutputLines.newBuilder().setDelimiters(",").setFromQuery(true)));
+  }
+}

@@ -1,0 +1,103 @@
+package org.deskfarm.core.jobs.state;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.SqlFragment;
+import org.deskfarm.format.wire.SqlProgram;
+import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.StageProgram;
+import org.deskfarm.format.wire.StageStart;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.query.StageSources;
+
+/** Makes an ordinary job of a query's stage, from the files that the query holds. */
+public final class StageSpecs {
+
+  private StageSpecs() {}
+
+  /** What its map fragments share out, one fragment after another. */
+  public static FileList input(LoggedQuery query, SqlProgram program) {
+    return FileList.concat(program.getMapsList().stream().map(map -> shared(query, map)).toList());
+  }
+
+  static SubmitJob spec(LoggedQuery query, StageStart start) {
+    SubmitJob whole = query.spec();
+    SqlProgram program = start.getStage().getProgram();
+    var stage =
+        StageProgram.newBuilder().setSql(program).addAllTables(tables(query.plan(), program));
+    int files = 0;
+    for (SqlFragment map : program.getMapsList()) {
+      stage.addFirstFiles(files);
+      files += shared(query, map).count();
+    }
+    SubmitJob.Builder spec =
+        SubmitJob.newBuilder()
+            .addInputs("")
+            .setKey(whole.getKey())
+            .setPriority(whole.getPriority())
+            .setMaps(whole.getMaps())
+            .setReducers(start.getReducers())
+            .addAllShipped(broadcasts(query, program));
+    if (program.getAnswer() && !whole.getOutput().isEmpty()) {
+      stage.setPublishes(true);
+      spec.setOutput(whole.getOutput()).setPartSuffix(".csv");
+    }
+    spec.getProgramBuilder()
+        .setStage(stage)
+        .setRecords(RecordKind.CSV_ROWS)
+        .setMemoryBytes(whole.getProgram().getMemoryBytes())
+        .setTimeoutMillis(whole.getProgram().getTimeoutMillis());
+    return spec.build();
+  }
+
+  /** The files that each of its tasks may read whole. */
+  public static List<ShippedFile> broadcasts(LoggedQuery query, SqlProgram program) {
+    List<ShippedFile> shipped = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    for (SqlSource source : StageSources.of(program).filter(SqlSource::getBroadcast).toList()) {
+      String name = StageSources.name(source);
+      if (names.add(name)) {
+        FileList files = query.files(source).asReadBy(query.spec().getProgram());
+        for (int file = 0; file < files.count(); file++) {
+          PackedManifest manifest = files.manifest(file);
+          shipped.add(
+              ShippedFile.newBuilder()
+                  .setName(name)
+                  .setPath(files.path(file))
+                  .setManifest(manifest.head().addAllChunks(manifest.chunks()))
+                  .build());
+        }
+      }
+    }
+    return shipped;
+  }
+
+  /** An empty file is one split, so a fragment with nothing to share runs once. */
+  private static FileList shared(LoggedQuery query, SqlFragment map) {
+    return StageSources.shared(map)
+        .map(query::files)
+        .filter(files -> files.count() > 0)
+        .orElseGet(() -> FileList.nameless("no table", Manifest.getDefaultInstance()));
+  }
+
+  /** Each task's order carries them. */
+  private static List<QueryTable> tables(QueryPlan plan, SqlProgram program) {
+    List<QueryTable> tables =
+        new ArrayList<>(
+            Collections.nCopies(plan.getTablesCount(), QueryTable.getDefaultInstance()));
+    StageSources.of(program)
+        .filter(SqlSource::hasTable)
+        .forEach(source -> tables.set(source.getTable(), plan.getTables(source.getTable())));
+    return tables;
+  }
+}

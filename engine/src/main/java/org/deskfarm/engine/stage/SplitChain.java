@@ -1,0 +1,50 @@
+package org.deskfarm.engine.stage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.function.IntFunction;
+import org.deskfarm.sql.block.RowBlock;
+import org.deskfarm.sql.run.BlockSource;
+
+/** The rows of some splits, of which one is open at a time. */
+final class SplitChain implements BlockSource, Closeable {
+  private final IntFunction<BlockSource> opener;
+  private final int end;
+  private int next;
+  private BlockSource open = _ -> false;
+  private long rows;
+
+  /** {@code opener} is asked for each number from one up to the other. */
+  SplitChain(int from, int to, IntFunction<BlockSource> opener) {
+    this.opener = opener;
+    next = from;
+    end = to;
+  }
+
+  @Override
+  public boolean next(RowBlock into) throws IOException {
+    while (!open.next(into)) {
+      close();
+      if (next == end) {
+        return false;
+      }
+      open = opener.apply(next++);
+    }
+    rows += into.rows();
+    return true;
+  }
+
+  /** So far. */
+  long rows() {
+    return rows;
+  }
+
+  @Override
+  public void close() throws IOException {
+    BlockSource last = open;
+    open = _ -> false;
+    if (last instanceof Closeable feed) {
+      feed.close();
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package org.deskfarm.engine.stage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.TableFeed;
+import org.deskfarm.format.object.ExtentFiles;
+import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.text.Splits;
+import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.Split;
+import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.Workload;
+import org.deskfarm.query.StageSources;
+import org.deskfarm.sql.block.BlockStream;
+import org.deskfarm.sql.block.RowBlock;
+import org.deskfarm.sql.run.BlockSource;
+
+/** Opens the tables and the intermediates that a task reads. */
+final class StoredSources {
+  private final Task task;
+  private final ExtentFiles files;
+  private final TaskContext context;
+  private final Map<Long, Extent> extents = new HashMap<>();
+
+  StoredSources(Workload workload, ExtentFiles files, TaskContext context) {
+    this.files = files;
+    this.context = context;
+    task = workload.getTask();
+    workload.getShippedList().forEach(extent -> extents.put(extent.getObject(), extent));
+    if (task.hasMap()) {
+      workload.getExtentsList().forEach(extent -> extents.put(extent.getObject(), extent));
+    }
+  }
+
+  /** The map's splits from one place up to another. */
+  SplitChain share(SqlSource source, int from, int to) {
+    List<Split> splits = task.getMap().getSplitsList();
+    return new SplitChain(
+        from,
+        to,
+        place -> {
+          context.progress((double) place / splits.size());
+          return open(source, splits.get(place));
+        });
+  }
+
+  /** A broadcast. */
+  SplitChain whole(SqlSource source) {
+    List<Split> splits = new ArrayList<>();
+    for (ShippedFile shipped : task.getShippedList()) {
+      if (shipped.getName().equals(StageSources.name(source))) {
+        var file =
+            NamedFile.newBuilder()
+                .setPath(shipped.getPath())
+                .setManifest(shipped.getManifest())
+                .build();
+        for (int chunk = 0; chunk < file.getManifest().getChunksCount(); chunk++) {
+          splits.add(Splits.of(file, chunk, RecordKind.CSV_ROWS).build());
+        }
+      }
+    }
+    return new SplitChain(0, splits.size(), place -> open(source, splits.get(place)));
+  }
+
+  private BlockSource open(SqlSource source, Split split) {
+    if (split.getChunksCount() == 0) {
+      return _ -> false;
+    } else if (source.hasStage()) {
+      return new StoredBlocks(split);
+    }
+    QueryTable table = task.getProgram().getStage().getTables(source.getTable());
+    return new TableFeed(table, source.getColumnsList(), List.of(split), extents, context);
+  }
+
+  /** A chunk of an intermediate. Its slices take its blocks in turn. */
+  private final class StoredBlocks implements BlockSource {
+    private final Split split;
+    private final InputStream body;
+    private final BlockStream blocks = new BlockStream();
+    private int passed;
+
+    StoredBlocks(Split split) {
+      this.split = split;
+      Extent extent = requireNonNull(extents.get(split.getChunks(0).getObject().getId()));
+      body = files.open(extent, split.getKey().toByteArray(), Cut.BODY_SECTION).asStream();
+    }
+
+    @Override
+    public boolean next(RowBlock into) throws IOException {
+      context.alive();
+      while (blocks.next(body)) {
+        if (passed++ % split.getSlices() == split.getSlice()) {
+          blocks.unpack(into);
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+}

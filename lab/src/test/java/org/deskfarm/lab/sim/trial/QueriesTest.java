@@ -1,0 +1,133 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.core.jobs.state.StageIds;
+import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.SubmitJob;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What the seeds of queries seldom reach. */
+@Tag("slow")
+class QueriesTest {
+  private Scene scene;
+  private QueryUser asker;
+
+  @EverySeed
+  void aLostIntermediateIsMadeAgainWithAllThatWasReadFromIt(long seed) {
+    long query = submit(seed, 24, "/answer", seed % 2 == 0 ? 0 : 1_000);
+    long chunk = awaitFirstIntermediate(query).getFirst();
+    scene.office.contents.destroyEverywhere(chunk);
+
+    JobStatus status = finish(query);
+
+    assertThat(status.getState()).isEqualTo(JobState.COMMITTED);
+    assertThat(status.getQuery().getStagesRedone()).isEqualTo(1);
+    new Convergence(scene.office).require();
+  }
+
+  @EverySeed
+  void aNewLeaderStartsTheStagesThatTheOldOneDidNot(long seed) {
+    long query = submit(seed, 8, "", 0);
+    awaitFirstIntermediate(query);
+    scene.office.leader().crash();
+
+    JobStatus status = finish(query);
+
+    assertThat(status.getState()).isEqualTo(JobState.COMMITTED);
+    assertThat(status.getQuery().getStagesDone()).isEqualTo(4);
+    assertThat(status.getQuery().getStagesRedone()).isZero();
+  }
+
+  @EverySeed
+  void aLaterStageReadsATableThatHasSinceBeenPurged(long seed) {
+    long query = submit(seed, 8, "/answer", 0);
+    var purge = Remove.newBuilder().setPath(Scene.INPUT).setPurge(true);
+    scene.user.<Reply>await(
+        "it is purged",
+        done -> scene.user.change(StoreRequest.newBuilder().setRemove(purge), done));
+    assertThat(stagesDone(query)).isZero();
+
+    assertThat(finish(query).getState()).isEqualTo(JobState.COMMITTED);
+    new Convergence(scene.office).require();
+  }
+
+  @EverySeed
+  void aQuarantineVoidsTheStagesThatHaveCommitted(long seed) {
+    long query = submit(seed, 8, "", 0);
+    ModelAttempt wrong = scene.awaitAttempt(attempt -> attempt.stage != Stage.STORING);
+    wrong.flip = BitFlip.UNSEEN;
+    awaitFirstIntermediate(query);
+    scene.quarantine(wrong.pc.name());
+
+    assertThat(finish(query).getState()).isEqualTo(JobState.COMMITTED);
+  }
+
+  @Test
+  void anAnswerThatNobodyReadsLeavesTheDisks() {
+    submit(1, 3, "", 1_000);
+    scene.office.runFor(Duration.ofMinutes(61).toMillis());
+
+    new Convergence(scene.office).require();
+  }
+
+  @Test
+  void manyQueriesPushOutNoJobAndLeaveLittleBehind() {
+    finish(submit(1, 3, "", 1_000));
+    long job = scene.submit(scene.generator(10, 1));
+    scene.awaitCommit(job);
+    for (int asked = 0; asked < 600; asked++) {
+      long query = submit("", 1_000);
+      scene.user.<Reply>await("it is cancelled", done -> scene.user.cancel(query, done));
+    }
+
+    Map<Long, JobImage> remembered = scene.office.history.books().jobs;
+    assertThat(remembered).hasSizeLessThan(510);
+    assertThat(remembered.get(job).getArchived()).isFalse();
+  }
+
+  private long submit(long seed, int pcs, String output, int broadcastRows) {
+    scene = new Scene(seed, pcs);
+    asker = new QueryUser(scene.office, scene.user);
+    return submit(output, broadcastRows);
+  }
+
+  private long submit(String output, int broadcastRows) {
+    SubmitJob.Builder query =
+        ModelQuery.of(Scene.INPUT, Scene.INPUT, output, broadcastRows).setReducers(3);
+    return scene
+        .user
+        .<Reply>await("it is submitted", done -> asker.submit(query, done))
+        .getJob()
+        .getStatus()
+        .getJob();
+  }
+
+  private JobStatus finish(long query) {
+    return scene.user.await("the query ends", done -> asker.finish(query, done));
+  }
+
+  /** Gives its chunks, at the moment of its commit. */
+  private List<Long> awaitFirstIntermediate(long query) {
+    long stage = StageIds.of(query, 2);
+    scene.awaitWinners(stage, true, 3);
+    List<Long> chunks =
+        scene.winners(stage, true).stream().flatMap(part -> Books.objects(part).stream()).toList();
+    scene.office.await("the stage commits", 60_000, () -> stagesDone(query) > 0);
+    return chunks;
+  }
+
+  private int stagesDone(long query) {
+    return scene.office.history.books().jobs.get(query).getStatus().getQuery().getStagesDone();
+  }
+}

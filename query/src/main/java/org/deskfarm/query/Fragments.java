@@ -1,0 +1,56 @@
+package org.deskfarm.query;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlFragment;
+import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.SqlType.Kind;
+
+/** Fragments that a task makes of those that it was given. */
+public final class Fragments {
+  private static final SqlColumn TEXT =
+      SqlColumn.newBuilder().setType(SqlTypes.of(Kind.VARCHAR)).build();
+
+  private Fragments() {}
+
+  /** The same rows in the same order, with each value as DuckDB spells it. */
+  public static SqlFragment asText(SqlFragment fragment) {
+    return fragment.toBuilder()
+        .setSelect(
+            "SELECT COLUMNS(*)::VARCHAR FROM (" + fragment.getSelect() + ")" + alias(fragment))
+        .clearColumns()
+        .addAllColumns(texts(fragment.getColumnsCount()))
+        .build();
+  }
+
+  public static List<SqlColumn> texts(int columns) {
+    return Collections.nCopies(columns, TEXT);
+  }
+
+  /**
+   * Of what a map fragment sent: how many rows, and their commonest key as text. It needs little
+   * memory.
+   */
+  public static SqlFragment busiestKey(SqlFragment map) {
+    String key =
+        map.getKeysList().stream()
+            .map(place -> "coalesce(c" + place + "::VARCHAR, 'NULL')")
+            .collect(joining(" || ', ' || "));
+    return SqlFragment.newBuilder()
+        .setSelect("SELECT count(*), approx_top_k(" + key + ", 10)[1] FROM source(0)" + alias(map))
+        .addSources(SqlSource.newBuilder().addAllColumns(map.getColumnsList()))
+        .addColumns(SqlColumn.newBuilder().setType(SqlTypes.of(Kind.BIGINT)))
+        .addColumns(TEXT)
+        .build();
+  }
+
+  private static String alias(SqlFragment fragment) {
+    return IntStream.range(0, fragment.getColumnsCount())
+        .mapToObj(place -> "c" + place)
+        .collect(joining(", ", " t(", ")"));
+  }
+}
