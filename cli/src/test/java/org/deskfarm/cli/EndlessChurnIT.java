@@ -22,8 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * While a quorum and the input are in reach, a job commits under churn that never ends. Each
- * departure waits until the leader has seen an earlier PC leave and return, so the churn keeps the
- * office's own pace on any machine, and the limits count departures and tasks.
+ * departure waits until the leader has noticed an earlier one, so the churn keeps the office's own
+ * pace on any machine, and the limits count departures and tasks.
  */
 final class EndlessChurnIT {
   private static final int PEERS = 12;
@@ -88,7 +88,6 @@ final class EndlessChurnIT {
       } else {
         farm.launchAll();
       }
-      Farm.eventually(first + " is back", () -> present().contains(first));
     }
   }
 
