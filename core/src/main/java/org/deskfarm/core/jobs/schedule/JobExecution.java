@@ -233,9 +233,19 @@ public final class JobExecution implements Winners.Listener {
       } else {
         tally.setFinishedMapsRerun(tally.getFinishedMapsRerun() + 1);
       }
-      append(JobRecord.newBuilder(), () -> {});
     }
-    worker.order(JobOrder.newBuilder().setStart(orders.start(attempt)));
+    if (old == null) {
+      order(attempt);
+    } else {
+      // The count is logged first, so that it can't fall with this leader.
+      append(JobRecord.newBuilder(), () -> order(attempt));
+    }
+  }
+
+  private void order(Attempt attempt) {
+    if (attempts.containsKey(attempt.id)) {
+      attempt.worker.order(JobOrder.newBuilder().setStart(orders.start(attempt)));
+    }
   }
 
   void joined(WorkerState worker) {

@@ -1,11 +1,16 @@
 package org.deskfarm.lab.sim.trial;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskWon;
@@ -20,6 +25,9 @@ final class Fences {
 
   /** By job, the tasks that the log has a result for. It saves looking for winners in vain. */
   private final Map<Long, List<TaskName>> reported = new HashMap<>();
+
+  /** By job, the winning attempts of the maps that have been ordered again. */
+  private final Map<Long, Set<Long>> rerun = new HashMap<>();
 
   Fences(Office office) {
     this.office = office;
@@ -51,7 +59,22 @@ final class Fences {
           "promise 4: the finished map",
           winner,
           "runs again, though its output is in reach");
+      if (winner.getTask().equals(order.getName()) && !winner.getTask().hasRange()) {
+        requireCounted(order.getTask().getJob(), winner);
+      }
     }
+  }
+
+  /** Or the count would die with a leader, and the job's report would hide a rerun. */
+  private void requireCounted(long job, Winner map) {
+    Set<Long> maps = rerun.computeIfAbsent(job, _ -> new HashSet<>());
+    maps.add(map.getAttempt());
+    JobStatus logged = requireNonNull(office.history.books().jobs.get(job)).getStatus();
+    office.trace.require(
+        logged.getFigures().getFinishedMapsRerun() >= maps.size(),
+        "promise 4: the finished map",
+        map,
+        "runs again, and the log has not counted that");
   }
 
   /** The winners that this record, which is about to be applied, must leave in place. */
