@@ -1,5 +1,7 @@
 package org.deskfarm.net;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -17,6 +19,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.Identity;
@@ -57,6 +60,7 @@ final class Connector implements AutoCloseable {
   }
 
   private static final int CONNECT_MILLIS = 5_000;
+  private static final int CLOSE_MILLIS = 1_000;
 
   static {
     // Netty's leak sampling and flight-recorder events cost time at start and on every buffer.
@@ -72,6 +76,7 @@ final class Connector implements AutoCloseable {
   volatile Consumer<Contact> found = _ -> {};
 
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+  private volatile CompletableFuture<Boolean> portFreed = CompletableFuture.completedFuture(true);
 
   Connector(Credentials credentials) throws IOException {
     authority = credentials.authority;
@@ -136,6 +141,17 @@ final class Connector implements AutoCloseable {
           "can't listen on " + host + ":" + port + ": " + Guard.describe(bound.cause()),
           bound.cause());
     }
+    var freed = new CompletableFuture<Boolean>();
+    portFreed = freed;
+    // The system closes a socket only when its selector next looks, and takes calls until then.
+    bound
+        .channel()
+        .closeFuture()
+        .addListener(
+            _ -> {
+              var _ =
+                  bound.channel().eventLoop().schedule(() -> freed.complete(true), 1, MILLISECONDS);
+            });
     channels.add(bound.channel());
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
@@ -153,7 +169,8 @@ final class Connector implements AutoCloseable {
 
   @Override
   public void close() {
-    channels.close().awaitUninterruptibly(1_000);
+    channels.close().awaitUninterruptibly(CLOSE_MILLIS);
+    portFreed.completeOnTimeout(false, CLOSE_MILLIS, MILLISECONDS).join();
   }
 
   static void loadLibrary() {
