@@ -248,7 +248,7 @@ class WorkersTest {
   @Test
   void aFrozenMachineIsNotAHang() throws Exception {
     program.setTimeoutMillis(2000);
-    Process peer = standInPeer(antic(Antics.WORK_FOR_A_SECOND));
+    Process peer = standInPeer(antic(Antics.WORK_THROUGH_A_STOP));
     long worker = awaitStatus(peer, 1).getFirst();
     signal("STOP", peer.pid(), worker);
     Thread.sleep(3000);
