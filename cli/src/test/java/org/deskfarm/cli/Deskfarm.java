@@ -20,9 +20,9 @@ final class Deskfarm {
   private static final long LIMIT_SECONDS = 180;
 
   final Process process;
+  final Path err;
   private final List<String> command = new ArrayList<>();
   private final Path out;
-  private final Path err;
 
   /** How a run ended. */
   record Result(List<String> command, int status, Path outFile, String err) {

@@ -168,5 +168,8 @@ final class Farm implements AutoCloseable {
   @Override
   public void close() throws IOException, InterruptedException {
     ok("local", "down", "cluster");
+    for (int peer = 0; peer < peers; peer++) {
+      PeerLogs.keep("" + peer, folder.resolve("cluster/run/" + peer + "/log"));
+    }
   }
 }

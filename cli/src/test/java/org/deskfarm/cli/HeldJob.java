@@ -1,11 +1,14 @@
 package org.deskfarm.cli;
 
+import static java.lang.Integer.parseInt;
+import static java.lang.Long.parseLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.Cluster;
@@ -24,15 +27,20 @@ final class HeldJob implements AutoCloseable {
   private static final List<String> LINES =
       IntStream.range(100_000, 112_000).mapToObj(Integer::toString).toList();
 
-  /** A task says where it runs, and then waits for as long as a file has its name. */
+  /** An attempt says where it runs, and then waits for as long as a file has its name. */
   private static final String SCRIPT =
       """
       task="$2-$mapreduce_task_partition"
-      echo "$task $PWD" >>"$1/started"
+      echo "$task ${mapreduce_task_attempt_id##*_} $PWD" >>"$1/started"
       while [ -e "$1/$task" ]; do sleep 0.2; done
       [ "$2" = reduce ] && exec cut -f2
       exec awk -v seed=$$ 'BEGIN { srand(seed) } { print int(rand() * 1e9) "\\t" $0 }'
       """;
+
+  private static final Pattern START = Pattern.compile("(\\S+) (\\d+) .*/peers/(\\d+)/.*");
+
+  /** Attempts are numbered in the order in which leaders gave them out. */
+  record Start(String task, long attempt, int peer) {}
 
   private final Farm farm;
   private final Path desk;
@@ -67,20 +75,20 @@ final class HeldJob implements AutoCloseable {
     }
   }
 
-  void submit() throws Exception {
+  void submit(String... options) throws Exception {
     String task = "sh task.sh '" + desk + "' ";
-    String printed =
-        farm.ok(
-                "stream",
-                "--files=" + desk.resolve("task.sh"),
-                "--mapper=" + task + "map",
-                "--reducer=" + task + "reduce",
-                "--input=/input",
-                "--output=/output",
-                "--maps=" + MAPS,
-                "--reducers=" + REDUCERS,
-                "--detach")
-            .out();
+    Stream<String> command =
+        Stream.of(
+            "stream",
+            "--files=" + desk.resolve("task.sh"),
+            "--mapper=" + task + "map",
+            "--reducer=" + task + "reduce",
+            "--input=/input",
+            "--output=/output",
+            "--maps=" + MAPS,
+            "--reducers=" + REDUCERS,
+            "--detach");
+    String printed = farm.ok(Stream.concat(command, Stream.of(options)).toArray()).out();
     id = Long.parseLong(printed.strip());
   }
 
@@ -94,12 +102,24 @@ final class HeldJob implements AutoCloseable {
 
   /** The peers that have started tasks whose names begin like this, once for each start. */
   List<Integer> hosts(String task) throws IOException {
-    try (Stream<String> starts = Files.lines(desk.resolve("started"))) {
-      return starts
-          .filter(start -> start.startsWith(task))
-          .map(start -> Integer.valueOf(start.replaceAll(".*/peers/(\\d+)/.*", "$1")))
-          .toList();
-    }
+    return starts(task).map(Start::peer).toList();
+  }
+
+  /**
+   * The attempts at maps that were ordered after one at a reduce, and so after every map had won.
+   * When a script began says less: that of a backup which has lost may begin before it is stopped.
+   */
+  List<Start> reruns() throws IOException {
+    long firstReduce = starts("reduce-").mapToLong(Start::attempt).min().orElseThrow();
+    return starts("map-").filter(start -> start.attempt > firstReduce).toList();
+  }
+
+  private Stream<Start> starts(String task) throws IOException {
+    return START
+        .matcher(Files.readString(desk.resolve("started")))
+        .results()
+        .map(line -> new Start(line.group(1), parseLong(line.group(2)), parseInt(line.group(3))))
+        .filter(start -> start.task.startsWith(task));
   }
 
   /** Waits for a task to start, and says where it did. */

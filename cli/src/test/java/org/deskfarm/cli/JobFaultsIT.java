@@ -82,7 +82,7 @@ final class JobFaultsIT {
       }
 
       assertThat(job.finish().getFigures().getFinishedMapsRerun()).isZero();
-      assertThat(job.hosts("map-")).isEqualTo(mappers);
+      assertThat(job.reruns()).isEmpty();
     }
   }
 
@@ -94,7 +94,7 @@ final class JobFaultsIT {
         var job = new HeldJob(farm, folder)) {
       job.hold("map-0");
       job.holdReducers(HeldJob.REDUCERS - 2);
-      job.submit();
+      job.submit("--holder-wait=120");
       Set<Integer> sleepers = new TreeSet<>();
       sleep(farm, job.awaitHost("map-0"), sleepers);
       job.release("map-0");
@@ -105,7 +105,7 @@ final class JobFaultsIT {
       job.release(reduce);
       int leader = farm.leader();
       sleepers.add(leader);
-      // The fourth promise has a job wait two minutes for a run that only sleepers hold.
+      // This job would wait two minutes for a run that only sleepers hold.
       Farm.eventually(
           "every output has a copy that stays awake",
           () -> outputs.stream().noneMatch(output -> sleepers.containsAll(farm.holders(output))));

@@ -83,7 +83,9 @@ class PolicyIT {
     for (String output : List.of("/first", "/second")) {
       assertThat(office.ok("cat", output).out().lines()).hasSize(800).containsOnly("a\tb");
     }
-    assertThat(cluster.jobs().status(1).getFigures().getFailedAttempts()).isZero();
+    assertThat(cluster.jobs().status(1).getFigures().getFailedAttempts())
+        .as(office.ok("job", "logs", 1).out())
+        .isZero();
     assertThat(shift).hasSize(1).allMatch(ProcessHandle::isAlive);
     assertThat(office.ok("admin", "changes").out()).contains("set policy paused=true");
   }

@@ -98,7 +98,9 @@ final class Rollout implements AutoCloseable {
   }
 
   void kill(String name) throws InterruptedException {
-    running.remove(name).process.destroyForcibly().waitFor();
+    Deskfarm peer = running.remove(name);
+    peer.process.destroyForcibly().waitFor();
+    PeerLogs.keep(Path.of(name).getFileName().toString(), peer.err);
   }
 
   /** Until that many are present, and the seats have spread to as many as they will. */

@@ -106,6 +106,8 @@ final class Scripts {
       throws IOException {
     long memoryBytes = task.getProgram().getMemoryBytes();
     var errors = new LineSplitter(new StandardError(context, log), LogTail.CAPACITY);
+    // No script starts for an attempt that was cancelled while its folder was made.
+    context.alive();
     try (InputPipe pipe = Platform.CURRENT.pipeInto(builder);
         ProcessFamily family = start(subject, starter, builder, folder)) {
       context.start();
