@@ -59,9 +59,9 @@ final class FaultInjector {
     }
     if (ofFloors) {
       Stream.<Runnable>of(
-              () -> floor().forEach(pc -> takeAway(pc, Pc::crash)),
-              () -> floor().forEach(this::sleep),
-              this::cutFloorOff,
+              () -> place().forEach(pc -> takeAway(pc, Pc::crash)),
+              () -> place().forEach(this::sleep),
+              this::cutPlaceOff,
               disks::destroyMapOutput,
               rarely(this::stickBit))
           .filter(_ -> random.nextBoolean())
@@ -134,12 +134,8 @@ final class FaultInjector {
     later(() -> office.wiring.heal(cut));
   }
 
-  private void cutFloorOff() {
-    Set<String> side = new TreeSet<>(floor().stream().map(Pc::name).toList());
-    Set<String> others = new TreeSet<>(office.wiring.desks());
-    others.removeAll(side);
-    var cut = new Wiring.Cut(side, others, false);
-    office.wiring.cut(cut);
+  private void cutPlaceOff() {
+    Wiring.Cut cut = office.wiring.cutOff(place());
     later(() -> office.wiring.heal(cut));
   }
 
@@ -151,9 +147,8 @@ final class FaultInjector {
     }
   }
 
-  private List<Pc> floor() {
-    String floor = pick(office.pcs).info.getContact().getFloor();
-    return office.pcs.stream().filter(pc -> pc.info.getContact().getFloor().equals(floor)).toList();
+  private List<Pc> place() {
+    return office.placeOf(pick(office.pcs), random);
   }
 
   private void foulWeather() {

@@ -85,10 +85,14 @@ final class LastingFaults {
   }
 
   private static void requireChange(Office office, User user, String what) {
+    requireChange(office, user, what, PATIENCE_MILLIS);
+  }
+
+  static void requireChange(Office office, User user, String what, long millis) {
 
     var change = StoreRequest.newBuilder().setEmptyTrash(EmptyTrash.newBuilder().setPath("/"));
     List<Reply> answers = new ArrayList<>();
     user.station.loop.execute(() -> user.change(change, answers::add));
-    office.await(what, PATIENCE_MILLIS, () -> !answers.isEmpty());
+    office.await(what, millis, () -> !answers.isEmpty());
   }
 }

@@ -6,8 +6,10 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Releases;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.lab.pc.ObjectDisk;
@@ -56,7 +58,7 @@ final class Office implements World {
               .setName("pc" + number)
               .setHost("host" + number)
               .setPort(1)
-              .setFloor("floor" + number * plan.floors / plan.pcs);
+              .setFloor(plan.floorOf(number));
       var info =
           PeerInfo.newBuilder()
               .setContact(contact)
@@ -74,9 +76,24 @@ final class Office implements World {
   }
 
   /** The size and shape of an office. A trunk of 0 is one whose speed is not stated. */
-  record Plan(int pcs, int floors, int slots, long trunkBitsPerSecond, boolean keepsTags) {
+  record Plan(
+      int pcs, int floors, int slots, long trunkBitsPerSecond, boolean keepsTags, int sites) {
+    Plan(int pcs, int floors, int slots, long trunkBitsPerSecond, boolean keepsTags) {
+      this(pcs, floors, slots, trunkBitsPerSecond, keepsTags, 1);
+    }
+
     Plan(int pcs, int floors, int slots, long trunkBitsPerSecond) {
       this(pcs, floors, slots, trunkBitsPerSecond, true);
+    }
+
+    /** Each has that many floors. */
+    Plan inSites(int count) {
+      return new Plan(pcs, floors, slots, trunkBitsPerSecond, keepsTags, count);
+    }
+
+    String floorOf(int pc) {
+      int floor = pc * sites * floors / pcs;
+      return Floors.path(sites == 1 ? "" : "site" + floor / floors, "floor" + floor % floors);
     }
   }
 
@@ -136,6 +153,16 @@ final class Office implements World {
 
   Pc named(String name) {
     return pcs.stream().filter(pc -> pc.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  /** The PCs of its floor; or, two times in three, of its site if it is in one. */
+  List<Pc> placeOf(Pc one, RandomGenerator random) {
+    String floor = one.info.getContact().getFloor();
+    String place =
+        Floors.site(floor).isEmpty() || random.nextInt(3) == 0 ? floor : Floors.sitePath(floor);
+    return pcs.stream()
+        .filter(pc -> Floors.contains(place, pc.info.getContact().getFloor()))
+        .toList();
   }
 
   /** Whoever last began to lead, running or not. */

@@ -2,6 +2,7 @@ package org.deskfarm.lab.sim.trial;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public final class Trial {
   /** From this seed on, users also ask queries. Every third office has a narrow trunk. */
   static final long FIRST_QUERYING = 6_000_000;
 
+  /** From this seed on, offices have several sites. Every other one has {@link Blackouts}. */
+  static final long FIRST_IN_SITES = 7_000_000;
+
   private static final int[] RESTLESS_SIZES = {30, 60, 120};
   private static final int[] BANDED_SIZES = {6, 9, 12, 12, 16, 24};
   private static final int[] CROWDS = {70, 105, 120, 150};
@@ -47,7 +51,9 @@ public final class Trial {
     office.trace.note(plan);
     String failure = null;
     try {
-      if (seed >= FIRST_QUERYING) {
+      if (seed >= FIRST_IN_SITES) {
+        playInSites(office, seed);
+      } else if (seed >= FIRST_QUERYING) {
         play(office, seed);
       } else if (seed >= FIRST_RESTLESS) {
         new EndlessChurn(office).play();
@@ -68,7 +74,9 @@ public final class Trial {
 
   private static Office.Plan plan(long seed) {
     var random = new SplittableRandom(~seed);
-    if (seed >= FIRST_RESTLESS && seed < FIRST_QUERYING) {
+    if (seed >= FIRST_IN_SITES) {
+      return planInSites(random, seed % 2 == 0);
+    } else if (seed >= FIRST_RESTLESS && seed < FIRST_QUERYING) {
       int pcs = RESTLESS_SIZES[random.nextInt(RESTLESS_SIZES.length)];
       return new Office.Plan(pcs, 1 + random.nextInt(2), 1, 0);
     } else if (banded(seed)) {
@@ -87,9 +95,28 @@ public final class Trial {
         random.nextInt(3) == 0 ? NARROW_TRUNK : 0);
   }
 
+  /** Blackouts need three places, which may be the floors of one site. */
+  private static Office.Plan planInSites(SplittableRandom random, boolean blackouts) {
+    int sites = blackouts ? List.of(1, 3, 3, 4).get(random.nextInt(4)) : 2 + random.nextInt(2);
+    int floors = sites == 1 ? 3 + random.nextInt(3) : 1 + random.nextInt(2);
+    int pcs = sites * floors * (3 + random.nextInt(3));
+    long trunk = List.of(0L, NARROW_TRUNK, 20_000_000_000L).get(random.nextInt(3));
+    return new Office.Plan(pcs, floors, 1 + random.nextInt(2), trunk).inSites(sites);
+  }
+
+  private static void playInSites(Office office, long seed) {
+    var story = new Blackouts(office);
+    story.stateLinks();
+    if (seed % 2 == 0) {
+      story.play();
+    } else {
+      play(office, seed);
+    }
+  }
+
   private static boolean banded(long seed) {
     if (seed >= FIRST_QUERYING) {
-      return seed % 3 == 0;
+      return seed >= FIRST_IN_SITES || seed % 3 == 0;
     }
 
     return seed >= FIRST_BANDED

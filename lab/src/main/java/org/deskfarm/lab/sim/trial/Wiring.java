@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.deskfarm.lab.sim.VirtualNetwork;
 
 /** The state of the office's network: its cuts and its weather. */
@@ -56,6 +57,16 @@ final class Wiring {
   void cut(Cut cut) {
     cuts.add(cut);
     changed("network:", cut);
+  }
+
+  /** These PCs then reach only each other. */
+  Cut cutOff(List<Pc> pcs) {
+    Set<String> side = new TreeSet<>(pcs.stream().map(Pc::name).toList());
+    Set<String> others = new TreeSet<>(desks());
+    others.removeAll(side);
+    var cut = new Cut(side, others, false);
+    cut(cut);
+    return cut;
   }
 
   void heal(Cut cut) {

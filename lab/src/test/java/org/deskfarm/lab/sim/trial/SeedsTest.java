@@ -74,6 +74,15 @@ class SeedsTest {
   }
 
   @Test
+  @Tag("slow")
+  void thePromisesHoldInSeveralSitesAndAnyOneMayGoDark() {
+    List<Trial.Outcome> outcomes =
+        Seeds.run(Trial.FIRST_IN_SITES, Trial.FIRST_IN_SITES + 39, THREADS);
+
+    assertThat(outcomes).hasSize(40).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();
