@@ -40,6 +40,9 @@ final class FailureClassifier {
   /** A job that no PC can host must fail soon, however large the office. */
   private static final int MOST_HOSTS_TRIED = 100;
 
+  /** A PC that can't host a task has said so by then. */
+  private static final long PROVING_MILLIS = 5_000;
+
   private record Damage(int task, long object) {}
 
   /** The record of a failure, and of a map whose run was sealed wrongly, if it found one. */
@@ -98,15 +101,23 @@ final class FailureClassifier {
         writer == null ? null : Ousting.newBuilder().addAttempts(writer.getAttempt()).build());
   }
 
-  void left(boolean ranMap, boolean ranReduce) {
+  /** A PC that was running its first task of a kind may be the only one that can. */
+  void left(WorkerState worker, boolean ranMap, boolean ranReduce) {
     long until = context.now() + Timing.NAP_MILLIS;
-    mapperAwaitedUntil = ranMap ? until : mapperAwaitedUntil;
-    reducerAwaitedUntil = ranReduce ? until : reducerAwaitedUntil;
+    mapperAwaitedUntil = ranMap || hosts(worker, false, PROVING_MILLIS) ? until : mapperAwaitedUntil;
+    reducerAwaitedUntil = ranReduce || hosts(worker, true, PROVING_MILLIS) ? until : reducerAwaitedUntil;
   }
 
-  /** A PC that is present settles it by trying. One that is away is hoped for only briefly. */
+  private boolean hosts(WorkerState worker, boolean reduce, long leastMillis) {
+    return worker.attempts.stream()
+        .filter(each -> each.job == job.id() && each.task.hasRange() == reduce)
+        .anyMatch(each -> context.now() - each.startedAt >= leastMillis);
+  }
+
+  /** A PC that is present settles it by trying. One that is away is hoped for only briefly, as is one that has yet to find a new leader. */
   private boolean othersMayDoBetter(TaskName task, String failed) {
     return context.now() < (task.hasRange() ? reducerAwaitedUntil : mapperAwaitedUntil)
+        || !context.sessionManager.settled()
         || context.eligible.of(job).stream()
             .anyMatch(worker -> !worker.name().equals(failed) && mayHost(worker, task));
   }
@@ -116,9 +127,7 @@ final class FailureClassifier {
     return blocklist.able(key, worker.name())
         || (!blocklist.unable(key, worker.name())
             && (blocklist.unableCount() < MOST_HOSTS_TRIED
-                || worker.attempts.stream()
-                    .anyMatch(
-                        each -> each.job == job.id() && each.task.hasRange() == task.hasRange())));
+                || hosts(worker, task.hasRange(), 0)));
   }
 
   /** Runs that this job sealed wrongly count, since it might do so for ever. */

@@ -151,7 +151,7 @@ final class Planner {
 
   /** Returns whether the peer was gathering an unfinished range. */
   boolean left(WorkerState worker) {
-    failures.left(costs.hasRun(worker, false), costs.hasRun(worker, true));
+    failures.left(worker, costs.hasRun(worker, false), costs.hasRun(worker, true));
     costs.left(worker);
     speculator.peerLeft();
     return homes.left(worker, slackMillis());

@@ -115,6 +115,26 @@ class StuckJobsTest {
   }
 
   @EverySeed
+  void norDoesTheJobFailIfThatPcNapsDuringItsFirstReduce(long seed) {
+    var scene = new Scene(seed, new Office.Plan(24, 1, 1, 0), 48);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 2_000, 2).setMaps(48));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+    Pc able = scene.office.pcs.get(7);
+    scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.LACKS_INTERPRETER);
+    able.defect = Pc.Defect.NONE;
+    able.slowness = 100;
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce() && attempt.pc.equals(able));
+    // It is away when the others get their second chance.
+    scene.office.runFor(30_000);
+    able.slowness = 1;
+    able.crash();
+    scene.office.runFor(70_000);
+    able.start();
+
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
   void aRetryDoesNotWaitLongForAPcThatAnotherJobOccupies(long seed) {
     var scene = new Scene(seed, 3);
     scene.submit(scene.generator(200_000, 1));
