@@ -56,7 +56,10 @@ public final class DoubleSum {
 
   /** Adds a record's sum, unrounded. */
   public DoubleSum add(Tuple record, SumField field) {
-    Text text = record.text(field.index);
+    return addStored(record.text(field.index));
+  }
+
+  DoubleSum addStored(Text text) {
     ByteBuffer stored = ByteBuffer.wrap(text.bytes(), text.offset(), text.length());
     if (text.length() % Double.BYTES != 0) {
       stored.get();

@@ -31,4 +31,12 @@ public abstract class Environment {
   protected static Map<String, Counter> counters(Job job) {
     return job.counters;
   }
+
+  protected static Summary summaryOver(byte[] content) {
+    return new Summary(content);
+  }
+
+  protected static byte[] added(Summary summary) {
+    return summary.added();
+  }
 }

@@ -73,6 +73,7 @@ public record JavaJob(
         .getProgramBuilder()
         .setJava(inspection.toProgram(className))
         .setRecords(shape().records())
+        .setDivisibleGroups(shape().divisibleGroups())
         .putAllParameters(parameters)
         .addAllReduceParameters(shape().reduceParameters());
     if (!shape().hasReducer()) {

@@ -1,6 +1,7 @@
 package org.deskfarm.examples;
 
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Summary;
 
 /**
  * A 64-bit sum that is right or refused. Unlike {@link Math#addExact}, it lets a running total pass
@@ -28,6 +29,15 @@ final class ExactSum {
   /** For a term that is itself a sum, and has wrapped so often. */
   void addWraps(long count) {
     wraps += count;
+  }
+
+  void addTo(Summary summary) {
+    summary.add(sum).add(wraps);
+  }
+
+  void addFrom(Summary summary) {
+    add(summary.nextLong());
+    addWraps(summary.nextLong());
   }
 
   /** 1 if adding these passes the upper limit, -1 if it passes the lower, and otherwise 0. */

@@ -8,14 +8,15 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Combiner;
 import org.deskfarm.api.CombinerField;
 import org.deskfarm.api.DateField;
+import org.deskfarm.api.DivisibleGroups;
 import org.deskfarm.api.Emitter;
 import org.deskfarm.api.Group;
-import org.deskfarm.api.IndependentKeys;
 import org.deskfarm.api.LongField;
 import org.deskfarm.api.Longs;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.PureMap;
 import org.deskfarm.api.Serial;
+import org.deskfarm.api.Summary;
 import org.deskfarm.api.Total;
 import org.deskfarm.api.Tuple;
 
@@ -26,7 +27,7 @@ import org.deskfarm.api.Tuple;
  * one if a transaction was restated. Its incurred amount is all that was paid, plus that reserve.
  * An excess-of-loss layer is ceded from it.
  */
-public final class RiskJob extends BatchJob implements Combiner, IndependentKeys, PureMap {
+public final class RiskJob extends BatchJob implements Combiner, DivisibleGroups, PureMap {
   private static final long RETENTION_CENTS = 5_000_000;
   private static final long LAYER_CENTS = 95_000_000;
   private static final int POLICY_DIGITS = 10;
@@ -116,12 +117,40 @@ public final class RiskJob extends BatchJob implements Combiner, IndependentKeys
 
   @Override
   public void reduce(Group group, Output out) {
+    total(group);
+    writeTotals(group, out);
+  }
+
+  /** A busy policy is cut between claims, so each claim is whole in its segment. */
+  @Override
+  public void summarize(Group segment, Summary summary) {
+    total(segment);
+    summary.add(claims).add(transactions).add(transactionIdSum).add(largestIncurred).add(ceded);
+    totalPaid.addTo(summary);
+    totalReserve.addTo(summary);
+  }
+
+  @Override
+  public void merge(Tuple key, List<Summary> summaries, Output out) {
+    resetTotals();
+    for (Summary summary : summaries) {
+      claims += summary.nextLong();
+      transactions += summary.nextLong();
+      transactionIdSum += summary.nextLong();
+      largestIncurred = Math.max(largestIncurred, summary.nextLong());
+      ceded += summary.nextLong();
+      totalPaid.addFrom(summary);
+      totalReserve.addFrom(summary);
+    }
+    writeTotals(key, out);
+  }
+
+  private void total(Group group) {
     resetTotals();
     boolean more = group.next();
     while (more) {
       more = addClaim(group);
     }
-    writeTotals(group, out);
   }
 
   private void resetTotals() {
@@ -187,7 +216,7 @@ public final class RiskJob extends BatchJob implements Combiner, IndependentKeys
     return id != otherId ? id > otherId : reserve > otherReserve;
   }
 
-  private void writeTotals(Group group, Output out) {
+  private void writeTotals(Tuple group, Output out) {
     out.append('P').appendPadded(group.get(policy), POLICY_DIGITS).comma();
     out.append(group.get(lossYear)).comma().append(claims).comma().append(transactions).comma();
     out.append(totalPaid.value()).comma().append(totalReserve.value()).comma();

@@ -65,6 +65,7 @@ class RiskJobTest {
     }
     Path file = Files.writeString(folder.resolve("wide.csv"), csv);
     assertAgreesWithDuckDb(LocalJob.of(RiskJob.class).input(file).chunkSize(100_000).reducers(3));
+    assertAgreesWithDuckDb(LocalJob.of(RiskJob.class).input(file).reducers(3).cuts(300));
   }
 
   @Test
@@ -119,6 +120,19 @@ class RiskJobTest {
         .containsExactly(
             "P9999999999,2001,1,3,%d,0,%d,95000000,9223372036854775802".formatted(most, most),
             "P9999999999,2002,1,3,%d,0,%d,0,18446744073709551608".formatted(-most - 1, -most - 1));
+  }
+
+  @Test
+  void aSegmentsSumMayPassTheLimitIfItsGroupsDoesNot() throws Exception {
+    var csv = new StringBuilder(Claims.HEADER + "\n");
+    for (int claim = 1; claim <= 20; claim++) {
+      long paid = claim <= 10 ? Long.MAX_VALUE : -Long.MAX_VALUE;
+      csv.append("%d,P0000000001,%1$d,2020-01-01,2020-01-01,a,b,c,%d,0,\n".formatted(claim, paid));
+    }
+    for (int cuts = 0; cuts < 5; cuts++) {
+      assertThat(LocalJob.of(RiskJob.class).input("/a", csv.toString()).cuts(cuts).run().lines())
+          .containsExactly("P0000000001,2020,20,20,0,0," + Long.MAX_VALUE + ",950000000,210");
+    }
   }
 
   @Test

@@ -45,6 +45,7 @@ public final class JobJson {
     json.addProperty("reducers_done", job.getReducersDone());
     json.addProperty("ranges", job.getRanges());
     json.addProperty("ranges_done", job.getRangesDone());
+    json.addProperty("split_groups", job.getSplitGroups());
     var leftOut = new JsonArray();
     job.getLeftOutList().forEach(leftOut::add);
     json.add("left_out", leftOut);

@@ -15,6 +15,7 @@ import org.deskfarm.api.TextField;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.shuffle.RecordCursor;
 import org.deskfarm.engine.shuffle.Rows;
+import org.deskfarm.engine.shuffle.SplitGroup;
 
 /** Cuts sorted records into groups. */
 final class CursorGroup extends Group {
@@ -98,6 +99,15 @@ final class CursorGroup extends Group {
     }
     requireKey(field);
     return texts.of(key, 0, field);
+  }
+
+  boolean is(SplitGroup group) {
+    return group.has(key);
+  }
+
+  /** For a merge, which has a key and no records. */
+  void showKey(SplitGroup group) {
+    group.copyKey(key);
   }
 
   /** The key, for a message. */

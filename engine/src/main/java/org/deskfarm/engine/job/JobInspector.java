@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
+import org.deskfarm.api.DivisibleGroups;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.isolation.JobCode;
 import org.deskfarm.engine.isolation.JobLoader;
@@ -96,6 +97,14 @@ public final class JobInspector {
       throws InvalidJobException {
     LoadedJob loaded = LoadedJob.load(loader, className, parameters, new TaskContext(0));
     Hooks.check(loaded.job.getClass());
+    if (loaded.job instanceof DivisibleGroups
+        && loaded.schema.sortFields() == loaded.schema.groupFields()) {
+      throw new InvalidJobException(
+          className
+              + " implements DivisibleGroups, but has no sortBy field to cut its groups by. Declare"
+              + " a field that has many values with sortBy() instead of value().",
+          null);
+    }
     loaded.setUpReduce();
     return loaded.shape();
   }

@@ -9,6 +9,7 @@ import org.deskfarm.format.wire.RecordKind;
  *
  * @param hasReducer false if the job can only run with no reducers
  * @param independentKeys the reducer keeps no state between keys, so a partition may be split
+ * @param divisibleGroups it can reduce a group in segments
  * @param finishesReduces it may write lines at the end of each reducer
  * @param evenPartitions each group is hashed to a partition by itself
  * @param pureMap what a record gives depends on no other record
@@ -18,6 +19,7 @@ public record JobShape(
     boolean takesInput,
     boolean hasReducer,
     boolean independentKeys,
+    boolean divisibleGroups,
     boolean finishesReduces,
     boolean evenPartitions,
     boolean pureMap,

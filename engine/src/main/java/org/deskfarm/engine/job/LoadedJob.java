@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.deskfarm.api.Combiner;
 import org.deskfarm.api.CsvJob;
+import org.deskfarm.api.DivisibleGroups;
 import org.deskfarm.api.Environment;
 import org.deskfarm.api.GeneratorJob;
 import org.deskfarm.api.IndependentKeys;
@@ -17,6 +18,7 @@ import org.deskfarm.api.Job;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.PureMap;
 import org.deskfarm.api.Schema;
+import org.deskfarm.api.Summary;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.shuffle.RecordLayout;
@@ -103,6 +105,7 @@ final class LoadedJob extends Environment {
         !(job instanceof GeneratorJob),
         schema.size() > 0,
         job instanceof IndependentKeys && !finishesReduces(),
+        job instanceof DivisibleGroups,
         finishesReduces(),
         schema.partitionFields() == schema.groupFields(),
         job instanceof PureMap,
@@ -129,6 +132,14 @@ final class LoadedJob extends Environment {
     types.addAll(Collections.nCopies(combinerFields, RecordLayout.Type.NUMBER));
     return new RecordLayout(
         types, schema.partitionFields(), schema.groupFields(), schema.sortFields());
+  }
+
+  static Summary summary(byte[] content) {
+    return summaryOver(content);
+  }
+
+  static byte[] content(Summary summary) {
+    return added(summary);
   }
 
   void reportCounters() {

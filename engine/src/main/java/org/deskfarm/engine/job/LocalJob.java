@@ -8,18 +8,26 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.deskfarm.api.Job;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Folders;
+import org.deskfarm.format.GroupSummaries;
+import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.text.ChunkCutter;
+import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.ReduceTask;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 
@@ -48,6 +56,7 @@ public final class LocalJob {
   private final Map<String, String> parameters = new TreeMap<>();
   private int reducers = 1;
   private int generators = 1;
+  private int cuts;
   private int chunkSize = ChunkCutter.DEFAULT_CHUNK_SIZE;
   private long memoryBytes = 64 << 20;
 
@@ -100,6 +109,14 @@ public final class LocalJob {
   }
 
   /**
+   * Cuts the keys at up to this many places, inside groups too if they are {@code DivisibleGroups}.
+   */
+  public LocalJob cuts(int count) {
+    cuts = count;
+    return this;
+  }
+
+  /**
    * Runs the job.
    *
    * @throws TaskException if a task fails, with the message that a cluster would give
@@ -124,26 +141,70 @@ public final class LocalJob {
             .setJava(JavaProgram.newBuilder().setClassName(type.getName()))
             .putAllParameters(parameters)
             .setRecords(shape.records())
+            .setDivisibleGroups(shape.divisibleGroups())
             .build();
     int partitions = shape.hasReducer() ? reducers : 0;
     Map<String, Long> counters = new TreeMap<>();
-    List<TaskOutput> outputs = runAll(maps(workloads, shape, program, partitions), counters);
+    List<Workload> maps = maps(workloads, shape, program, partitions);
+    boolean cut = cuts > 0 && partitions > 0 && shape.independentKeys();
+    var ranges = new KeyRanges(partitions, cut ? sample(maps) : List.of());
+    List<TaskOutput> outputs =
+        runAll(
+            maps.stream().map(map -> cut ? LocalWorkloads.cut(map, ranges) : map).toList(),
+            counters);
     if (partitions > 0) {
-      List<MapOutput> shuffled =
-          outputs.stream().flatMap(map -> map.getRunsList().stream()).toList();
-      List<Workload> reduces = new ArrayList<>();
-      for (int partition = 0; partition < partitions; partition++) {
-        reduces.add(workloads.reduce(program, partitions, partition, shuffled));
+      outputs = reduce(workloads, program, ranges, outputs, counters);
+    }
+    Map<Integer, ByteArrayOutputStream> parts = new TreeMap<>();
+    for (int task = 0; task < outputs.size(); task++) {
+      int part = partitions > 0 ? ranges.partition(task) : task;
+      workloads.copyOutput(
+          outputs.get(task), parts.computeIfAbsent(part, _ -> new ByteArrayOutputStream()));
+    }
+    return new Result(parts.values().stream().map(part -> part.toString(UTF_8)).toList(), counters);
+  }
+
+  private List<Boundary> sample(List<Workload> maps) {
+    List<Boundary> drawn = new ArrayList<>();
+    for (Workload map : maps) {
+      Workload.Builder sample = map.toBuilder();
+      sample.getTaskBuilder().getMapBuilder().setSampleKeys(cuts);
+      drawn.addAll(
+          runAll(List.of(sample.build()), new TreeMap<>()).getFirst().getSample().getKeysList());
+    }
+    Collections.shuffle(drawn, new SplittableRandom(cuts));
+    return KeyRanges.withMerges(
+        drawn.stream()
+            .filter(place -> !place.getKey().isEmpty())
+            .distinct()
+            .limit(cuts)
+            .sorted(KeyRanges.ORDER)
+            .toList());
+  }
+
+  private List<TaskOutput> reduce(
+      LocalWorkloads workloads,
+      Program program,
+      KeyRanges ranges,
+      List<TaskOutput> maps,
+      Map<String, Long> counters)
+      throws IOException {
+    List<MapOutput> runs = maps.stream().flatMap(map -> map.getRunsList().stream()).toList();
+    TaskOutput[] outputs = new TaskOutput[ranges.count()];
+    for (int range :
+        IntStream.range(0, outputs.length)
+            .boxed()
+            .sorted(Comparator.comparing(ranges::isMerge))
+            .toList()) {
+      ReduceTask.Builder order = ranges.task(range);
+      if (order.getMerges()) {
+        order.addAllSummaries(GroupSummaries.of(ranges, range, segment -> outputs[segment]));
       }
-      outputs = runAll(reduces, counters);
+      Workload reduce =
+          workloads.reduce(program, reducers, order, range, order.getMerges() ? List.of() : runs);
+      outputs[range] = runAll(List.of(reduce), counters).getFirst();
     }
-    List<String> parts = new ArrayList<>();
-    for (TaskOutput output : outputs) {
-      ByteArrayOutputStream part = new ByteArrayOutputStream();
-      workloads.copyOutput(output, part);
-      parts.add(part.toString(UTF_8));
-    }
-    return new Result(parts, counters);
+    return List.of(outputs);
   }
 
   private List<Workload> maps(

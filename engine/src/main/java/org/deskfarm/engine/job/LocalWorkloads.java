@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.object.ObjectIndex;
@@ -79,15 +80,31 @@ public final class LocalWorkloads {
   /** The reduce of one partition of these maps' runs. */
   public Workload reduce(Program program, int reducers, int partition, List<MapOutput> runs)
       throws IOException {
-    Workload.Builder workload =
-        workload(
-            task(program, reducers).setReduce(ReduceTask.newBuilder().setPartition(partition)));
+    return reduce(
+        program, reducers, ReduceTask.newBuilder().setPartition(partition), partition, runs);
+  }
+
+  Workload reduce(
+      Program program, int reducers, ReduceTask.Builder order, int range, List<MapOutput> runs)
+      throws IOException {
+    Workload.Builder workload = workload(task(program, reducers).setReduce(order));
     for (MapOutput run : runs) {
       long id = run.getObject().getId();
-      Extent extent = ObjectIndex.extent(id, outputFile(id), partition, 1);
-      workload.addExtents(extent.toBuilder().setSection(partition).setDigest(run.getDigest()));
+      Extent extent = ObjectIndex.extent(id, outputFile(id), range, 1);
+      workload.addExtents(extent.toBuilder().setSection(range).setDigest(run.getDigest()));
     }
     return workload.build();
+  }
+
+  /** The same map, for these ranges. */
+  static Workload cut(Workload map, KeyRanges ranges) {
+    Workload.Builder cut = map.toBuilder();
+    cut.getTaskBuilder()
+        .getMapBuilder()
+        .addAllBoundaries(ranges.boundaries())
+        .getBandsBuilder(0)
+        .setRanges(ranges.count());
+    return cut.build();
   }
 
   /** Copies a task's part of the job's output. */

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.job;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -26,10 +27,14 @@ final class Thrown {
 
   /** Runs one of a job's methods that has no record at hand. */
   static void guard(String method, JobCode code) {
+    guard(() -> "The job", method, code);
+  }
+
+  static void guard(Supplier<String> place, String method, JobCode code) {
     try {
       code.run();
     } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
-      throw failure("The job", method, e);
+      throw failure(place.get(), method, e);
     }
   }
 

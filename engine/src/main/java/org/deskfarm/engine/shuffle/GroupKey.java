@@ -3,11 +3,12 @@ package org.deskfarm.engine.shuffle;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.deskfarm.format.wire.Boundary;
 
 /**
  * A row's group key, as a string of bytes that sorts as the groups do. Boundaries are such strings,
- * so none can fall inside a group, and the coordinator can compare them without knowing the job's
- * fields. One object serves row after row.
+ * so the coordinator can compare them without knowing the job's fields. Where groups are divided,
+ * the first sort field follows. One object serves row after row.
  */
 @SuppressWarnings("ByteBufferBackingArray") // It is no slice.
 final class GroupKey {
@@ -15,15 +16,19 @@ final class GroupKey {
   static final int MAX_BYTES = 100;
 
   private final int groupFields;
+  private final int fields;
+  private int groupBytes;
   private final ByteBuffer key = ByteBuffer.allocate(MAX_BYTES + Long.BYTES);
 
-  GroupKey(RecordLayout layout) {
+  GroupKey(RecordLayout layout, boolean divided) {
     groupFields = layout.groupFields();
+    fields = divided ? Math.min(groupFields + 1, layout.keyFields()) : groupFields;
   }
 
   GroupKey of(Rows rows, int row) {
     key.clear();
-    for (int field = 0; field < groupFields && key.position() < MAX_BYTES; field++) {
+    for (int field = 0; field < fields && key.position() < MAX_BYTES; field++) {
+      groupBytes = field == groupFields ? key.position() : -1;
       long cell = rows.cell(row, field);
       if (rows.isText[field]) {
         putText(rows.text, cell);
@@ -40,6 +45,33 @@ final class GroupKey {
 
   ByteString bytes() {
     return ByteString.copyFrom(key.array(), 0, length());
+  }
+
+  /** Whether every row has the same one. */
+  boolean isAlwaysEmpty() {
+    return fields == 0;
+  }
+
+  Boundary.Builder place(int partition) {
+    var place = Boundary.newBuilder().setPartition(partition).setKey(bytes());
+    return groupBytes < 0 || isAlwaysEmpty() ? place : place.setGroupBytes(groupBytes);
+  }
+
+  /** Sets row 0 to the fields of a group's whole key. */
+  static void decode(ByteString group, Rows into) {
+    ByteBuffer bytes = group.asReadOnlyByteBuffer();
+    for (int field = 0; bytes.hasRemaining(); field++) {
+      if (!into.isText[field]) {
+        into.setNumber(0, field, bytes.getLong() ^ Long.MIN_VALUE);
+        continue;
+      }
+      byte[] text = new byte[bytes.remaining()];
+      int length = 0;
+      for (byte next = bytes.get(); next != 0 || bytes.get() != 0; next = bytes.get()) {
+        text[length++] = next;
+      }
+      into.setText(0, field, text, 0, length);
+    }
   }
 
   private int length() {

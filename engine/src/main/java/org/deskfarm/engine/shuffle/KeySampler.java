@@ -39,7 +39,7 @@ final class KeySampler implements MapResult {
     wanted = task.getMap().getSampleKeys();
     Band all = Band.newBuilder().setRanges(task.getReducers()).build();
     router = new Router(layout, task.getReducers(), List.of(), List.of(all));
-    key = new GroupKey(layout);
+    key = new GroupKey(layout, task.getProgram().getDivisibleGroups());
     random = new SplittableRandom(task.getMap().getIndex());
     measurer = new PieceWriter(layout, this::measure);
   }
@@ -76,9 +76,7 @@ final class KeySampler implements MapResult {
   private void draw(Rows rows, int row, int partition) {
     double priority = random.nextExponential() / (rows.width * FIELD_BYTES + rows.textLength(row));
     if (drawn.size() < wanted || priority < drawn.element().priority) {
-      var boundary =
-          Boundary.newBuilder().setPartition(partition).setKey(key.of(rows, row).bytes());
-      drawn.add(new Drawn(priority, boundary.build()));
+      drawn.add(new Drawn(priority, key.of(rows, row).place(partition).build()));
       if (drawn.size() > wanted) {
         drawn.remove();
       }

@@ -17,7 +17,7 @@ final class RangeScan {
 
   RangeScan(RecordLayout layout, ReduceTask range, Merger merger) {
     this.merger = merger;
-    key = new GroupKey(layout);
+    key = new GroupKey(layout, range.getSplitGroupsCount() > 0);
     from = range.getFrom().toByteArray();
     to = range.getTo().toByteArray();
   }

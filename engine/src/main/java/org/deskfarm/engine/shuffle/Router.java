@@ -34,10 +34,10 @@ final class Router {
     }
     this.partitions = partitions;
     startsWithText = layout.types().getFirst() == RecordLayout.Type.TEXT;
-    key = new GroupKey(layout);
+    key = new GroupKey(layout, cuts.stream().anyMatch(Boundary::hasGroupBytes));
     boundariesBefore = new int[partitions + 1];
-    // With no group fields every key is empty, and so below every boundary.
-    boundaries = new byte[layout.groupFields() == 0 ? 0 : cuts.size()][];
+    // An empty key is below every boundary.
+    boundaries = new byte[key.isAlwaysEmpty() ? 0 : cuts.size()][];
     prefixes = new long[boundaries.length];
     for (int i = 0; i < boundaries.length; i++) {
       boundaries[i] = cuts.get(i).getKey().toByteArray();

@@ -82,6 +82,7 @@ class JobInspectorTest {
                 true,
                 true,
                 false,
+                false,
                 true,
                 false,
                 false,
@@ -91,6 +92,7 @@ class JobInspectorTest {
         .isEqualTo(
             new JobShape(
                 RecordKind.LINES,
+                false,
                 false,
                 false,
                 false,

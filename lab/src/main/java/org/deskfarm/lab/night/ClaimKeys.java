@@ -13,7 +13,8 @@ import org.deskfarm.format.wire.Boundary;
 
 /**
  * The keys of the generated claims, as numbers. The busiest policy has 1% of the rows, the next
- * half as many, and so on, each over ten years. All other rows are spread evenly.
+ * half as many, and so on, each over ten years. All other rows are spread evenly, as are a key's
+ * claims.
  */
 final class ClaimKeys {
   private static final int BUSY_POLICIES = 200;
@@ -24,7 +25,7 @@ final class ClaimKeys {
    * Each range's part of the shuffle.
    *
    * @param ofBusiestKey by range
-   * @param unevenness the largest range without its busiest key, over an even share
+   * @param unevenness the largest range, over an even share
    */
   record Shares(DoubleList ofRange, DoubleList ofBusiestKey, double unevenness) {
     /** The part of a range that its busiest key has. */
@@ -55,7 +56,7 @@ final class ClaimKeys {
         .doubles(count)
         .mapToInt(row -> ~Arrays.binarySearch(upTo, row))
         .mapToLong(key -> key >= 0 && key < busy.length ? busy[key] : random.nextLong() >>> 1)
-        .mapToObj(key -> place(key, partitions))
+        .mapToObj(key -> place(key, random.nextLong() >>> 1, partitions))
         .sorted(KeyRanges.ORDER)
         .toList();
   }
@@ -69,12 +70,17 @@ final class ClaimKeys {
         range -> even * (position(ranges.end(range), 1) - position(ranges.start(range), 0)));
     double[] busiest = new double[shares.length];
     for (int key = 0; key < busy.length; key++) {
-      int range = ranges.at(place(busy[key], partitions));
-      shares[range] += share(key);
-      busiest[range] = Math.max(busiest[range], share(key));
+      int first = ranges.at(place(busy[key], 0, partitions));
+      int last = ranges.at(place(busy[key], Long.MAX_VALUE, partitions));
+      double from = 0;
+      for (int range = first; range <= last; range++) {
+        double to = range == last ? 1 : field(ranges.end(range), 1);
+        shares[range] += share(key) * (to - from);
+        busiest[range] = Math.max(busiest[range], share(key) * (to - from));
+        from = to;
+      }
     }
-    double largest =
-        IntStream.range(0, shares.length).mapToDouble(r -> shares[r] - busiest[r]).max().orElse(0);
+    double largest = Arrays.stream(shares).max().orElse(0);
     return new Shares(DoubleList.of(shares), DoubleList.of(busiest), largest * shares.length);
   }
 
@@ -83,16 +89,24 @@ final class ClaimKeys {
     return BUSIEST_SHARE / policy;
   }
 
-  private static Boundary place(long key, int partitions) {
+  private static Boundary place(long key, long claim, int partitions) {
     return Boundary.newBuilder()
         .setPartition((int) (key % partitions))
-        .setKey(ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(key).array()))
+        .setKey(
+            ByteString.copyFrom(
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(key).putLong(claim).array()))
+        .setGroupBytes(Long.BYTES)
         .build();
   }
 
   /** From 0 to 1 within its partition. A partition's edge has no key, and is at {@code edge}. */
   private static double position(Boundary place, double edge) {
-    ByteString key = place.getKey();
-    return key.isEmpty() ? edge : key.asReadOnlyByteBuffer().getLong() / (double) Long.MAX_VALUE;
+    return place.getKey().isEmpty() ? edge : field(place, 0);
+  }
+
+  /** Its key or its claim, from 0 to 1. */
+  private static double field(Boundary place, int number) {
+    return place.getKey().substring(number * Long.BYTES).asReadOnlyByteBuffer().getLong()
+        / (double) Long.MAX_VALUE;
   }
 }

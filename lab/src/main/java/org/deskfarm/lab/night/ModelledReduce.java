@@ -1,5 +1,6 @@
 package org.deskfarm.lab.night;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.node.TaskSlots;
@@ -78,6 +79,13 @@ final class ModelledReduce extends TaskRun {
             .setPiecesDigest(input.digest() + base().mapToLong(MapOutput::getDigest).sum());
     if (folds()) {
       addFold(output);
+    }
+    for (ByteString group : order.getTask().getReduce().getSplitGroupsList()) {
+      output
+          .addSummariesBuilder()
+          .setGroup(group)
+          .setDigest(order.getName().getRange())
+          .setSealed(ByteString.copyFrom(new byte[ModelledMerge.BYTES]));
     }
     long bytes =
         (long)

@@ -189,6 +189,7 @@ public final class Night {
             .setPureMap(true);
     job.getProgramBuilder()
         .setRecords(RecordKind.CSV_ROWS)
+        .setDivisibleGroups(true)
         .setMemoryBytes(RiskCosts.TASK_MEMORY_BYTES);
     if (options.incremental() && priority == 0) {
       job.getIncrementalBuilder().setState(StateFile.PATH).setKey(StoredHistory.KEY).setFolds(true);

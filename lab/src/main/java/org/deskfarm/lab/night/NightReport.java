@@ -11,7 +11,7 @@ import org.deskfarm.lab.office.Bottleneck;
  * @param calmMillis with an exodus, what the job took without it; otherwise 0
  * @param firstRunMillis of an incremental job, what the run that made its state took; otherwise 0
  * @param localReadShare of the input that had a holder present, what was read on one
- * @param unevenness the largest range without its busiest key, over an even share
+ * @param unevenness the largest range, over an even share
  * @param falseDepartures how often the leader dismissed a peer that was there
  */
 public record NightReport(

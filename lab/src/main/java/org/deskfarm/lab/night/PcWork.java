@@ -38,7 +38,9 @@ final class PcWork extends ModelTasks<Home> {
   protected TaskRun newAttempt(StartAttempt order, TaskSlots.Ticket ticket) {
     return order.getTask().hasMap()
         ? new ModelledMap(this, order, ticket)
-        : new ModelledReduce(this, order, ticket);
+        : order.getTask().getReduce().getMerges()
+            ? new ModelledMerge(this, order, ticket)
+            : new ModelledReduce(this, order, ticket);
   }
 
   @Override

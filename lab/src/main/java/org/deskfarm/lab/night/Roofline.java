@@ -14,7 +14,7 @@ import org.deskfarm.lab.office.Hardware;
 
 /**
  * The least time that the cores, disks, ports and trunk of the PCs present at the start allow. Both
- * floors may map a chunk, no reduce starts before the last map, and the busiest key is one task.
+ * floors may map a chunk, and no reduce starts before the last map.
  */
 record Roofline(double seconds, Bottleneck bottleneck) {
   private static final int STEPS = 20;
@@ -39,8 +39,7 @@ record Roofline(double seconds, Bottleneck bottleneck) {
     double input = (double) history.chunks * ChunkCutter.DEFAULT_CHUNK_SIZE;
     double shuffle = input * RiskCosts.SHUFFLED;
     double both = 1 - (double) (history.heldOnlyOn[0] + history.heldOnlyOn[1]) / history.chunks;
-    double busiest = ClaimKeys.BUSIEST_SHARE * shuffle;
-    double reducing = Math.max(costs.reducing(busiest), uncached(busiest) / disk(hardware, 1));
+    double reducing = 0;
     List<Roofline> limits = new ArrayList<>();
     for (int floor = 0; floor < 2; floor++) {
       int here = floor;
@@ -75,10 +74,7 @@ record Roofline(double seconds, Bottleneck bottleneck) {
     return new Roofline(mapping.seconds + reducing, mapping.bottleneck);
   }
 
-  /**
-   * With kept state: reducing it all, where the busiest key is one task. The day's maps are left
-   * out.
-   */
+  /** With kept state: reducing it all. The day's maps are left out. */
   static Roofline ofNextNight(Site site, KeptState state) {
     Hardware hardware = site.scenario.hardware();
     double pcs =
@@ -88,9 +84,7 @@ record Roofline(double seconds, Bottleneck bottleneck) {
     double recent = Math.max(0, input * RiskCosts.SHUFFLED - base / RiskCosts.FOLDED);
     double unfolded = site.costs.reducing(recent);
     double cores =
-        Math.max(
-            (site.costs.reducingBase(base, 1) + unfolded) * ClaimKeys.BUSIEST_SHARE,
-            (site.costs.reducingBase(base, 0) + unfolded) / pcs / hardware.processor().cores());
+        (site.costs.reducingBase(base, 0) + unfolded) / pcs / hardware.processor().cores();
     double disks =
         (base + recent + Replication.COPIES * input * RiskCosts.OUTPUT) / disk(hardware, pcs);
     return cores > disks

@@ -121,9 +121,8 @@ final class StoredHistory {
     for (var range : state.getBase().getRangesList()) {
       // The PC that folded a range kept a copy of each of its runs.
       List<NightPc> first = drawHolders();
-      holders.add(first);
-      Stream.generate(() -> withHolder(first.getFirst(), drawHolders()))
-          .limit(range.getRunsCount() - 1L)
+      Stream.iterate(first, _ -> withHolder(first.getFirst(), drawHolders()))
+          .limit(range.getRunsCount())
           .forEach(holders::add);
     }
     Stream.generate(this::drawHolders)

@@ -9,8 +9,6 @@ import java.util.function.Supplier;
 
 /** A modelled job's key ranges, each with a PC that gathers it and then reduces it. */
 final class Reduces {
-  /** One key can't be split: the busiest policy's 1% of the rows, taken to span ten years. */
-  private static final double LARGEST_KEY = 0.001;
 
   /** Over the mean. The scheduler splits a partition only from this size on. */
   private static final double LARGEST_RANGE = 1.5;
@@ -39,7 +37,7 @@ final class Reduces {
     this.plan = plan;
     this.hardware = hardware;
     this.anyWorker = anyWorker;
-    double largest = Math.clamp(LARGEST_RANGE / plan.ranges, LARGEST_KEY, 1);
+    double largest = Math.min(LARGEST_RANGE / plan.ranges, 1);
     for (int i = 0; i < plan.ranges; i++) {
       double share = i == 0 ? largest : (1 - largest) / (plan.ranges - 1);
       ranges.add(new Range(plan.inputBytes * share, anyWorker.get()));

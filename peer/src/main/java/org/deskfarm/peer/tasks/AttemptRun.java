@@ -109,7 +109,7 @@ final class AttemptRun implements Runnable {
       tools.transfers().grace().attemptEnded();
       logTimes();
       tools.loop().execute(() -> ticket.close(done));
-      if (task.hasReduce()) {
+      if (order.hasBand()) {
         space.gathering(order.getBand()).release(task.getAttempt());
       }
       if (done.getResult().hasOutput()) {
@@ -133,7 +133,9 @@ final class AttemptRun implements Runnable {
   }
 
   private List<Extent> input() throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
-    if (task.hasReduce()) {
+    if (task.getReduce().getMerges()) {
+      return List.of();
+    } else if (task.hasReduce()) {
       List<Extent> extents =
           KeptRuns.fetchBase(task.getReduce(), tools.chunks(), scratch, this::count);
       extents.addAll(

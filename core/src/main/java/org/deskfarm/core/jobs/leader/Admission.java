@@ -234,7 +234,9 @@ public final class Admission {
     var sizing =
         new Sizing(job.getInputsCount() > 0, files.bytes(), job.getMaps(), Math.max(1, slots));
     int reducers = job.hasReducers() ? job.getReducers() : sizing.reducers();
-    boolean even = job.getEvenPartitions() && sizing.evenEnough(reducers);
+    boolean even =
+        job.getEvenPartitions()
+            && sizing.evenEnough(reducers, job.getProgram().getDivisibleGroups());
     boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1 && !even;
     admitted
         .setRelease(release)

@@ -37,7 +37,7 @@ final class AttemptOrders {
             .setPriority(job.spec.getPriority())
             .setOutputStays(planner.outputStays());
     if (task.hasRange()) {
-      return start.setBand(job.shuffle.bandOf(task.getRange()));
+      return job.shuffle.isMerge(task) ? start : start.setBand(job.shuffle.bandOf(task.getRange()));
     }
     if (task.getCheck()) {
       // Its hashes are of all that it emits, so it keeps as little of that as it can.

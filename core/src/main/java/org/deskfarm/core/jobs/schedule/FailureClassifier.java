@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -14,6 +15,7 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.GroupSummary;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.Split;
@@ -104,8 +106,10 @@ final class FailureClassifier {
   /** A PC that was running its first task of a kind may be the only one that can. */
   void left(WorkerState worker, boolean ranMap, boolean ranReduce) {
     long until = context.now() + Timing.NAP_MILLIS;
-    mapperAwaitedUntil = ranMap || hosts(worker, false, PROVING_MILLIS) ? until : mapperAwaitedUntil;
-    reducerAwaitedUntil = ranReduce || hosts(worker, true, PROVING_MILLIS) ? until : reducerAwaitedUntil;
+    mapperAwaitedUntil =
+        ranMap || hosts(worker, false, PROVING_MILLIS) ? until : mapperAwaitedUntil;
+    reducerAwaitedUntil =
+        ranReduce || hosts(worker, true, PROVING_MILLIS) ? until : reducerAwaitedUntil;
   }
 
   private boolean hosts(WorkerState worker, boolean reduce, long leastMillis) {
@@ -114,7 +118,10 @@ final class FailureClassifier {
         .anyMatch(each -> context.now() - each.startedAt >= leastMillis);
   }
 
-  /** A PC that is present settles it by trying. One that is away is hoped for only briefly, as is one that has yet to find a new leader. */
+  /**
+   * A PC that is present settles it by trying. One that is away is hoped for only briefly, as is
+   * one that has yet to find a new leader.
+   */
   private boolean othersMayDoBetter(TaskName task, String failed) {
     return context.now() < (task.hasRange() ? reducerAwaitedUntil : mapperAwaitedUntil)
         || !context.sessionManager.settled()
@@ -126,8 +133,7 @@ final class FailureClassifier {
     int key = Tasks.key(task);
     return blocklist.able(key, worker.name())
         || (!blocklist.unable(key, worker.name())
-            && (blocklist.unableCount() < MOST_HOSTS_TRIED
-                || hosts(worker, task.hasRange(), 0)));
+            && (blocklist.unableCount() < MOST_HOSTS_TRIED || hosts(worker, task.hasRange(), 0)));
   }
 
   /** Runs that this job sealed wrongly count, since it might do so for ever. */
@@ -159,9 +165,17 @@ final class FailureClassifier {
   }
 
   private @Nullable Winner writerOf(TaskFailure failure) {
-    return job.winners.maps().stream()
-        .filter(map -> job.kept.objectsOf(map).anyMatch(id -> id == failure.getDamagedObject()))
+    return job.winners
+        .all()
+        .filter(winner -> passedOn(winner).anyMatch(id -> id == failure.getDamagedObject()))
         .findAny()
         .orElse(null);
+  }
+
+  /** A map's runs, or a reduce's summaries. */
+  private LongStream passedOn(Winner winner) {
+    return winner.getTask().hasRange()
+        ? winner.getOutput().getSummariesList().stream().mapToLong(GroupSummary::getId)
+        : job.kept.objectsOf(winner);
   }
 }

@@ -505,6 +505,9 @@ public final class JobExecution implements Winners.Listener {
           remove(attempt);
           feeds.forEach(MapOutputFeed::publishIfDue);
           commit.advance();
+          if (planner.merges.follow(attempt.task)) {
+            roomMade.run();
+          }
         });
   }
 

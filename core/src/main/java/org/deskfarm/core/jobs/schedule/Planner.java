@@ -65,6 +65,7 @@ final class Planner {
   private static final double PROMPT_CROSSING_SECONDS = 10;
 
   final ReducerAssignment homes;
+  final DueMerges merges;
   final Sampler sampler;
   final PurityCheck purity;
   final RangeSizes sizes;
@@ -110,7 +111,8 @@ final class Planner {
         .filter(winner -> winner.getKeptFrom() == 0)
         .forEach(winner -> blocklist.succeeded(Tasks.key(winner.getTask()), winner.getPeer()));
     speculator = new Speculator(sizer, this::bytes);
-    reduces = new ReducePlanner(homes, sizes, costs, speculator, crossings);
+    merges = new DueMerges(job);
+    reduces = new ReducePlanner(homes, merges, sizes, costs, speculator, crossings);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
     startedAt = context.now();
     progressedAt = startedAt;
@@ -143,6 +145,7 @@ final class Planner {
   void changed(TaskName task) {
     if (task.hasRange()) {
       homes.invalidate();
+      merges.changed(task.getRange());
     } else {
       backlog.refresh(task);
       index.returned(task, backlog);
@@ -472,7 +475,8 @@ final class Planner {
   }
 
   private boolean runnable(TaskName task) {
-    return task.getSplitsList().stream().allMatch(index::readable);
+    return task.getSplitsList().stream().allMatch(index::readable)
+        && !job.winners.awaitsSegments(task);
   }
 
   private long bytes(Attempt attempt) {

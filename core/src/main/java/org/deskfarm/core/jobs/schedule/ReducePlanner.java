@@ -19,6 +19,7 @@ final class ReducePlanner {
   private static final long SLOW_TASK_MILLIS = 3_000;
 
   private final ReducerAssignment homes;
+  private final DueMerges merges;
   private final RangeSizes sizes;
   private final TaskCosts costs;
   private final Speculator speculator;
@@ -29,11 +30,13 @@ final class ReducePlanner {
 
   ReducePlanner(
       ReducerAssignment homes,
+      DueMerges merges,
       RangeSizes sizes,
       TaskCosts costs,
       Speculator speculator,
       Crossings crossings) {
     this.homes = homes;
+    this.merges = merges;
     this.sizes = sizes;
     this.costs = costs;
     this.speculator = speculator;
@@ -50,6 +53,15 @@ final class ReducePlanner {
 
   /** {@code lullMillis} is how long ago the last task succeeded. */
   @Nullable TaskName next(WorkerState worker, Planner.Search search, long lullMillis) {
+    // A merge's input comes with its order, so any warm worker will do.
+    boolean suits =
+        search == Planner.Search.LOCAL
+            ? costs.hasRun(worker, true)
+            : search == Planner.Search.ANYWHERE && !costs.warmerIdle(worker, true);
+    TaskName merge = suits ? merges.next(range -> !homes.claimed(range)) : null;
+    if (merge != null) {
+      return merge;
+    }
     boolean slow = Math.max(speculator.reduces.meanMillis(), lullMillis) > SLOW_TASK_MILLIS;
     Integer range =
         switch (search) {

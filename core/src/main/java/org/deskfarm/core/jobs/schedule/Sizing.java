@@ -46,10 +46,12 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
 
   /**
    * Whether so many hashed partitions need no sample. Long reduces repay one anyway, since it parts
-   * the busiest keys from each other and from the rest.
+   * the busiest keys from each other and from the rest. So does a job that could split a busy key,
+   * unless it is small.
    */
-  public boolean evenEnough(int partitions) {
-    return partitions >= ranges() && inputBytes <= partitions * LONG_REDUCE_INPUT;
+  public boolean evenEnough(int partitions, boolean divisibleGroups) {
+    return partitions >= ranges()
+        && inputBytes <= (divisibleGroups ? 1 : partitions) * LONG_REDUCE_INPUT;
   }
 
   public int reducers() {

@@ -115,7 +115,8 @@ public final class LostOutputs {
   /** The same, for every range that has yet to be reduced. */
   public void neededByOpenRanges(long now) {
     IntStream.range(0, job.winners.reduceTasks())
-        .filter(range -> job.winners.open(Tasks.reduce(range)))
+        .filter(
+            range -> job.winners.open(Tasks.reduce(range)) && !job.shuffle.ranges().isMerge(range))
         .forEach(range -> allNeeded(job.shuffle.bandOf(range).getNumber(), now));
   }
 

@@ -111,7 +111,7 @@ public final class ReducerAssignment {
     stale = false;
     var unfinished = new TreeSet<Integer>();
     for (int range = 0; range < job.shuffle.ranges().count(); range++) {
-      if (job.winners.open(Tasks.reduce(range))) {
+      if (job.winners.open(Tasks.reduce(range)) && !job.shuffle.ranges().isMerge(range)) {
         unfinished.add(range);
       }
     }
@@ -289,17 +289,21 @@ public final class ReducerAssignment {
     return Math.max(0, job.shuffle.ranges().count() - job.winners.reduces().size() - claims.size());
   }
 
+  public boolean claimed(int range) {
+    return claims.containsKey(range);
+  }
+
   public boolean contested(int range) {
     return claims.getOrDefault(range, 0) > 1;
   }
 
-  /** The largest range that waits for this peer. */
+  /** The largest range that waits for this peer. Those that a merge waits for go first. */
   public @Nullable Integer own(WorkerState worker) {
     return at(worker).stream()
         .filter(range -> claims.getOrDefault(range, 0) < wanted(range))
         .filter(range -> reducible(range) || startsEarly(range, worker))
         .filter(range -> worker.attempts.stream().noneMatch(each -> reduces(each, range)))
-        .max(Comparator.comparingLong(sizes::bytes))
+        .max(Comparator.comparing(job.shuffle.ranges()::hasSegment).thenComparingLong(sizes::bytes))
         .orElse(null);
   }
 

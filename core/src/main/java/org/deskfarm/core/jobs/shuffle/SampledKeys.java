@@ -3,14 +3,17 @@ package org.deskfarm.core.jobs.shuffle;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Boundary;
 
 /**
  * A weighted sample of a job's keys, and the boundaries that cut its partitions into even ranges.
+ * Where the sample has places inside groups, a busy group is cut too.
  *
  * <p>With thousands of ranges, a sample has too few keys in each to size it. But where groups are
  * hashed to partitions one by one, partitions differ only in their busy keys. So the keys that were
@@ -23,12 +26,21 @@ public final class SampledKeys {
   /** The pool is reduced to this many quantiles for each range of a partition. */
   private static final int QUANTILES_PER_RANGE = 12;
 
+  /** A group of under so many ranges ends in time if it starts first, and needs no merge. */
+  private static final double LEAST_SPLIT = 1.25;
+
+  /** One order carries all of a group's summaries. */
+  private static final int MOST_SEGMENTS = 1_000;
+
+  /**
+   * A place in a partition, and the bytes that it stands for. It is in a group if that is shorter.
+   */
+  private record Draw(ByteString key, ByteString group, double bytes) {}
+
   private final int partitions;
   private final boolean hashed;
-  private final NavigableMap<Integer, NavigableMap<ByteString, Double>> byPartition =
-      new TreeMap<>();
-  private final NavigableMap<ByteString, Double> pool = new TreeMap<>(ORDER);
-  private double pooledBytes;
+  private final Map<Integer, Map<ByteString, List<Draw>>> byPartition = new HashMap<>();
+  private final NavigableMap<ByteString, Draw> pool = new TreeMap<>(ORDER);
 
   public SampledKeys(int partitions, boolean hashed) {
     this.partitions = partitions;
@@ -37,73 +49,103 @@ public final class SampledKeys {
 
   /** The key was drawn, and stands for this many bytes. */
   public void add(Boundary drawn, double bytes) {
-    ByteString key = drawn.getKey();
+    var draw = new Draw(drawn.getKey(), KeyRanges.group(drawn), bytes);
     var own = byPartition.computeIfAbsent(drawn.getPartition(), _ -> new TreeMap<>(ORDER));
-    Double earlier = hashed && !own.containsKey(key) ? pool.putIfAbsent(key, bytes) : (Double) 0.0;
-    if (earlier == null) {
-      pooledBytes += bytes;
-    } else {
-      pool.remove(key);
-      pooledBytes -= earlier;
-      own.merge(key, earlier + bytes, Double::sum);
-    }
-  }
-
-  /** Cuts each partition, between keys, into equal ranges of about {@code share} bytes. */
-  public List<Boundary> boundaries(double share) {
-    List<Map.Entry<ByteString, Double>> light = lightKeys(share);
-    List<Boundary> boundaries = new ArrayList<>();
-    for (int partition = 0; partition < partitions; partition++) {
-      List<Map.Entry<ByteString, Double>> keys = new ArrayList<>(light);
-      keys.addAll(byPartition.getOrDefault(partition, new TreeMap<>()).entrySet());
-      keys.sort(Map.Entry.comparingByKey(ORDER));
-      for (ByteString cut : cuts(keys, share)) {
-        boundaries.add(Boundary.newBuilder().setPartition(partition).setKey(cut).build());
+    List<Draw> draws = own.get(draw.group);
+    if (draws == null) {
+      draws = new ArrayList<>(2);
+      if (hashed && pool.putIfAbsent(draw.group, draw) == null) {
+        return;
+      } else if (hashed) {
+        draws.add(pool.remove(draw.group));
       }
+      own.put(draw.group, draws);
     }
-    return boundaries;
+    draws.add(draw);
   }
 
-  /** One partition's part of the pool, as quantiles. */
-  private List<Map.Entry<ByteString, Double>> lightKeys(double share) {
-    double step = Math.min(pooledBytes, share * partitions) / QUANTILES_PER_RANGE;
-    List<Map.Entry<ByteString, Double>> quantiles = new ArrayList<>();
-    ByteString first = ByteString.EMPTY;
+  /** Cuts each partition into equal ranges of about {@code share} bytes. */
+  public List<Boundary> boundaries(double share) {
+    List<Draw> light = lightKeys(share);
+    List<Boundary> cuts = new ArrayList<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      List<Draw> places = new ArrayList<>(light);
+      byPartition
+          .getOrDefault(partition, Map.of())
+          .values()
+          .forEach(group -> places.addAll(places(group, share)));
+      places.sort(Comparator.comparing(Draw::key, ORDER));
+      cut(partition, places, share, cuts);
+    }
+    return KeyRanges.withMerges(cuts);
+  }
+
+  /** Where a group may be cut, starting with its first record. */
+  private static List<Draw> places(List<Draw> group, double share) {
+    double bytes = bytes(group);
+    if (bytes < LEAST_SPLIT * share) {
+      return List.of(new Draw(group.getFirst().group, group.getFirst().group, bytes));
+    }
+    group.sort(Comparator.comparing(Draw::key, ORDER));
+    return quantiles(group, bytes / MOST_SEGMENTS, 1);
+  }
+
+  /** One partition's part of the pool. */
+  private List<Draw> lightKeys(double share) {
+    double step = Math.min(bytes(pool.values()), share * partitions) / QUANTILES_PER_RANGE;
+    return quantiles(pool.values(), step, 1.0 / partitions);
+  }
+
+  /** Joins rising draws into lots of at least {@code step} bytes, and scales those. */
+  private static List<Draw> quantiles(Iterable<Draw> draws, double step, double scale) {
+    List<Draw> lots = new ArrayList<>();
+    Draw first = null;
+    ByteString last = ByteString.EMPTY;
     double bytes = 0;
-    for (Map.Entry<ByteString, Double> key : pool.entrySet()) {
-      first = bytes == 0 ? key.getKey() : first;
-      bytes += key.getValue();
-      if (bytes >= step) {
-        quantiles.add(Map.entry(first, bytes / partitions));
+    for (Draw draw : draws) {
+      if (first != null && bytes >= step && !draw.key.equals(last)) {
+        lots.add(new Draw(first.key, first.group, bytes * scale));
+        first = null;
         bytes = 0;
       }
+      first = first == null ? draw : first;
+      last = draw.key;
+      bytes += draw.bytes;
     }
-    if (bytes > 0) {
-      quantiles.add(Map.entry(first, bytes / partitions));
+    if (first != null) {
+      lots.add(new Draw(first.key, first.group, bytes * scale));
     }
-    return quantiles;
+    return lots;
   }
 
-  private static List<ByteString> cuts(List<Map.Entry<ByteString, Double>> keys, double share) {
-    double size = 0;
-    for (Map.Entry<ByteString, Double> key : keys) {
-      size += key.getValue();
-    }
+  private static void cut(int partition, List<Draw> places, double share, List<Boundary> cuts) {
+    double size = bytes(places);
     // Rounding up a little keeps every range well under one and a half shares.
     long ranges = (long) (size / share + 0.7);
-    List<ByteString> cuts = new ArrayList<>();
     ByteString previous = ByteString.EMPTY;
     double below = 0;
     long passed = 0;
-    for (Map.Entry<ByteString, Double> key : keys) {
-      long reached = Math.min(ranges - 1, (long) (ranges * (below + key.getValue() / 2) / size));
-      if (reached > passed && below > 0 && !key.getKey().equals(previous)) {
-        cuts.add(key.getKey());
+    for (Draw place : places) {
+      long reached = Math.min(ranges - 1, (long) (ranges * (below + place.bytes / 2) / size));
+      if (reached > passed && below > 0) {
+        var cut = Boundary.newBuilder().setPartition(partition);
+        if (!place.group.equals(previous)) {
+          cuts.add(cut.setKey(place.group).build());
+        } else if (place.key.size() > place.group.size()) {
+          cuts.add(cut.setKey(place.key).setGroupBytes(place.group.size()).build());
+        }
       }
       passed = Math.max(passed, reached);
-      below += key.getValue();
-      previous = key.getKey();
+      below += place.bytes;
+      previous = place.group;
     }
-    return cuts;
+  }
+
+  private static double bytes(Iterable<Draw> draws) {
+    double bytes = 0;
+    for (Draw draw : draws) {
+      bytes += draw.bytes;
+    }
+    return bytes;
   }
 }

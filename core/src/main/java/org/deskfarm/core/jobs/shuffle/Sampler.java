@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.KeySample;
 import org.deskfarm.format.wire.TaskName;
@@ -114,6 +115,7 @@ public final class Sampler {
       emittedBytes += emitted;
       sample.getKeysList().stream()
           .filter(key -> key.getPartition() >= 0 && key.getPartition() < job.spec.getReducers())
+          .filter(key -> key.getGroupBytes() >= 0 && key.getGroupBytes() <= key.getKey().size())
           .forEach(key -> keys.add(key, emitted / sample.getKeysCount()));
     }
   }
@@ -129,7 +131,8 @@ public final class Sampler {
     double share = Math.max(emittedBytes / Math.max(1, job.shuffle.wantedRanges()), least);
     List<Boundary> boundaries = share > 0 ? keys.boundaries(share) : List.of();
     keys = noKeys();
-    return boundaries;
+    // A PC with bad memory may have sent places that contradict the others.
+    return KeyRanges.valid(job.spec.getReducers(), boundaries) ? boundaries : List.of();
   }
 
   private SampledKeys noKeys() {

@@ -310,6 +310,7 @@ public final class JobHistory {
         .setMapsDone(winners.maps().size() - status.getFiguresOrBuilder().getReusedMaps())
         .setReducersDone(winners.partitionsDone())
         .setRanges(winners.reduceTasks())
+        .setSplitGroups(winners.merges())
         .setRangesDone(winners.reduces().size());
   }
 

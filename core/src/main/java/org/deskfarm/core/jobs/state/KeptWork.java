@@ -182,7 +182,7 @@ public final class KeptWork {
     if (!name.hasRange()) {
       task.setProgram(StateNames.forMaps(task.getProgram()));
     }
-    if (!active()) {
+    if (!active() || job.shuffle.isMerge(name)) {
       return;
     }
     task.setStateKey(image.getKey());
@@ -204,7 +204,7 @@ public final class KeptWork {
   @Nullable Winner forLedger(Winner winner, InputTraits traits) {
     TaskName task = winner.getTask();
     TaskOutput output = winner.getOutput();
-    if (!active()) {
+    if (!active() || job.shuffle.isMerge(task)) {
       return output.hasFold() ? null : winner;
     } else if (!task.hasRange()) {
       boolean sound =

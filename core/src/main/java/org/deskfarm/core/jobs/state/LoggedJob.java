@@ -159,7 +159,8 @@ public final class LoggedJob {
             .setOutputColumns(spec.getOutputColumnsCount())
             .setReducers(spec.getReducers());
     if (name.hasRange()) {
-      task.setReduce(shuffle.reduce(name.getRange()));
+      task.setReduce(
+          shuffle.ranges().task(name.getRange()).addAllSummaries(winners.summaries(name)));
     } else {
       task.getMapBuilder().setIndex(Tasks.key(name)).setGenerators(splits.generators());
       shuffle.instruct(task.getMapBuilder(), name);

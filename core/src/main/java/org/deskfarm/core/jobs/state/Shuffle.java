@@ -7,7 +7,6 @@ import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
-import org.deskfarm.format.wire.ReduceTask;
 import org.deskfarm.format.wire.ShuffleImage;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.TaskName;
@@ -114,12 +113,9 @@ public final class Shuffle {
     }
   }
 
-  ReduceTask reduce(int range) {
-    return ReduceTask.newBuilder()
-        .setPartition(ranges.partition(range))
-        .setFrom(ranges.start(range).getKey())
-        .setTo(ranges.end(range).getKey())
-        .build();
+  /** Whether it is the reduce that merges a split group's summaries. */
+  public boolean isMerge(TaskName task) {
+    return task.hasRange() && ranges.isMerge(task.getRange());
   }
 
   /** Whether a task has written runs for just the bands that it covers. */

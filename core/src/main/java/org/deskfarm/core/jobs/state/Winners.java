@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.state;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,8 +14,10 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.format.GroupSummaries;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Band;
+import org.deskfarm.format.wire.GroupSummary;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
@@ -23,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The exactly-once ledger of one job. In each band, no split belongs to two winning maps, and every
  * winning reduce has read just the runs of the winning maps. Where different maps cover a split's
- * bands, they agree on all that it emitted.
+ * bands, they agree on all that it emitted. A winning merge has read just the summaries of its
+ * segments' winners.
  */
 public final class Winners {
   /** How the leader's memory follows the ledger. */
@@ -106,6 +111,10 @@ public final class Winners {
     return shuffle.ranges().count();
   }
 
+  int merges() {
+    return shuffle.ranges().merges();
+  }
+
   /** How many partitions have a winner for each of their ranges. */
   int partitionsDone() {
     KeyRanges all = shuffle.ranges();
@@ -175,6 +184,22 @@ public final class Winners {
     return Tasks.bands(shuffle.allBands()).allMatch(this::mapsComplete);
   }
 
+  /** Whether the task is a merge, and one of its segments has no winner. */
+  public boolean awaitsSegments(TaskName task) {
+    return shuffle.isMerge(task)
+        && !shuffle.ranges().segments(task.getRange()).allMatch(reduces::containsKey);
+  }
+
+  /** What the task is to merge. Empty for any other task, and while it awaits segments. */
+  List<GroupSummary> summaries(TaskName task) {
+    return !shuffle.isMerge(task) || awaitsSegments(task)
+        ? List.of()
+        : GroupSummaries.of(
+            shuffle.ranges(),
+            task.getRange(),
+            range -> requireNonNull(reduces.get(range)).getOutput());
+  }
+
   public boolean complete() {
     return mapsComplete() && reduces.size() == reduceTasks();
   }
@@ -222,6 +247,9 @@ public final class Winners {
     }
     if (task.hasRange()) {
       reduces.put(task.getRange(), winner);
+      if (old != null && shuffle.ranges().hasSegment(task.getRange())) {
+        ousted.addAll(voidStaleReduces());
+      }
     } else {
       winner = withoutHashes(winner);
       maps.put(place(task), winner);
@@ -274,7 +302,9 @@ public final class Winners {
     }
     int first = band.getFirstRange();
     for (Winner reduce : reduces.subMap(first, first + band.getRanges()).values()) {
-      if (reduce.getOutput().getPiecesDigest() != digests) {
+      if (shuffle.isMerge(reduce.getTask())
+          ? !readTheWinners(reduce)
+          : reduce.getOutput().getPiecesDigest() != digests) {
         return false;
       }
       records -= reduce.getOutput().getRecordsRead();
@@ -318,12 +348,22 @@ public final class Winners {
   }
 
   private List<Winner> voidStaleReduces() {
-    List<Winner> stale = reduces().stream().filter(reduce -> !readTheWinners(reduce)).toList();
+    List<Winner> stale =
+        new ArrayList<>(reduces().stream().filter(reduce -> !readTheWinners(reduce)).toList());
     stale.forEach(this::remove);
+    if (!stale.isEmpty()) {
+      // And the merges that read those.
+      stale.addAll(voidStaleReduces());
+    }
     return stale;
   }
 
   private boolean readTheWinners(Winner reduce) {
+    if (shuffle.isMerge(reduce.getTask())) {
+      return !awaitsSegments(reduce.getTask())
+          && reduce.getOutput().getPiecesDigest()
+              == GroupSummaries.digest(summaries(reduce.getTask()));
+    }
     int band = shuffle.bandOf(reduce.getTask().getRange()).getNumber();
     return mapsComplete(band) && reduce.getOutput().getPiecesDigest() == digest[band];
   }

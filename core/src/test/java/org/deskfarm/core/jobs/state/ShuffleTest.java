@@ -3,12 +3,15 @@ package org.deskfarm.core.jobs.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.deskfarm.core.jobs.shuffle.SampledKeys;
 import org.deskfarm.format.KeyRanges;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.MapTask;
@@ -72,6 +75,58 @@ class ShuffleTest {
       long width = Long.parseLong(to.isEmpty() ? "1000000000" : to) - Long.parseLong("0" + from);
       assertThat(width).isLessThan(from.equals("500000000") ? 20_000_000 : 240_000_000);
     }
+  }
+
+  @Test
+  void busyGroupsAreCutEvenlyWhateverTheSkew() {
+    var random = new Random(1);
+    for (int round = 0; round < 40; round++) {
+      int partitions = 1 + random.nextInt(30);
+      double skew = random.nextDouble(0.1, 5);
+      var keys = new SampledKeys(partitions, random.nextBoolean());
+      Stream.generate(() -> skewed(skew, partitions, random))
+          .limit(10_000)
+          .forEach(key -> keys.add(key, 1));
+
+      var ranges = new KeyRanges(partitions, keys.boundaries(200));
+
+      int[] sizes = new int[ranges.count()];
+      Stream.generate(() -> skewed(skew, partitions, random))
+          .limit(10_000)
+          .forEach(key -> sizes[ranges.at(key)]++);
+      for (int range = 0; range < sizes.length; range++) {
+        assertThat(sizes[range]).isLessThan(ranges.isMerge(range) ? 1 : 400);
+        for (int merge : ranges.mergesOf(range).toArray()) {
+          assertThat(ranges.segments(merge)).contains(range);
+        }
+        assertThat(ranges.hasSegment(range)).isEqualTo(ranges.mergesOf(range).count() > 0);
+      }
+    }
+  }
+
+  @Test
+  void aSplitGroupHasExactlyOneMerge() {
+    List<Boundary> cuts =
+        inSecond("a1", "a2").stream().map(cut -> cut.toBuilder().setGroupBytes(1).build()).toList();
+
+    assertThat(KeyRanges.valid(2, KeyRanges.withMerges(cuts))).isTrue();
+    assertThat(KeyRanges.valid(2, cuts)).isFalse();
+    assertThat(
+            KeyRanges.valid(
+                2,
+                cuts.stream().flatMap(cut -> KeyRanges.withMerges(List.of(cut)).stream()).toList()))
+        .isFalse();
+  }
+
+  private static Boundary skewed(double skew, int partitions, Random random) {
+    long group = ObjectIds.hash((long) Math.pow(random.nextDouble(), -skew));
+    return Boundary.newBuilder()
+        .setPartition(Math.floorMod(group, partitions))
+        .setKey(
+            ByteString.copyFrom(
+                ByteBuffer.allocate(12).putLong(group).putInt(random.nextInt()).flip()))
+        .setGroupBytes(Long.BYTES)
+        .build();
   }
 
   private static List<Boundary> inSecond(String... keys) {

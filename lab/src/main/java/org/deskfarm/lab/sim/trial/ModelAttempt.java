@@ -68,7 +68,7 @@ final class ModelAttempt extends AttemptSteps {
             task.getMap().getSplitsList().stream().flatMap(s -> s.getChunksList().stream()));
     List<Long> objects = new ArrayList<>(Books.objects(chunks));
     task.getReduce().getBaseList().forEach(run -> objects.add(run.getObject().getId()));
-    fetch(objects, order.getRecipes(), task.hasReduce() ? this::gather : this::queue);
+    fetch(objects, order.getRecipes(), order.hasBand() ? this::gather : this::queue);
   }
 
   @Override

@@ -1,16 +1,19 @@
 package org.deskfarm.lab.sim.trial;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.transfer.FetchPlanner;
+import org.deskfarm.format.GroupSummaries;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.Boundary;
+import org.deskfarm.format.wire.GroupSummary;
 import org.deskfarm.format.wire.KeySample;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.MapTask;
@@ -59,6 +62,9 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
   /** Reads one section of each run that was gathered, as a real reduce does. */
   TaskOutput reduce(int section, List<FetchPlanner.Want> runs) {
     ReduceTask order = task.getReduce();
+    if (order.getMerges()) {
+      return merge(order.getSummariesList());
+    }
     List<Piece> pieces = new ArrayList<>();
     runs.forEach(run -> pieces.add(new Piece(run.object(), section, run.digest())));
     order.getBaseList().forEach(run -> pieces.add(Piece.of(run)));
@@ -79,7 +85,37 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
       pieces.removeAll(old);
       pieces.add(Piece.of(fold.getRuns(0)));
     }
-    return part(output, read(pieces, output)).build();
+    List<Row> rows = read(pieces, output);
+    order.getSplitGroupsList().forEach(group -> summarize(group, rows, output));
+    return part(output, rows).build();
+  }
+
+  /** Takes the group's rows out. Its summary lists their records, for the merge to write. */
+  private void summarize(ByteString group, List<Row> rows, TaskOutput.Builder output) {
+    List<Row> segment = rows.stream().filter(row -> row.key() == group.byteAt(0)).toList();
+    if (rows.removeAll(segment)) {
+      ByteBuffer records = ByteBuffer.allocate(segment.size() * Long.BYTES);
+      segment.forEach(row -> records.putLong(row.record()));
+      long id = task.getAttempt() + output.getSummariesCount();
+      output
+          .addSummariesBuilder()
+          .setId(id)
+          .setGroup(group)
+          .setDigest(hash(segment))
+          .setSealed(ByteString.copyFrom(records.flip()));
+    }
+  }
+
+  private TaskOutput merge(List<GroupSummary> summaries) {
+    List<Row> rows = new ArrayList<>();
+    for (GroupSummary summary : summaries) {
+      for (ByteBuffer records = summary.getSealed().asReadOnlyByteBuffer();
+          records.hasRemaining(); ) {
+        rows.add(new Row(task.getReduce().getSplitGroups(0).byteAt(0), records.getLong(), 0));
+      }
+    }
+    return part(TaskOutput.newBuilder().setPiecesDigest(GroupSummaries.digest(summaries)), rows)
+        .build();
   }
 
   private record Piece(long object, int section, long digest) {
@@ -203,15 +239,18 @@ record ModelEngine(Task task, Contents contents, RandomGenerator random) {
   }
 
   private Boundary place(Row row) {
-    return Boundary.newBuilder()
-        .setPartition(row.key() % task.getReducers())
-        .setKey(ByteString.copyFrom(new byte[] {(byte) row.key()}))
-        .build();
+    byte[] key = {(byte) row.key(), (byte) row.record()};
+    var place = Boundary.newBuilder().setPartition(row.key() % task.getReducers());
+    return task.getProgram().getDivisibleGroups()
+        ? place.setKey(ByteString.copyFrom(key)).setGroupBytes(1).build()
+        : place.setKey(ByteString.copyFrom(key, 0, 1)).build();
   }
 
   private boolean inRange(Row row) {
     ReduceTask reduce = task.getReduce();
-    return (reduce.getFrom().isEmpty() || row.key() >= reduce.getFrom().byteAt(0))
-        && (reduce.getTo().isEmpty() || row.key() < reduce.getTo().byteAt(0));
+    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+    ByteString key = place(row).getKey();
+    return order.compare(key, reduce.getFrom()) >= 0
+        && (reduce.getTo().isEmpty() || order.compare(key, reduce.getTo()) < 0);
   }
 }

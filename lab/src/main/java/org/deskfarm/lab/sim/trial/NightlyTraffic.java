@@ -168,7 +168,8 @@ final class NightlyTraffic implements Users {
             : random.nextBoolean() ? Code.Kind.RANDOM : Code.Kind.FICKLE;
     var job =
         SubmitJob.newBuilder()
-            .setProgram(new Code(kind, random.nextBoolean() ? 40 : 200).toProgram())
+            .setProgram(
+                new Code(kind, random.nextBoolean() ? 40 : 200, random.nextBoolean()).toProgram())
             .setPureMap(true)
             .setIndependentKeys(random.nextBoolean())
             .setReducers(1 + random.nextInt(6))

@@ -133,7 +133,9 @@ final class Traffic implements Users {
                 : pick(List.of(Code.Kind.STEADY, Code.Kind.RANDOM));
     var job =
         SubmitJob.newBuilder()
-            .setProgram(new Code(kind, pick(List.of(40, 300, 300, 1_500, 4_000))).toProgram())
+            .setProgram(
+                new Code(kind, pick(List.of(40, 300, 300, 1_500, 4_000)), random.nextBoolean())
+                    .toProgram())
             .setIndependentKeys(random.nextInt(3) > 0)
             .setPureMap(random.nextInt(3) > 0)
             .setOutput(name())
@@ -165,7 +167,7 @@ final class Traffic implements Users {
     Code.Kind kind =
         pick(List.of(Code.Kind.STEADY, Code.Kind.STEADY, Code.Kind.FICKLE, Code.Kind.RANDOM));
     return job()
-        .setProgram(new Code(kind, pick(List.of(40, 300, 1_000))).toProgram())
+        .setProgram(new Code(kind, pick(List.of(40, 300, 1_000)), random.nextBoolean()).toProgram())
         .setPureMap(true)
         .setReducers(pick(List.of(2, 3, 12, 60)));
   }
