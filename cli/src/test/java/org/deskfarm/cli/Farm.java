@@ -3,6 +3,7 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,6 +90,22 @@ final class Farm implements AutoCloseable {
   /** Starts the stopped peers, and doesn't wait for a leader. */
   void launchAll() throws IOException, InterruptedException {
     cluster.launch(IntStream.range(0, peers).boxed().toList());
+  }
+
+  /** The same, but waits until each takes calls. */
+  void launchAllAndAwaitPorts() throws Exception {
+    launchAll();
+    for (Contact peer : Profile.read(profile()).peers()) {
+      eventually(peer.getName() + " takes calls", () -> takesCalls(peer));
+    }
+  }
+
+  private static boolean takesCalls(Contact peer) {
+    try (var _ = new Socket(peer.getHost(), peer.getPort())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   ClusterStatus status() throws IOException, InterruptedException {

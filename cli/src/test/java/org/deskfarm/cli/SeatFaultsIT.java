@@ -139,7 +139,7 @@ final class SeatFaultsIT {
       for (int peer = 0; peer < 3; peer++) {
         farm.peer(peer).wipe();
       }
-      farm.launchAll();
+      farm.launchAllAndAwaitPorts();
       farm.run("ls", "--timeout", 5).expect(3);
 
       assertThat(farm.ok("admin", "recover").out()).contains("log on peer", "Recovered");
@@ -172,7 +172,7 @@ final class SeatFaultsIT {
       for (String member : members) {
         Folders.delete(folder.resolve("cluster/peers/" + member + "/seat"));
       }
-      farm.launchAll();
+      farm.launchAllAndAwaitPorts();
       farm.run("ls", "--timeout", 5).expect(3);
 
       assertThat(farm.ok("admin", "recover").out()).contains("sealed copy", "Recovered");

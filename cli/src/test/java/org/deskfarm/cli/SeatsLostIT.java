@@ -53,7 +53,7 @@ final class SeatsLostIT {
         Folders.delete(folderOf(peer).resolve("seat"));
         Files.delete(farm.copy(peer, torn));
       }
-      farm.launchAll();
+      farm.launchAllAndAwaitPorts();
       Thread.sleep(5_000);
 
       assertThat(farm.ok("admin", "recover").out()).contains("came back", "left out: /torn");
@@ -110,7 +110,7 @@ final class SeatsLostIT {
       }
       Files.createDirectories(copyOn(keeper).getParent());
       Files.write(copyOn(keeper), oldCopy);
-      farm.launchAll();
+      farm.launchAllAndAwaitPorts();
       Thread.sleep(5_000);
 
       assertThat(farm.refused("admin", "recover")).contains("revoked", "--trust-revoked");
