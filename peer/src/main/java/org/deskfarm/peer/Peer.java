@@ -6,6 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
+import org.deskfarm.engine.process.CorePools;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.worker.Workers;
 import org.deskfarm.format.wire.PeerInfo;
@@ -261,7 +263,8 @@ public final class Peer implements Closeable {
     }
   }
 
-  private static PeerInfo describe(PeerConfig config, Allowances allowed, long disk) {
+  private static PeerInfo describe(PeerConfig config, Allowances allowed, long disk)
+      throws IOException {
     return PeerInfo.newBuilder()
         .setContact(config.contact())
         .setDisk(disk)
@@ -270,6 +273,8 @@ public final class Peer implements Closeable {
         .setSwitchName(config.switchName())
         .setMachine(config.machine())
         .setSlots(allowed.slots())
+        .addAllCorePools(
+            CorePools.ofThisProcess(List.of(config.machine(), config.contact().getHost())))
         .setTaskMemoryBytes(allowed.memoryBytes())
         .setMemoryBytes(Runtime.getRuntime().maxMemory())
         .setMayHoldSeat(config.mayHoldSeat())

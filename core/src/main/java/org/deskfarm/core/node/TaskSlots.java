@@ -195,6 +195,11 @@ public final class TaskSlots {
       changed();
     }
 
+    /** Whether its job's tasks leave their cores to others. It goes with the next news. */
+    public void waiting(boolean waiting) {
+      progress.setWaiting(waiting);
+    }
+
     public void progress(double fraction, String status) {
       if ((float) fraction != progress.getFraction()) {
         steppedAt = clock.getAsLong();

@@ -2,6 +2,7 @@ package org.deskfarm.core.transfer;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -49,6 +50,7 @@ public final class ReadPlan {
   private final Set<String> failed = new LinkedHashSet<>();
 
   private final Map<Long, List<Contact>> present = new LinkedHashMap<>();
+  private final Map<Long, Contact> nearest = new HashMap<>();
   private Locations locations = Locations.getDefaultInstance();
   private @Nullable Locate lastQuestion;
 
@@ -65,6 +67,9 @@ public final class ReadPlan {
     // Locations in hand may be old, so a suspect among them isn't worth waiting for.
     boolean fresh = lastQuestion != null;
     for (Location location : found.getLocationsList()) {
+      if (location.hasNearest()) {
+        nearest.put(location.getObject().getId(), found.getPeers(location.getNearest()));
+      }
       if (missing.contains(location.getObject().getId())) {
         present.put(
             location.getObject().getId(),
@@ -167,7 +172,8 @@ public final class ReadPlan {
           untried.stream()
               .filter(peer -> !peers.suspects.contains(peer.getName()) && !doubted.contains(peer))
               .toList();
-      choices.put(id, trusted.isEmpty() ? untried : trusted);
+      List<Contact> best = trusted.stream().filter(peer -> peer.equals(nearest.get(id))).toList();
+      choices.put(id, trusted.isEmpty() ? untried : best.isEmpty() ? trusted : best);
       if (trusted.isEmpty() || untried.size() == 1) {
         lastChance.add(id);
       }

@@ -241,6 +241,17 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public boolean anyOtherThreadRuns(List<ProcessHandle> descendants) {
+    String caller = thisThread();
+    // The newest threads are the tasks'.
+    return Stream.concat(descendants.stream(), Stream.of(ProcessHandle.current()))
+        .flatMap(process -> KernelFiles.list(proc(process, "task")).reversed().stream())
+        .filter(thread -> !thread.endsWith(caller))
+        .map(thread -> read(thread.resolve("stat")))
+        .anyMatch(stat -> stat.contains(") R ") || stat.contains(") D "));
+  }
+
+  @Override
   public boolean hasVariable(ProcessHandle descendant, String assignment) {
     return read(proc(descendant, "environ")).contains(assignment + "\0");
   }

@@ -147,6 +147,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public boolean anyOtherThreadRuns(List<ProcessHandle> descendants) {
+    return true;
+  }
+
+  @Override
   public boolean hasVariable(ProcessHandle descendant, String assignment) {
     return false;
   }

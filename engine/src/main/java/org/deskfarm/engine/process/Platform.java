@@ -145,6 +145,12 @@ public interface Platform {
 
   List<ProcessHandle> children(ProcessHandle parent);
 
+  /**
+   * Whether a thread of this process or of these, but for the caller, wants a core or awaits the
+   * disk; true if that can't be told.
+   */
+  boolean anyOtherThreadRuns(List<ProcessHandle> descendants);
+
   /** Whether a descendant was started with this NAME=value; false if that can't be told. */
   boolean hasVariable(ProcessHandle descendant, String assignment);
 

@@ -26,6 +26,9 @@ import org.deskfarm.format.wire.Workload;
 public final class WorkerMain {
   private static final long REPORT_MILLIS = 200;
 
+  /** Two looks that agree outweigh all before them. */
+  private static final double WEIGHT_OF_LOOK = 0.34;
+
   private final WorkerChannel link;
   private final SelfCheck selfCheck;
   private final Path folder = Objects.requireNonNull(Path.of("").toAbsolutePath().getParent());
@@ -36,6 +39,9 @@ public final class WorkerMain {
   private final OutsideHeap outsideHeap = new OutsideHeap(TaskJvm.workingFolder(folder));
   private volatile boolean ending;
   private boolean sharedMemoryProvided;
+
+  /** The share of recent looks at which nothing wanted a core. */
+  private volatile double idleness;
 
   private WorkerMain(WorkerChannel link, long nurseryBytes) {
     this.link = link;
@@ -175,7 +181,12 @@ public final class WorkerMain {
   private void report() {
     List<ProcessHandle> descendants = ProcessTree.descendants(ProcessHandle.current());
     var processes = descendants.stream().map(ProcessHandle::pid).toList();
-    running.values().forEach(task -> send(task.report().addAllProcesses(processes).build()));
+    boolean idle = !Platform.CURRENT.anyOtherThreadRuns(descendants);
+    double share = idleness + WEIGHT_OF_LOOK * ((idle ? 1 : 0) - idleness);
+    idleness = share;
+    for (RunningTask task : running.values()) {
+      send(task.report().addAllProcesses(processes).setWaiting(share > 0.5).build());
+    }
   }
 
   /** A job called System.exit: what it printed first probably says why. */

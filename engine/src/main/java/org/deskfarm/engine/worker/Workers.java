@@ -54,6 +54,8 @@ public final class Workers implements AutoCloseable {
   /** The last job that killed a shared worker. Its tasks now run alone from the start. */
   private volatile long suspectJob = -1;
 
+  private volatile long waitingJob = -1;
+
   /** The folder is for workers alone: whatever an earlier run left there is deleted. */
   public Workers(Launcher launcher, Path folder, int slots) {
     this(launcher, folder, slots, IDLE_LIMIT);
@@ -63,6 +65,11 @@ public final class Workers implements AutoCloseable {
     this.launcher = launcher;
     Folders.delete(folder);
     pool = new WorkerPool(launcher, folder.toAbsolutePath(), slots, idleLimit);
+  }
+
+  /** Whether the last task to report was this job's, and had lately wanted no core. */
+  public boolean mostlyWaits(long job) {
+    return job == waitingJob;
   }
 
   /** Where in the peer's scratch space a task can write. */
@@ -185,6 +192,7 @@ public final class Workers implements AutoCloseable {
           }
           case Report(WorkerReport report) -> {
             silence.heard(report);
+            waitingJob = report.getWaiting() ? task.getJob() : -1;
             log = report.getLog();
             listener.progress(report.getProgress(), report.getStatus());
           }

@@ -89,6 +89,26 @@ class WorkersTest {
   }
 
   @Test
+  void aScriptThatSleepsLeavesItsCoreUntilItComputes() throws Exception {
+    Path gate = folder.resolve("gate");
+    Workload script =
+        script(
+            "mkfifo %1$s; echo reporter:status:$$ >&2; read go <%1$s; while :; do :; done"
+                .formatted(gate));
+    long job = script.getTask().getJob();
+    var _ = new Running(script);
+
+    while (!workers.mostlyWaits(job)) {
+      Thread.sleep(20);
+    }
+    assertThat(workers.mostlyWaits(job + 1)).isFalse();
+    Files.writeString(gate, "go\n");
+    while (workers.mostlyWaits(job)) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
   void anIdleWorkerGoesWithItsFiles() throws Exception {
     workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 2, Duration.ofMillis(300));
     awaitEnd(Long.parseLong(output(run(antic(Antics.PLAIN)))));

@@ -220,7 +220,13 @@ final class AttemptRun implements Runnable {
   }
 
   private void tell(double fraction, String status) {
-    tools.loop().execute(() -> ticket.progress(fraction, status));
+    tools
+        .loop()
+        .execute(
+            () -> {
+              ticket.waiting(tools.workers().mostlyWaits(task.getJob()));
+              ticket.progress(fraction, status);
+            });
   }
 
   private void fail(Blame blame, String message) {

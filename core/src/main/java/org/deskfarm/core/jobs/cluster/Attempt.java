@@ -76,6 +76,7 @@ public final class Attempt {
       advancedAt = now;
     }
     rate.update(progress.getFraction(), now - progress.getFractionMillis());
+    worker.waiting = progress.getWaiting();
     stage = progress.getStage();
     fraction = progress.getFraction();
     movedBytes = progress.getMovedBytes();

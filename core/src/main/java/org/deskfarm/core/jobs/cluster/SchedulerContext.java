@@ -31,6 +31,7 @@ public final class SchedulerContext {
   public final Trunks trunk;
   public final JobRecordBatcher records;
   public final EligibleWorkers eligible;
+  public final CoreSharing sharing;
 
   /** Tells this leader's leases from those of the leaders before it. */
   public final long mark;
@@ -51,6 +52,12 @@ public final class SchedulerContext {
     this.store = store;
     this.log = log;
     eligible = new EligibleWorkers(working, store);
+    sharing =
+        new CoreSharing(
+            worker ->
+                working.contains(worker)
+                    && !worker.session.quiet(loop.now())
+                    && store.reconciled(worker.session));
     records = new JobRecordBatcher(loop, log);
     attemptTimeline = new AttemptTimeline(loop);
     trunk = new Trunks(loop::now, sessionManager::topology);
@@ -62,13 +69,15 @@ public final class SchedulerContext {
     return loop.now();
   }
 
+  /** Without those that have no cores to run on. */
   public int slots() {
-    return slots;
+    return slots - sharing.reserveSlots();
   }
 
   /** While the peers are still finding this leader, the log knows better. */
   public int slotsToSizeBy() {
-    return sessionManager.settled() ? slots : Math.max(slots, store.loggedSlots());
+    sharing.review(true, now());
+    return slots() + (sessionManager.settled() ? 0 : Math.max(0, store.loggedSlots() - slots));
   }
 
   public int floorBit(String floor) {
@@ -114,6 +123,7 @@ public final class SchedulerContext {
         working.add(worker);
       }
       eligible.invalidate();
+      sharing.joined(worker);
       slots += session.info().getSlots();
     }
   }
@@ -122,8 +132,11 @@ public final class SchedulerContext {
     WorkerState worker = workers.remove(session);
     working.remove(worker);
     eligible.invalidate();
-    changedAt = worker == null ? changedAt : now();
-    slots -= worker == null ? 0 : worker.slots();
+    if (worker != null) {
+      changedAt = now();
+      sharing.left(worker);
+      slots -= worker.slots();
+    }
     return worker;
   }
 }

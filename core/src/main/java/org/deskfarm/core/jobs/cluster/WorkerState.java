@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.CorePool;
 import org.deskfarm.format.wire.JobOrder;
 
 /** A present peer and the attempts that it has been given. */
@@ -11,6 +12,14 @@ public final class WorkerState {
 
   public final Session session;
   public final List<Attempt> attempts = new ArrayList<>();
+
+  /** See {@link CoreSharing}. */
+  boolean reserve;
+
+  /** Its tasks leave their cores to others. */
+  boolean waiting;
+
+  long firstWorkedAt = Long.MAX_VALUE;
 
   WorkerState(Session session) {
     this.session = session;
@@ -22,6 +31,20 @@ public final class WorkerState {
 
   public int slots() {
     return session.info().getSlots();
+  }
+
+  /** False while other peers fill the cores that it shares with them. */
+  public boolean onDuty() {
+    return !reserve;
+  }
+
+  List<CorePool> pools() {
+    return session.info().getCorePoolsList();
+  }
+
+  void noteWork(long now) {
+    waiting &= !attempts.isEmpty();
+    firstWorkedAt = attempts.isEmpty() ? firstWorkedAt : Math.min(firstWorkedAt, now);
   }
 
   /** Attempts that hold a slot or soon will. */

@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.schedule;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -8,7 +10,9 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
-import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.Location;
+import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.TaskName;
 
@@ -48,11 +52,38 @@ final class AttemptOrders {
       start.setSameBoundaries(true).getTaskBuilder().getMapBuilder().clearBoundaries();
     }
     if (planner.rebuilds(attempt)) {
-      List<Chunk> chunks =
-          task.getSplitsList().stream().flatMap(s -> job.splits.chunks(s).stream()).toList();
-      start.setRecipes(context.store.recipesOn(Tasks.objects(chunks), floor));
+      start.setRecipes(context.store.recipesOn(input(task), floor));
+    }
+    List<Session> neighbours =
+        context.sharing.neighbours(attempt.worker).stream().map(each -> each.session).toList();
+    if (!neighbours.isEmpty()) {
+      input(task).stream().distinct().forEach(object -> addIfNear(object, neighbours, start));
     }
     return start.addAllBandFloors(job.shuffle.floors());
+  }
+
+  private List<Long> input(TaskName map) {
+    return Tasks.objects(
+        map.getSplitsList().stream().flatMap(s -> job.splits.chunks(s).stream()).toList());
+  }
+
+  /**
+   * Saves the peer a question, and the network the bytes. One more holder is there to fall over to.
+   */
+  private void addIfNear(long object, List<Session> neighbours, StartAttempt.Builder start) {
+    List<Session> holders = new ArrayList<>(context.store.presentHolders(object));
+    holders.removeIf(holder -> holder.quiet(context.now()));
+    holders.sort(Comparator.comparing(holder -> !neighbours.contains(holder)));
+    if (holders.isEmpty() || !neighbours.contains(holders.getFirst())) {
+      return;
+    }
+    Locations.Builder known = start.getRecipesBuilder();
+    Location.Builder location = known.addLocationsBuilder().setNearest(known.getPeersCount());
+    location.getObjectBuilder().setId(object);
+    for (Session holder : holders.subList(0, Math.min(2, holders.size()))) {
+      location.addPresent(known.getPeersCount());
+      known.addPeers(holder.info().getContact());
+    }
   }
 
   void left(WorkerState worker) {

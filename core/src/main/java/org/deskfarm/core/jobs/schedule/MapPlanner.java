@@ -154,7 +154,7 @@ final class MapPlanner {
   /** A map of splits that the peer holds, unless others must go first to keep the trunk busy. */
   @Nullable TaskName local(WorkerState worker, Backlog backlog) {
     Outlook outlook = outlook(worker, backlog, 0, Reason.HELP);
-    var offers = offers(index.heldBy(worker.name(), backlog).iterator(), outlook, backlog);
+    var offers = offers(index.near(worker, backlog).iterator(), outlook, backlog);
     if (outlook.room) {
       boolean exports = !offers.isEmpty() && offers.firstKey().reason == Reason.EXPORT;
       TaskName urgent = urgent(worker, backlog, exports);

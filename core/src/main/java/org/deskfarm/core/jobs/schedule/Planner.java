@@ -86,6 +86,7 @@ final class Planner {
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
   private final long startedAt;
+  private Set<WorkerState> substitutes = Set.of();
   private Backlog backlog;
   private long progressedAt;
 
@@ -96,7 +97,7 @@ final class Planner {
     index = new SplitIndex(job, context);
     index.survey(backlog, FIRST_SURVEY);
     bands = new Bands(job, context);
-    bands.review(context.eligible.of(job));
+    bands.review(onDuty(context.eligible.of(job)));
     sizer = new MapSizer(job, context);
     sizes = new RangeSizes(job);
     sampler = new Sampler(job, context, index);
@@ -104,7 +105,7 @@ final class Planner {
     crossings = new Crossings(context);
     maps = new MapPlanner(job, context, index, bands, sizer, crossings);
     homes = new ReducerAssignment(job, context, bands, sizes);
-    costs = new TaskCosts(job, context, index, bands, blocklist);
+    costs = new TaskCosts(job, context, index, bands, blocklist, this::onDuty);
     failures = new FailureClassifier(job, context, blocklist);
     job.winners
         .all()
@@ -132,7 +133,7 @@ final class Planner {
 
   void laidOut() {
     backlog = new Backlog(job);
-    bands.review(context.eligible.of(job));
+    bands.review(onDuty(context.eligible.of(job)));
     homes.invalidate();
     homes.review(false);
   }
@@ -248,11 +249,13 @@ final class Planner {
     long now = context.now();
     if (blocklist.barred(worker.name(), now)) {
       return null;
+    } else if (!onDuty(worker)) {
+      return search == Search.LOCAL && job.shuffle.laidOut() ? forReserve(worker) : null;
     } else if (!job.shuffle.laidOut()) {
       return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);
     }
     if (search == Search.LOCAL) {
-      TaskName urgent = urgent(worker);
+      TaskName urgent = urgent(worker, _ -> true);
       urgent = urgent == null && trusted(worker.name(), now) ? purity.next(worker) : urgent;
       if (urgent != null) {
         return urgent;
@@ -262,7 +265,7 @@ final class Planner {
         speculator.mapsAreShort() || reducing() ? SHORT_ATTEMPTS_PER_SLOT : ATTEMPTS_PER_SLOT;
     // Reduces may be waiting for the very maps that are pending or late, so they keep neither out.
     if (search == Search.ANYWHERE && reducing() && trusted(worker.name(), now)) {
-      TaskName map = backup(worker, task -> !task.hasRange());
+      TaskName map = backup(worker, late -> !late.task.hasRange());
       if (map != null) {
         return map;
       }
@@ -277,6 +280,34 @@ final class Planner {
     TaskName task =
         reducing() ? reduces.next(worker, search, now - progressedAt) : map(worker, search, now);
     return task == null && search == Search.ANYWHERE ? backup(worker, _ -> true) : task;
+  }
+
+  /** False for a peer whose cores are filled by others that can work for this job. */
+  boolean onDuty(WorkerState worker) {
+    return worker.onDuty() || substitutes.contains(worker);
+  }
+
+  private List<WorkerState> onDuty(Collection<WorkerState> workers) {
+    return workers.stream().filter(this::onDuty).toList();
+  }
+
+  /** Only what it has gathered, and what needs another peer than those on duty. */
+  private @Nullable TaskName forReserve(WorkerState worker) {
+    TaskName task = blocklist.anyFailure() ? urgent(worker, costs::hasFailed) : null;
+    if (task != null || !trusted(worker.name(), context.now())) {
+      return task;
+    }
+    task = purity.anyFailure() ? purity.next(worker) : null;
+    task = task == null && reducing() ? reduces.next(worker, Search.LOCAL, 0) : task;
+    String floor = worker.session.floor();
+    return task != null
+        ? task
+        : backup(
+            worker,
+            late ->
+                late.worker.session.floor().equals(floor)
+                    && onDuty(late.worker)
+                    && bands.slots(floor) <= late.worker.slots());
   }
 
   void started(Attempt attempt) {
@@ -423,7 +454,8 @@ final class Planner {
     long now = context.now();
     Set<WorkerState> fit = new LinkedHashSet<>(context.eligible.of(job));
     fit.removeIf(worker -> !trusted(worker.name(), now));
-    bands.review(fit);
+    substitutes = context.sharing.substitutes(fit::contains);
+    bands.review(onDuty(fit));
     if (!job.shuffle.laidOut()) {
       return;
     }
@@ -432,7 +464,7 @@ final class Planner {
     reduces.review(attempts);
     homes.review(!backlog.isEmpty());
     if (job.winners.mapped() > 0) {
-      homes.settle(fit);
+      homes.settle(fit, new LinkedHashSet<>(onDuty(fit)));
     }
     for (TaskName retry : List.copyOf(retries)) {
       if (!job.winners.open(retry) && retries.remove(retry)) {
@@ -462,9 +494,9 @@ final class Planner {
     return stranded;
   }
 
-  private @Nullable TaskName urgent(WorkerState worker) {
+  private @Nullable TaskName urgent(WorkerState worker, Predicate<TaskName> wanted) {
     return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt))
-        .filter(task -> costs.cheapest(worker, task) && runnable(task))
+        .filter(task -> wanted.test(task) && costs.cheapest(worker, task) && runnable(task))
         .findFirst()
         .orElse(null);
   }
@@ -514,11 +546,11 @@ final class Planner {
     };
   }
 
-  private @Nullable TaskName backup(WorkerState worker, Predicate<TaskName> wanted) {
+  private @Nullable TaskName backup(WorkerState worker, Predicate<Attempt> wanted) {
     return backups.next(
         worker,
         late ->
-            wanted.test(late.task)
+            wanted.test(late)
                 && (late.replaces != 0 || job.winners.open(late.task))
                 && (!contested(late.task) || backups.unbacked(late.task))
                 && runnable(late.task));

@@ -83,6 +83,10 @@ final class PurityCheck {
     return job.kept.unchecked() && (drawDue() || !waiting.isEmpty());
   }
 
+  boolean anyFailure() {
+    return !failures.isEmpty();
+  }
+
   @Nullable TaskName next(WorkerState worker) {
     if (!hasWork()) {
       return null;
@@ -92,7 +96,7 @@ final class PurityCheck {
     boolean anywhere = context.now() - drawnAt >= LOCAL_MILLIS;
     return waiting.stream()
         .filter(split -> !failures.getOrDefault(split, Map.of()).containsKey(worker.name()))
-        .filter(split -> anywhere || index.holders(split).contains(worker.session))
+        .filter(split -> anywhere || index.onMachineOf(split, worker))
         .findFirst()
         .map(split -> TaskName.newBuilder().setSample(true).setCheck(true).addSplits(split).build())
         .orElse(null);

@@ -227,6 +227,7 @@ public final class Scheduler {
     }
     vainLooks = 0;
     context.eligible.invalidate();
+    context.sharing.review(!runs.isEmpty(), context.now());
     if (!runs.isEmpty() && adopted()) {
       context.loop.execute(this::survey);
     }
@@ -389,7 +390,7 @@ public final class Scheduler {
     }
     for (Search search : searches) {
       boolean rationed = search == Search.ANYWHERE;
-      if (rationed && vainLooks >= VAIN_LOOKS_PER_TICK) {
+      if (rationed && (vainLooks >= VAIN_LOOKS_PER_TICK || !run.planner.onDuty(worker))) {
         continue;
       }
       TaskName task = run.mayOrder() ? run.planner.next(worker, search) : null;

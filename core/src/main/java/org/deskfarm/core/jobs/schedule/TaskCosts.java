@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.Bands;
@@ -32,6 +33,7 @@ final class TaskCosts {
   private final SplitIndex index;
   private final Bands bands;
   private final PeerBlocklist blocklist;
+  private final Predicate<WorkerState> onDuty;
 
   // The peers that have finished a task of each kind, so their connections are open too.
   private final Set<String> mappers = new HashSet<>();
@@ -46,7 +48,9 @@ final class TaskCosts {
       SchedulerContext context,
       SplitIndex index,
       Bands bands,
-      PeerBlocklist blocklist) {
+      PeerBlocklist blocklist,
+      Predicate<WorkerState> onDuty) {
+    this.onDuty = onDuty;
     this.job = job;
     this.context = context;
     this.index = index;
@@ -100,7 +104,12 @@ final class TaskCosts {
                 < WARM_WAIT_MILLIS
                     * StrictMath.pow(WAIT_GROWTH_PER_FAILURE, blocklist.failures(Tasks.key(task)));
     return context.eligible.of(job).stream()
+        .filter(hasFailed(task) ? _ -> true : onDuty)
         .allMatch(any -> cost(any, task) >= cost || (!patient && occupied(any, now)));
+  }
+
+  boolean hasFailed(TaskName task) {
+    return blocklist.failures(Tasks.key(task)) > 0;
   }
 
   /** The slots of this job's own attempts go to its urgent tasks next, and others' need not. */
@@ -140,12 +149,14 @@ final class TaskCosts {
   private boolean anyIdle(Set<String> peers) {
     long now = context.now();
     return context.workers().stream()
+        .filter(onDuty)
         .anyMatch(worker -> worker.hasRoom(job.taskMemory(), now) && peers.contains(worker.name()));
   }
 
   private int cost(WorkerState worker, TaskName task) {
-    return 4 * blocklist.doubt(Tasks.key(task), worker.name(), context.now())
-        + (near(worker, task) ? 0 : 2)
-        + (task.hasRange() || (job.shuffle.bandsOf(task) & bands.of(worker)) != 0 ? 0 : 1);
+    return 8 * blocklist.doubt(Tasks.key(task), worker.name(), context.now())
+        + (near(worker, task) ? 0 : 4)
+        + (task.hasRange() || (job.shuffle.bandsOf(task) & bands.of(worker)) != 0 ? 0 : 2)
+        + (onDuty.test(worker) ? 0 : 1);
   }
 }

@@ -78,7 +78,8 @@ public final class LayoutPlanner {
     return new BandShares.Floor(
         name,
         (int) workers.stream().map(worker -> worker.session.info().getMachine()).distinct().count(),
-        workers.stream().mapToInt(WorkerState::slots).sum(),
+        Math.max(
+            1, workers.stream().filter(WorkerState::onDuty).mapToInt(WorkerState::slots).sum()),
         workers.stream().mapToLong(worker -> worker.session.disk().getFreeBytes()).sum(),
         index.count(reach -> reach > 0 && (reach & bit) != 0)
             / Math.max(1.0, index.count(_ -> true)));

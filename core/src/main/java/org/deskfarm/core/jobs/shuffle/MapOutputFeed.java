@@ -233,7 +233,7 @@ public final class MapOutputFeed {
   }
 
   private int readers() {
-    int homes = context.workers().size() / job.shuffle.bands().size();
+    int homes = Math.min(context.workers().size(), context.slots()) / job.shuffle.bands().size();
     return Math.min(homes, job.shuffle.bands().get(band).getRanges());
   }
 

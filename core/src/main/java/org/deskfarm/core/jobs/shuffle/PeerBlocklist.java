@@ -75,6 +75,10 @@ public final class PeerBlocklist {
     return unable.size();
   }
 
+  public boolean anyFailure() {
+    return !failedAt.isEmpty();
+  }
+
   public int failures(int task) {
     return failedAt.getOrDefault(task, Map.of()).values().stream().mapToInt(each -> each).sum();
   }

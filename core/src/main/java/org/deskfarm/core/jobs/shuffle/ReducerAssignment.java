@@ -128,12 +128,12 @@ public final class ReducerAssignment {
     homeless.addAll(unfinished);
   }
 
-  /** Shares the ranges that have no home out between those of these peers that read their band. */
-  public void settle(Set<WorkerState> workers) {
-    homes.keySet().stream()
-        .filter(worker -> !workers.contains(worker))
-        .toList()
-        .forEach(this::evict);
+  /**
+   * Shares the ranges that have no home that is {@code fit} out between those of the {@code
+   * workers} that read their band.
+   */
+  public void settle(Set<WorkerState> fit, Set<WorkerState> workers) {
+    homes.keySet().stream().filter(worker -> !fit.contains(worker)).toList().forEach(this::evict);
     if (job.kept.hasBase() && !homeless.isEmpty()) {
       settleAtBase(workers);
     }

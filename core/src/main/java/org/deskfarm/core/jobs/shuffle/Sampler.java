@@ -71,7 +71,7 @@ public final class Sampler {
 
   /** A task of splits that the peer holds if {@code local}, and otherwise of any. */
   public @Nullable TaskName next(WorkerState worker, Backlog backlog, boolean local) {
-    IntList held = local ? index.heldBy(worker.name(), backlog) : IntList.of();
+    IntList held = local ? index.near(worker, backlog) : IntList.of();
     int choices = local ? held.size() : job.splits.count();
     if (!hasWork() || choices == 0) {
       return null;

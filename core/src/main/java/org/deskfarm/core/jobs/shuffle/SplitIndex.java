@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.roster.Session;
@@ -43,6 +44,9 @@ public final class SplitIndex {
 
   /** Several maps' worth. Each task that is dealt looks through so many. */
   private static final int MOST_HELD = 8_000;
+
+  /** As many as the largest map has. */
+  private static final int ENOUGH_NEAR = 1_000;
 
   private static final long RESURVEY_MILLIS = 1_000;
 
@@ -158,10 +162,33 @@ public final class SplitIndex {
     return count;
   }
 
+  /** Some pending splits that a peer holds, and after them some that its machine does. */
+  public IntList near(WorkerState worker, Backlog backlog) {
+    IntList own = heldBy(worker.name(), backlog);
+    List<WorkerState> neighbours = context.sharing.neighbours(worker);
+    if (neighbours.isEmpty()) {
+      return own;
+    }
+    IntSet near = new IntLinkedOpenHashSet(own);
+    for (WorkerState neighbour : neighbours) {
+      if (near.size() < ENOUGH_NEAR && !neighbour.session.quiet(context.now())) {
+        near.addAll(heldBy(neighbour.name(), backlog));
+      }
+    }
+    return new IntArrayList(near);
+  }
+
+  public boolean onMachineOf(int split, WorkerState worker) {
+    List<Session> holders = holders(split);
+    return holders.contains(worker.session)
+        || context.sharing.neighbours(worker).stream()
+            .anyMatch(neighbour -> holders.contains(neighbour.session));
+  }
+
   /**
    * Some pending splits that a peer holds, those with the fewest other holders on its floor first.
    */
-  public IntList heldBy(String peer, Backlog backlog) {
+  private IntList heldBy(String peer, Backlog backlog) {
     // A peer that has come since the last round needn't wait for this one to end.
     Round round = current.held.containsKey(peer) ? current : next;
     IntArrayList listed = round.held.getOrDefault(peer, new IntArrayList());

@@ -30,6 +30,9 @@ final class ModelAttempt extends AttemptSteps {
   /** How many times longer than its PC's others it computes. */
   int slowness = 1;
 
+  /** It uses no core. */
+  boolean waits;
+
   boolean lacksInterpreter;
 
   /** How the attempt failed while it was hermetic, if it did. */
@@ -106,6 +109,7 @@ final class ModelAttempt extends AttemptSteps {
   }
 
   private void compute(int step) {
+    ticket.waiting(waits);
     ticket.progress((double) step / STEPS, "");
     if (lacksInterpreter || pc.defect == Pc.Defect.LACKS_INTERPRETER) {
       fail(TaskFailure.Blame.HOST, "this PC has no interpreter");

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated office: its PCs, the network between them, and the truth about what they hold. */
 final class Office implements World {
+  static final int PCS_PER_POOL = 5;
+  static final int CORES_PER_POOL = 2;
+
   final Timeline timeline;
   final VirtualNetwork network;
   final TrialLog trace;
@@ -68,6 +71,9 @@ final class Office implements World {
               .setRelease(Releases.own())
               .setTrunkBitsPerSecond(plan.trunkBitsPerSecond)
               .setMayHoldSeat(true);
+      if (plan.sharesCores) {
+        info.addCorePoolsBuilder().setId(number / PCS_PER_POOL).setCores(CORES_PER_POOL);
+      }
       var disk = new ObjectDisk(timeline.random().nextLong());
       pcs.add(new Pc(this, info.build(), new VirtualSeatDisk(timeline, number == 0), disk));
       seeds.add(contact.build());
@@ -77,9 +83,15 @@ final class Office implements World {
 
   /** The size and shape of an office. A trunk of 0 is one whose speed is not stated. */
   record Plan(
-      int pcs, int floors, int slots, long trunkBitsPerSecond, boolean keepsTags, int sites) {
+      int pcs,
+      int floors,
+      int slots,
+      long trunkBitsPerSecond,
+      boolean keepsTags,
+      int sites,
+      boolean sharesCores) {
     Plan(int pcs, int floors, int slots, long trunkBitsPerSecond, boolean keepsTags) {
-      this(pcs, floors, slots, trunkBitsPerSecond, keepsTags, 1);
+      this(pcs, floors, slots, trunkBitsPerSecond, keepsTags, 1, false);
     }
 
     Plan(int pcs, int floors, int slots, long trunkBitsPerSecond) {
@@ -88,7 +100,11 @@ final class Office implements World {
 
     /** Each has that many floors. */
     Plan inSites(int count) {
-      return new Plan(pcs, floors, slots, trunkBitsPerSecond, keepsTags, count);
+      return new Plan(pcs, floors, slots, trunkBitsPerSecond, keepsTags, count, sharesCores);
+    }
+
+    Plan sharingCores() {
+      return new Plan(pcs, floors, slots, trunkBitsPerSecond, keepsTags, sites, true);
     }
 
     String floorOf(int pc) {

@@ -34,6 +34,9 @@ public final class Trial {
   /** From this seed on, offices have several sites. Every other one has {@link Blackouts}. */
   static final long FIRST_IN_SITES = 7_000_000;
 
+  /** From this seed on, all the seeds below it come again on PCs that share their cores. */
+  static final long FIRST_SHARING_CORES = 100_000_000;
+
   private static final int[] RESTLESS_SIZES = {30, 60, 120};
   private static final int[] BANDED_SIZES = {6, 9, 12, 12, 16, 24};
   private static final int[] CROWDS = {70, 105, 120, 150};
@@ -46,7 +49,17 @@ public final class Trial {
 
   /** {@code reader} gets the trace, line by line. It makes no difference to the run. */
   public static Outcome run(long seed, @Nullable Consumer<String> reader) {
-    Office.Plan plan = plan(seed);
+    return seed < FIRST_SHARING_CORES
+        ? run(seed, seed, plan(seed), reader)
+        : run(
+            seed,
+            seed % FIRST_SHARING_CORES,
+            plan(seed % FIRST_SHARING_CORES).sharingCores(),
+            reader);
+  }
+
+  private static Outcome run(
+      long name, long seed, Office.Plan plan, @Nullable Consumer<String> reader) {
     var office = new Office(seed, plan, reader);
     office.trace.note(plan);
     String failure = null;
@@ -69,7 +82,7 @@ public final class Trial {
       fault.printStackTrace(new PrintWriter(stack));
       failure = "at " + office.now() + " ms, a process threw " + stack;
     }
-    return new Outcome(seed, office.history.fingerprint(), office.now(), failure);
+    return new Outcome(name, office.history.fingerprint(), office.now(), failure);
   }
 
   private static Office.Plan plan(long seed) {
