@@ -104,7 +104,7 @@ public final class Names {
 
   /** With {@code Manifest.columns}. */
   public OpenedFiles openWithColumns(String path) throws Unreachable, InterruptedException {
-    return open(OpenFiles.newBuilder().setPath(path).setColumns(true));
+    return open(OpenFiles.newBuilder().setPath(path).setColumns(true).setUnpacked(true));
   }
 
   public void keep(KeepSchemas schemas) throws Unreachable, InterruptedException {

@@ -7,8 +7,10 @@ import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.FsckReport;
+import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Presence;
@@ -37,6 +40,7 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.transfer.CopyCheck;
 import org.deskfarm.transfer.CopyCheck.DamagedCopy;
+import org.deskfarm.transfer.ObjectSlice;
 import org.deskfarm.transfer.Transfers;
 
 /** Moves files' bytes in and out of the store. What it creates appears whole or not at all. */
@@ -212,6 +216,12 @@ public final class Store {
   /** For parts of the files that {@link Names#open} gives. */
   public RangeReader rangeReader() {
     return new RangeReader(transfers);
+  }
+
+  /** Those of some objects' sections that can be had now, still sealed. */
+  public Map<ObjectSlice, ByteBuffer> sections(Collection<ObjectSlice> wanted)
+      throws IOException, InterruptedException {
+    return transfers.fetchToMemory(wanted, Locations.getDefaultInstance(), _ -> {}).found();
   }
 
   /** Writes nothing unless every name exists. All of them are read as of one moment. */

@@ -36,7 +36,11 @@ final class LeafRelations {
   static Relation scan(QueryPlan plan, PlanNode node, Predicate<PlanColumn> needed) {
     QueryTable table = plan.getTables(node.getScan().getTable());
     long smallBytes = plan.getLimits().getSmallTableBytes();
-    boolean small = smallBytes > 0 && bytes(table, table.getColumnsList()) <= smallBytes;
+    // A broadcast is read whole.
+    boolean small =
+        smallBytes > 0
+            && table.getSkippedBytes() == 0
+            && bytes(table, table.getColumnsList()) <= smallBytes;
     var source = SqlSource.newBuilder().setTable(node.getScan().getTable()).setBroadcast(small);
     List<PlanColumn> columns = node.getMadeList().stream().filter(needed).toList();
     for (PlanColumn column : columns) {

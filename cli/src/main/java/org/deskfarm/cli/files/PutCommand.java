@@ -17,6 +17,7 @@ import org.deskfarm.client.put.PutReadings.Earlier;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.PutSource;
 import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -89,6 +90,14 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
           "Such as 'paid DECIMAL(14,2), postcode VARCHAR'. Default: judged from all rows.")
   private @Nullable String types;
 
+  @Option(
+      names = "--index",
+      paramLabel = "COLUMNS",
+      description =
+          "Let queries find one value of these columns, such as policy_id, without reading the"
+              + " rest.")
+  private @Nullable String index;
+
   @Mixin private ReadingOptions reading = new ReadingOptions();
 
   @Override
@@ -128,13 +137,14 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
   private TextOptions given() {
     return reading.checked().toBuilder()
         .addAllTypes(types == null ? List.of() : ColumnTypes.parse(types))
+        .addAllIndexColumns(index == null ? List.of() : ColumnNames.listed("--index", index))
         .build();
   }
 
   private PutReadings readings() {
     require(!(keepOptions && dropOptions), "give either --keep-options or --drop-options");
     return new PutReadings(
-        reading.given().isEmpty() && types == null ? null : checked(this::given),
+        reading.given().isEmpty() && types == null && index == null ? null : checked(this::given),
         keepOptions ? Earlier.KEEP : dropOptions ? Earlier.DROP : Earlier.UNSAID);
   }
 

@@ -62,6 +62,7 @@ enum StoredForm {
                 .clearQuoting()
                 .clearColumns()
                 .clearTypes()
+                .clearIndexColumns()
                 .clearHasHeader()
                 .clearShortRows()
                 .clearAllowed()

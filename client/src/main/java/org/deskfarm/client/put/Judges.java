@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.deskfarm.client.Crew;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.ChunkIndexer;
 import org.deskfarm.engine.input.FileSchema;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.format.schema.ColumnTypes;
@@ -59,7 +60,7 @@ final class Judges implements AutoCloseable {
 
   /** Judges a small file from its first bytes, or Parquet from its footer. False of any other. */
   boolean judgeWhole(int file, byte[] start) throws IOException {
-    if (start.length < Upload.POOLED_BYTES) {
+    if (start.length < Upload.POOLED_BYTES && !needsIndex(file, start)) {
       if (start.length > 0) {
         judgeLater(gather(file, start));
       }
@@ -67,9 +68,16 @@ final class Judges implements AutoCloseable {
     } else if (FileKind.of(start, start.length) != FileKind.PARQUET) {
       return false;
     } else if (source.files.get(file) instanceof SourceFile.Regular local) {
-      judge(file, Source.ofFile(local.path()));
+      judge(file, Source.ofFile(local.path()), new ChunkIndexer());
     }
     return true;
+  }
+
+  private boolean needsIndex(int file, byte[] whole) {
+    TextOptions reading = options.readings().of(source.files.get(file).name());
+    boolean asked = reading != null && reading.getIndexColumnsCount() > 0;
+    return (whole.length > options.chunkSize() || (asked && whole.length > Pack.LARGEST_FILE_BYTES))
+        && FileKind.of(whole, whole.length) == FileKind.TEXT;
   }
 
   /** Returns the small files that wait, once there are enough to be worth a thread. */
@@ -102,7 +110,7 @@ final class Judges implements AutoCloseable {
 
   /** Judges a file on another thread, as its chunks are added to the result. */
   SealedText follow(int file, boolean plainText) throws IOException {
-    var text = new SealedText();
+    var text = new SealedText(plainText);
     long size = source.files.get(file).size();
     var bytes =
         Source.ofStream(
@@ -114,7 +122,7 @@ final class Judges implements AutoCloseable {
         1,
         () -> {
           try (text) {
-            judge(file, bytes);
+            judge(file, bytes, text.indexer);
           }
         });
     return text;
@@ -122,17 +130,20 @@ final class Judges implements AutoCloseable {
 
   private void judge(Map<Integer, byte[]> batch) throws IOException {
     for (var file : batch.entrySet()) {
-      judge(file.getKey(), Source.ofBytes(nameOf(file.getKey()), file.getValue()));
+      judge(
+          file.getKey(),
+          Source.ofBytes(nameOf(file.getKey()), file.getValue()),
+          new ChunkIndexer());
     }
   }
 
-  private void judge(int file, Source whole) throws IOException {
+  private void judge(int file, Source whole, ChunkIndexer indexer) throws IOException {
     String name = source.files.get(file).name();
     TextOptions reading =
         Objects.requireNonNullElse(options.readings().of(name), TextOptions.getDefaultInstance());
     FileSchema schema;
     try {
-      schema = FileSchema.judge(whole, reading);
+      schema = FileSchema.judge(whole, reading, indexer);
     } catch (TaskException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -145,6 +156,12 @@ final class Judges implements AutoCloseable {
       if (problem != null) {
         refusal = new IOException(problem + ". Nothing was stored");
       }
+    }
+    if (reading.getIndexColumnsCount() > 0 && schema.columns().getParquet()) {
+      refusal =
+          new IOException(
+              nameOf(file)
+                  + " is a Parquet file, and only text can have an --index. Nothing was stored");
     }
     requireNoRefusal();
     columns[file] = distinct.computeIfAbsent(schema.storedColumns(), stored -> stored);
@@ -191,7 +208,7 @@ final class Judges implements AutoCloseable {
   /** Older files may lack a column, but a name that no file has is a slip. */
   private void requireDeclaredColumns() throws IOException {
     TextOptions given = options.readings().given();
-    if (given == null || given.getTypesCount() == 0 || distinct.isEmpty()) {
+    if (given == null || distinct.isEmpty()) {
       return;
     }
     Set<String> known =
@@ -199,12 +216,17 @@ final class Judges implements AutoCloseable {
             .flatMap(stored -> ColumnTypes.unpack(stored).getColumnsList().stream())
             .map(column -> ColumnNames.withoutLayout(column.getName()))
             .collect(Collectors.toSet());
-    for (TypedColumn declared : given.getTypesList()) {
-      if (!known.contains(ColumnNames.withoutLayout(declared.getName()))) {
+    requireAmong(
+        known, "--types", given.getTypesList().stream().map(TypedColumn::getName).toList());
+    requireAmong(known, "--index", given.getIndexColumnsList());
+  }
+
+  private static void requireAmong(Set<String> known, String option, List<String> names)
+      throws IOException {
+    for (String name : names) {
+      if (!known.contains(ColumnNames.withoutLayout(name))) {
         throw new IOException(
-            "--types names "
-                + declared.getName()
-                + ", but no file has such a column. Nothing was stored");
+            option + " names " + name + ", but no file has such a column. Nothing was stored");
       }
     }
   }

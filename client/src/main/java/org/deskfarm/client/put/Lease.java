@@ -33,6 +33,7 @@ import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
+import org.jspecify.annotations.Nullable;
 
 /** One put's dealings with the coordinator. Any thread may add chunks. */
 final class Lease {
@@ -94,10 +95,10 @@ final class Lease {
     arrived.values().removeIf(chunk -> !objects.contains(objectOf(chunk)));
   }
 
-  /** Whether the put that this one resumes stored that chunk, with the same bytes. */
-  boolean hasArrived(PutChunk placed, Cut cut) {
+  /** The chunk, if the put that this one resumes stored it with the same bytes. */
+  @Nullable Chunk arrived(PutChunk placed, Cut cut) {
     PutChunk earlier = arrived.get(place(placed, cut.chunk()));
-    return earlier != null && earlier.getDigest().equals(digest(cut));
+    return earlier != null && earlier.getDigest().equals(digest(cut)) ? earlier.getChunk() : null;
   }
 
   /** A file can change without its times, and without its CRC. */

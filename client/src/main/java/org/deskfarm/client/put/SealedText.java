@@ -10,12 +10,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.engine.input.ChunkIndexer;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.schema.IndexSections;
 import org.deskfarm.format.table.Table;
 import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.text.Cut;
+import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.ObjectRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file's bytes for its judge, read back from its chunks while those are on their way. Sealing has
@@ -33,6 +37,9 @@ final class SealedText extends InputStream implements TableSource {
     private final CompletableFuture<InputStream> body = new CompletableFuture<>();
     private int left;
 
+    /** Set before the body is. */
+    private @Nullable Chunk chunk;
+
     private Turn(int length) {
       left = length;
     }
@@ -44,16 +51,19 @@ final class SealedText extends InputStream implements TableSource {
       return turn;
     }
 
-    void offer(ObjectRef object, byte[] key, ByteSource sealed) throws IOException {
+    void offer(Chunk stored, byte[] key, ByteSource sealed) throws IOException {
+      ObjectRef object = stored.getObject();
       if (read.getCount() > 0) {
         offer(
+            stored,
             SectionReader.ofObject(object.getId(), key, Cut.BODY_SECTION, sealed, object.getSize())
                 .asStream());
       }
     }
 
     /** Gives the chunk's bytes, which may be a {@link TableSource} too. */
-    void offer(InputStream bytes) {
+    void offer(Chunk stored, InputStream bytes) {
+      chunk = stored;
       body.complete(bytes);
     }
 
@@ -70,6 +80,10 @@ final class SealedText extends InputStream implements TableSource {
     }
   }
 
+  final ChunkIndexer indexer = new ChunkIndexer();
+
+  private final boolean isText;
+  private final CountDownLatch judged = new CountDownLatch(1);
   private final BlockingQueue<Turn> turns = new LinkedBlockingQueue<>();
   private Turn current = new Turn(0);
   private InputStream body = InputStream.nullInputStream();
@@ -78,6 +92,19 @@ final class SealedText extends InputStream implements TableSource {
 
   /** Guarded by this. */
   private boolean closed;
+
+  /** {@code isText} says that the chunks are the rows' own bytes, which maps can share. */
+  SealedText(boolean isText) {
+    this.isText = isText;
+  }
+
+  /** What a chunk is to carry. The file's last waits for all that is left. */
+  @Nullable IndexSections takeIndex(Cut cut) throws InterruptedException {
+    if (isText && cut.endsFile()) {
+      judged.await();
+    }
+    return indexer.take();
+  }
 
   /** Called for each chunk, in order. */
   synchronized Turn expect(int length) {
@@ -92,7 +119,7 @@ final class SealedText extends InputStream implements TableSource {
   /** {@code whole} is false if the file's text proved to be more than was given. */
   void endOfChunks(boolean whole) {
     cutShort = !whole;
-    expect(0).offer(InputStream.nullInputStream());
+    expect(0).body.complete(InputStream.nullInputStream());
   }
 
   @Override
@@ -127,6 +154,7 @@ final class SealedText extends InputStream implements TableSource {
   @Override
   public synchronized void close() {
     closed = true;
+    judged.countDown();
     current.read.countDown();
     turns.forEach(turn -> turn.read.countDown());
     turns.clear();
@@ -142,6 +170,9 @@ final class SealedText extends InputStream implements TableSource {
         throw new InterruptedIOException("interrupted");
       }
       ended = current.left == 0;
+      if (isText && current.chunk != null) {
+        indexer.expect(current.chunk);
+      }
     }
     return !ended;
   }

@@ -27,6 +27,7 @@ import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectBuffer;
+import org.deskfarm.format.schema.IndexSections;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.text.FileKind;
@@ -254,9 +255,14 @@ public final class Upload {
       int file = place.getFile();
       int length = cut.chunk().getLength();
       SealedText.Turn turn = judge == null ? SealedText.Turn.unread() : judge.expect(length);
-      if (lease.hasArrived(place, cut)) {
+      if (judge != null && cut.endsFile()) {
+        // Now, since this chunk's sender waits for the judge, and others may wait for its memory.
+        judge.endOfChunks(true);
+      }
+      Chunk arrived = lease.arrived(place, cut);
+      if (arrived != null) {
         try (turn) {
-          turn.offer(new ByteArrayInputStream(cut.bytes(), 0, length));
+          turn.offer(arrived, new ByteArrayInputStream(cut.bytes(), 0, length));
         }
         cut.release();
         int counted = place.getUnpacked() ? 0 : length;
@@ -271,7 +277,7 @@ public final class Upload {
         pack.add(file, cut);
         cut.release();
       } else {
-        start((long) cut.bytes().length + length, cost -> send(place, cut, turn, cost));
+        start((long) cut.bytes().length + length, cost -> send(place, cut, judge, turn, cost));
       }
     }
 
@@ -292,7 +298,8 @@ public final class Upload {
     }
   }
 
-  private void send(PutChunk place, Cut cut, SealedText.Turn turn, LongConsumer cost)
+  private void send(
+      PutChunk place, Cut cut, @Nullable SealedText judge, SealedText.Turn turn, LongConsumer cost)
       throws IOException, InterruptedException {
     int length = cut.chunk().getLength();
     ObjectBuffer spare = length < POOLED_BYTES ? null : spareBuffers.poll();
@@ -301,9 +308,14 @@ public final class Upload {
     try (turn) {
       Chunk chunk = sealers.run(() -> cut.seal(lease.newObjectId(), lease.key(), buffer));
       cut.release();
-      turn.offer(chunk.getObject(), lease.key(), ByteSource.of(buffer.bytes()));
+      turn.offer(chunk, lease.key(), ByteSource.of(buffer.bytes()));
       // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for disks.
       cost.accept(buffer.capacity());
+      IndexSections index = judge == null ? null : judge.takeIndex(cut);
+      if (index != null) {
+        // The judge may still be reading its sections, which stay as they are.
+        chunk = index.appendTo(chunk, lease.key(), buffer);
+      }
       store(
           chunk.getObject(),
           buffer,

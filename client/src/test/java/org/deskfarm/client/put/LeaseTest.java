@@ -33,8 +33,8 @@ class LeaseTest {
 
     var lease = new Lease(_ -> begun.build(), BeginPut.getDefaultInstance());
 
-    assertThat(lease.hasArrived(PutChunk.getDefaultInstance(), endingInItsCrc(1))).isTrue();
-    assertThat(lease.hasArrived(PutChunk.getDefaultInstance(), changed)).isFalse();
+    assertThat(lease.arrived(PutChunk.getDefaultInstance(), endingInItsCrc(1))).isNotNull();
+    assertThat(lease.arrived(PutChunk.getDefaultInstance(), changed)).isNull();
   }
 
   /** As after the coordinator was put back to an earlier day. */

@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.column.Sums;
 import org.deskfarm.format.schema.ColumnTypes;
@@ -44,6 +45,8 @@ final class ColumnSurvey {
 
   /** Of the numbers that don't fit those. */
   private @Nullable ValueRange others;
+
+  private @Nullable ValueRange taken;
 
   private double leastReal = Double.POSITIVE_INFINITY;
   private double greatestReal = Double.NEGATIVE_INFINITY;
@@ -144,6 +147,48 @@ final class ColumnSurvey {
     return Optional.ofNullable(allFinite ? finiteRange() : null);
   }
 
+  /** Whether every value so far has had its place in a range. */
+  boolean hasRange() {
+    return allFinite && !isText && !seen.contains(ColumnType.BOOLEAN);
+  }
+
+  /** That of the values since the last call. */
+  @Nullable ValueRange takeRange() {
+    ValueRange latest = latestRange();
+    taken = finiteRange();
+    others = null;
+    Arrays.fill(least, Long.MAX_VALUE);
+    Arrays.fill(greatest, Long.MIN_VALUE);
+    leastReal = Double.POSITIVE_INFINITY;
+    greatestReal = Double.NEGATIVE_INFINITY;
+    return latest;
+  }
+
+  /** A field's exact number or its microseconds, unless it has none or is just that number. */
+  @Nullable BigDecimal unlessPlain(Text field) {
+    if (isText) {
+      return null;
+    }
+    boolean plain =
+        !value.isDated() && (declared == null || ColumnTypes.isExact(declared.getType()));
+    for (int at = 0; at < field.length() && plain; at++) {
+      plain = field.byteAt(at) >= (at == 0 ? '1' : '0') && field.byteAt(at) <= '9';
+    }
+    try {
+      ColumnType type =
+          plain
+              ? ColumnType.NO_VALUES
+              : declared == null
+                  ? value.judge(field)
+                  : value.read(field, declared) ? declared.getType() : ColumnType.NO_VALUES;
+      return type == ColumnType.DATE
+          ? BigDecimal.valueOf(value.micros())
+          : ColumnTypes.isExact(type) ? value.decimal() : null;
+    } catch (BadRecordException refusedWhenItIsAdded) {
+      return null;
+    }
+  }
+
   private TypedColumn.Builder text() {
     TextKind kind = textKinds.size() == 1 ? textKinds.iterator().next() : TextKind.MIXED_TEXT;
     boolean typedToo = !EnumSet.of(ColumnType.VARCHAR, ColumnType.BOOLEAN).containsAll(seen);
@@ -227,6 +272,11 @@ final class ColumnSurvey {
   }
 
   private @Nullable ValueRange finiteRange() {
+    ValueRange latest = latestRange();
+    return latest == null ? taken : union(taken, latest.least(), latest.greatest());
+  }
+
+  private @Nullable ValueRange latestRange() {
     ValueRange range = others;
     for (int place = 0; place < least.length; place++) {
       if (least[place] <= greatest[place]) {

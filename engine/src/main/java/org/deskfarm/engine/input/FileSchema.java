@@ -24,12 +24,18 @@ public record FileSchema(ColumnList columns, FileSummary summary, @Nullable Stri
 
   /** Reads all of a source. The verdict holds only if that is a whole file. */
   public static FileSchema judge(Source source, TextOptions options) throws IOException {
+    return judge(source, options, new ChunkIndexer());
+  }
+
+  /** The same, for a source that tells the indexer of its chunks. */
+  public static FileSchema judge(Source source, TextOptions options, ChunkIndexer indexer)
+      throws IOException {
     return unlessMalformed(
         () -> {
           Source.Parquet parquet = source.parquet();
           return parquet != null
               ? ParquetSchema.of(source.path(), parquet.bytes())
-              : TextJudge.judge(source, options);
+              : TextJudge.judge(source, options, indexer);
         });
   }
 

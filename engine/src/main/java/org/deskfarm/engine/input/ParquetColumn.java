@@ -384,7 +384,7 @@ final class ParquetColumn implements ParquetValues {
     return DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofNanoOfDay(nanos));
   }
 
-  private static long nanosIn(LogicalType.TimeUnit unit) {
+  static long nanosIn(LogicalType.TimeUnit unit) {
     return switch (unit) {
       case MILLIS -> 1_000_000;
       case MICROS -> 1_000;

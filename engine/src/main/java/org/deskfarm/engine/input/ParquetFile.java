@@ -235,7 +235,7 @@ final class ParquetFile implements Closeable {
     return false;
   }
 
-  private long middle(RowGroup group) {
+  long middle(RowGroup group) {
     return start(group) + length(group) / 2;
   }
 

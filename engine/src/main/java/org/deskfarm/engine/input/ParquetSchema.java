@@ -6,12 +6,16 @@ import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.Statistics;
 import dev.hardwood.schema.ColumnSchema;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.ValueRange;
@@ -24,19 +28,37 @@ import org.deskfarm.format.wire.TypedColumn;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file's schema, from its footer alone. */
-final class ParquetSchema {
+public final class ParquetSchema {
   private static final int UNSIGNED_LONG_DIGITS = 20;
 
   private ParquetSchema() {}
 
   static FileSchema of(String path, FileBytes bytes) {
     try (var file = new ParquetFile(path, bytes)) {
-      return file.call(() -> of(file));
+      return file.call(() -> of(file, file.rowGroups(0, Long.MAX_VALUE)));
     }
   }
 
-  private static FileSchema of(ParquetFile file) {
-    List<RowGroup> groups = file.rowGroups(0, Long.MAX_VALUE);
+  /** Each row group's ranges, by the offset that decides which split it belongs to. */
+  public static NavigableMap<Long, List<Optional<ValueRange>>> rangesByMiddle(
+      String path, FileBytes bytes) {
+    NavigableMap<Long, List<Optional<ValueRange>>> ranges = new TreeMap<>();
+    try (var file = new ParquetFile(path, bytes)) {
+      file.rowGroups(0, Long.MAX_VALUE).stream()
+          .collect(Collectors.groupingBy(file::middle))
+          .forEach(
+              (middle, groups) -> {
+                FileSchema schema = file.call(() -> of(file, groups));
+                ranges.put(
+                    middle,
+                    ValueRanges.unpack(
+                        schema.columns().getColumnsList(), schema.summary().getRangesList()));
+              });
+    }
+    return ranges;
+  }
+
+  private static FileSchema of(ParquetFile file, List<RowGroup> groups) {
     var columns = ColumnList.newBuilder().setParquet(true);
     List<Optional<ValueRange>> ranges = new ArrayList<>();
     for (String name : file.names()) {
@@ -106,7 +128,7 @@ final class ParquetSchema {
     return TypedColumn.newBuilder().setType(type);
   }
 
-  /** Only of signed integers, decimals and dates, whose order all writers agree on. */
+  /** Only of signed integers, decimals, dates and timestamps, whose order all writers agree on. */
   private static Optional<ValueRange> range(
       ColumnSchema stored, TypedColumn column, List<RowGroup> groups) {
     int bytes =
@@ -114,7 +136,9 @@ final class ParquetSchema {
             ? Integer.BYTES
             : stored.type() == PhysicalType.INT64 ? Long.BYTES : 0;
     if (bytes == 0
-        || !(ColumnTypes.isExact(column.getType()) || column.getType() == ColumnType.DATE)
+        || !(ColumnTypes.isExact(column.getType())
+            || column.getType() == ColumnType.DATE
+            || stored.logicalType() instanceof LogicalType.TimestampType)
         || (stored.logicalType() instanceof LogicalType.IntType whole && !whole.isSigned())) {
       return Optional.empty();
     }
@@ -125,6 +149,15 @@ final class ParquetSchema {
       BigDecimal greatest = known == null ? null : value(known.maxValue(), bytes, column);
       if (least == null || greatest == null) {
         return Optional.empty();
+      }
+      if (stored.logicalType() instanceof LogicalType.TimestampType time) {
+        // Infinity is the greatest number, in any unit.
+        if (greatest.longValue() == Long.MAX_VALUE || least.longValue() <= -Long.MAX_VALUE) {
+          return Optional.empty();
+        }
+        var micros = BigDecimal.valueOf(ParquetColumn.nanosIn(time.unit()), 3);
+        least = least.multiply(micros).setScale(0, RoundingMode.FLOOR);
+        greatest = greatest.multiply(micros).setScale(0, RoundingMode.CEILING);
       }
       ranges.add(new ValueRange(least, greatest));
     }

@@ -38,6 +38,7 @@ final class TextJudge {
   private final int width;
   private final ColumnSurvey[] surveys;
   private final TotalSearch totals;
+  private final ChunkIndexer indexer;
   private final @Nullable RowNames rowNames;
 
   /** Null if the first rows prove the header, or refute it. */
@@ -46,7 +47,8 @@ final class TextJudge {
   private @Nullable String problem;
   private long rows;
 
-  private TextJudge(RowReader reader, boolean findsTypes) {
+  private TextJudge(RowReader reader, boolean findsTypes, ChunkIndexer indexer) {
+    this.indexer = indexer;
     this.reader = reader;
     width = reader.fieldCount();
     if (width > MOST_COLUMNS) {
@@ -65,6 +67,7 @@ final class TextJudge {
     }
     surveys = new ColumnSurvey[findsTypes ? width : 0];
     Arrays.setAll(surveys, place -> new ColumnSurvey(reader.typedValue(place), declared[place]));
+    indexer.start(reader, surveys);
     totals = new TotalSearch(reader);
     rowNames =
         reader.header.width() == width + 1 && !reader.header.declared() ? new RowNames() : null;
@@ -76,18 +79,22 @@ final class TextJudge {
     }
   }
 
-  static FileSchema judge(Source source, TextOptions options) throws IOException {
-    return judge(source, options, true);
+  static FileSchema judge(Source source, TextOptions options, ChunkIndexer indexer)
+      throws IOException {
+    return judge(source, options, true, indexer);
   }
 
   /** Null if the file is malformed. The caller's own reader will say where. */
   static @Nullable FileVerdict verdict(Source source, TextOptions options) throws IOException {
     FileVerdict found =
-        FileSchema.unlessMalformed(() -> judge(source, options, false)).summary().getVerdict();
+        FileSchema.unlessMalformed(() -> judge(source, options, false, new ChunkIndexer()))
+            .summary()
+            .getVerdict();
     return found.getDelimiter() == 0 ? null : found;
   }
 
-  private static FileSchema judge(Source source, TextOptions options, boolean findsTypes)
+  private static FileSchema judge(
+      Source source, TextOptions options, boolean findsTypes, ChunkIndexer indexer)
       throws IOException {
     try (var reader = new RowReader(source.beingJudged(), options)) {
       reader.window.mostRecordBytes =
@@ -95,7 +102,7 @@ final class TextJudge {
               Runtime.getRuntime().maxMemory() / HEAP_PER_RECORD_BYTE,
               1_000_000,
               Window.MAX_RECORD_BYTES);
-      var judge = new TextJudge(reader, findsTypes);
+      var judge = new TextJudge(reader, findsTypes, indexer);
       long textLeft = LARGEST_RATIO * (Math.min(source.size(), 1L << 50) + (1 << 20));
       for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
         if (table != null) {
@@ -114,6 +121,7 @@ final class TextJudge {
   }
 
   private void addRow() {
+    indexer.add(reader);
     try {
       for (int place = 0; place < surveys.length; place++) {
         if (!surveys[place].isSettled()) {
@@ -135,6 +143,7 @@ final class TextJudge {
 
   private void add(TableRows table) {
     int count = table.table.rows();
+    indexer.add(table, reader.window.nextLine - table.table.lines());
     for (int place = 0; place < surveys.length; place++) {
       if (!surveys[place].isSettled()
           && !addStored(surveys[place], table.table.column(place), count)) {
@@ -190,6 +199,7 @@ final class TextJudge {
   }
 
   private FileSchema finish() {
+    indexer.finish();
     FileVerdict.Builder verdict =
         totals
             .finish()

@@ -36,7 +36,11 @@ public final class ObjectBuffer implements WritableByteChannel {
   }
 
   public void clear() {
-    length = 0;
+    truncate(0);
+  }
+
+  void truncate(int size) {
+    length = size;
   }
 
   @Override

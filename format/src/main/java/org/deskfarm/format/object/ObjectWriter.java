@@ -73,6 +73,20 @@ public final class ObjectWriter {
     outputLength = output.length;
   }
 
+  /** Goes on with the finished object in a buffer, to add sections before it is stored. */
+  public static ObjectWriter extending(ObjectRef object, byte[] key, ObjectBuffer sealed)
+      throws IOException {
+    var old = ObjectIndex.read(object.getId(), ByteSource.of(sealed.bytes()), object.getSize());
+    var writer = new ObjectWriter(object.getId(), key, sealed);
+    for (int section = 1; section <= old.sections(); section++) {
+      var _ = writer.index.add(old.position(section));
+    }
+    writer.outputLength = 0;
+    writer.flushed = old.position(old.sections());
+    sealed.truncate((int) writer.flushed);
+    return writer;
+  }
+
   /** For a parity object: a sum of ciphertexts, which needs no key and doesn't compress. */
   public static ObjectWriter parity(long id, WritableByteChannel out) {
     return new ObjectWriter(id, (SecretKey) null, out).compress(false);

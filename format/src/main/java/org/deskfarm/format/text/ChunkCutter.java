@@ -177,6 +177,9 @@ public final class ChunkCutter extends OutputStream {
       start = end;
     }
     keepFrom(start);
+    if (!cuts.isEmpty()) {
+      cuts.getLast().endsFile = closed;
+    }
     for (Cut cut : cuts) {
       sink.accept(cut);
     }

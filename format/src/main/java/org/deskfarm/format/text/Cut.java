@@ -30,6 +30,7 @@ public final class Cut {
   private final byte[] bytes;
   private final Runnable recycle;
   private boolean released;
+  boolean endsFile;
 
   Cut(Chunk chunk, byte[] head, int headChecksum, byte[] bytes, Runnable recycle) {
     this.chunk = chunk;
@@ -42,6 +43,10 @@ public final class Cut {
   /** The chunk's place in its file and its checksum, with no object yet. */
   public Chunk chunk() {
     return chunk;
+  }
+
+  public boolean endsFile() {
+    return endsFile;
   }
 
   /**

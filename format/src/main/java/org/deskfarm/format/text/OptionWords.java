@@ -40,6 +40,7 @@ public final class OptionWords {
     add.accept("--decimal-mark", options.getDecimalMark());
     add.accept("--number-columns", String.join(",", options.getNumberColumnsList()));
     add.accept("--types", ColumnTypes.spell(options.getTypesList()));
+    add.accept("--index", String.join(",", options.getIndexColumnsList()));
     add.accept("--allow", String.join(",", options.getAllowedList()));
     return words;
   }

@@ -1,0 +1,304 @@
+package org.deskfarm.client.table;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.deskfarm.client.Crew;
+import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.FileBytes;
+import org.deskfarm.engine.input.ParquetSchema;
+import org.deskfarm.format.object.SectionReader;
+import org.deskfarm.format.schema.BloomFilters;
+import org.deskfarm.format.schema.ChunkRuns;
+import org.deskfarm.format.schema.IndexSections;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.schema.ValueRange;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.ChunkIndex;
+import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.SkippedChunks;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.query.ScanConditions;
+import org.deskfarm.transfer.ObjectSlice;
+
+/**
+ * Finds the chunks of one table that a query needn't read: by each file's ranges, then by those of
+ * its chunks, then by their Bloom filters. What can't be learnt just now is read.
+ */
+final class ChunkSkipper {
+  /** So many indexes are fetched at once. If the first spare nothing, the rest are left unread. */
+  private static final int INDEXES_AT_ONCE = 256;
+
+  private static final int FOOTERS_AT_ONCE = 8;
+
+  /** Bounds the memory for a long list of keys. */
+  private static final int SECTIONS_AT_ONCE = 2_048;
+
+  /** Gives those of some sealed sections that it can get. */
+  interface SectionFetcher {
+    Map<ObjectSlice, ByteBuffer> fetch(Collection<ObjectSlice> sections)
+        throws IOException, InterruptedException;
+  }
+
+  /**
+   * @param chunks those that a query reads
+   * @param first the place of the first of those among the table's
+   */
+  private record ChunkedFile(
+      TableSchema.TableFile file,
+      List<Chunk> chunks,
+      int first,
+      Map<Long, Integer> placesByObject) {
+    Manifest manifest() {
+      return file.file().getManifest();
+    }
+
+    /** Where a zone starts; or -1 if a resumed put has stored any of its chunks anew. */
+    int find(List<Long> zone) {
+      for (int place = placesByObject.size(); place < chunks.size(); place++) {
+        placesByObject.put(chunks.get(place).getObject().getId(), place);
+      }
+      int from = placesByObject.getOrDefault(zone.getFirst(), -1);
+      int to = from + zone.size();
+      boolean whole =
+          from >= 0
+              && IntStream.range(0, zone.size())
+                  .allMatch(at -> placesByObject.getOrDefault(zone.get(at), -1) == from + at)
+              && (to == chunks.size() || chunks.get(to).getRowStart() == 0);
+      return whole ? from : -1;
+    }
+  }
+
+  private final TableSchema table;
+  private final ScanConditions conditions;
+  private final SectionFetcher fetcher;
+  private final Function<NamedFile, FileBytes> contents;
+  private final List<ChunkedFile> files = new ArrayList<>();
+  private final List<Chunk> chunks = new ArrayList<>();
+  private final long filesHash;
+  private BitSet skipped = new BitSet();
+
+  /**
+   * {@code all} has the table's files, and any empty ones among them. The place is that among the
+   * plan's tables.
+   */
+  ChunkSkipper(
+      List<NamedFile> all,
+      TableSchema table,
+      QueryPlan plan,
+      int place,
+      SectionFetcher fetcher,
+      Function<NamedFile, FileBytes> contents) {
+    this.table = table;
+    int[] readable =
+        IntStream.range(0, table.fields().size())
+            .filter(field -> table.fields().get(field).column().getType() != ColumnType.UNSUPPORTED)
+            .toArray();
+    conditions = new ScanConditions(plan, place, readable);
+    this.fetcher = fetcher;
+    this.contents = contents;
+    for (NamedFile each : all) {
+      Manifest own = each.getManifest();
+      List<Chunk> read = (own.hasUnpacked() ? own.getUnpacked() : own).getChunksList();
+      if (files.size() < table.files().size()
+          && table.files().get(files.size()).file().getPath().equals(each.getPath())) {
+        files.add(
+            new ChunkedFile(table.files().get(files.size()), read, chunks.size(), new HashMap<>()));
+      }
+      chunks.addAll(read);
+    }
+    filesHash =
+        ChunkRuns.hash(
+            all.stream()
+                .map(NamedFile::getManifest)
+                .filter(each -> each.getChunksCount() > 0)
+                .mapToLong(PackedManifest::startOf));
+  }
+
+  SkippedChunks find() throws IOException, InterruptedException {
+    List<CarriedIndex> indexes = new ArrayList<>();
+    List<ChunkedFile> parquet = new ArrayList<>();
+    for (ChunkedFile each : conditions.canRuleOut() ? files : List.<ChunkedFile>of()) {
+      if (!conditions.mayMatch(FileFacts.of(table, each.file, each.file.ranges()))) {
+        skipped.set(each.first, each.first + each.chunks.size());
+      } else if (each.manifest().getTailOffset() > 0 && !each.manifest().getIndivisible()) {
+        parquet.add(each);
+      } else {
+        each.chunks.stream()
+            .filter(chunk -> chunk.getIndexSections() > 0)
+            .forEach(chunk -> indexes.add(new CarriedIndex(each, chunk)));
+      }
+    }
+    whileItHelps(indexes, INDEXES_AT_ONCE, this::consult);
+    whileItHelps(parquet, FOOTERS_AT_ONCE, this::consultFooters);
+    skipped = ChunkRuns.limited(skipped);
+    return SkippedChunks.newBuilder()
+        .addAllRuns(ChunkRuns.runs(skipped))
+        .setFiles(filesHash)
+        .build();
+  }
+
+  /** After {@link #find}. */
+  long skippedBytes() {
+    return skipped.stream().mapToLong(chunk -> chunks.get(chunk).getLength()).sum();
+  }
+
+  private interface Consultation<T> {
+    void of(List<T> batch) throws IOException, InterruptedException;
+  }
+
+  /** Each batch is spread over the table, so the first is a fair sample. */
+  private <T> void whileItHelps(List<T> all, int atOnce, Consultation<T> consultation)
+      throws IOException, InterruptedException {
+    int batches = Math.ceilDiv(all.size(), atOnce);
+    int before = skipped.cardinality();
+    for (int batch = 0;
+        batch < batches && (batch != 1 || skipped.cardinality() > before);
+        batch++) {
+      consultation.of(
+          IntStream.iterate(batch, at -> at < all.size(), at -> at + batches)
+              .mapToObj(all::get)
+              .toList());
+    }
+  }
+
+  private void consult(List<CarriedIndex> indexes) throws IOException, InterruptedException {
+    Map<ObjectSlice, ByteBuffer> sealed =
+        fetcher.fetch(indexes.stream().map(each -> each.slice(IndexSections.FIRST)).toList());
+    List<CarriedIndex> waiting = new ArrayList<>();
+    Set<ObjectSlice> filters = new LinkedHashSet<>();
+    for (int next = 0; next < indexes.size(); next++) {
+      CarriedIndex each = indexes.get(next);
+      each.load(sealed);
+      each.skip(
+          section -> {
+            filters.add(each.slice(section));
+            return Optional.empty();
+          });
+      waiting.add(each);
+      if (filters.size() >= (next + 1 < indexes.size() ? SECTIONS_AT_ONCE : 1)) {
+        Map<ObjectSlice, ByteBuffer> found = fetcher.fetch(filters);
+        waiting.forEach(index -> index.skip(section -> index.open(section, found)));
+        waiting.clear();
+        filters.clear();
+      }
+    }
+    indexes.forEach(each -> each.index = ChunkIndex.getDefaultInstance());
+  }
+
+  private void consultFooters(List<ChunkedFile> parquet) throws IOException, InterruptedException {
+    Queue<Integer> needless = new ConcurrentLinkedQueue<>();
+    Crew.together(
+        parquet.stream().<Crew.Task>map(each -> () -> consultFooter(each, needless)).toList());
+    needless.forEach(skipped::set);
+  }
+
+  /** A split is a run of row groups, from a chunk that starts a record up to the next. */
+  private void consultFooter(ChunkedFile parquet, Queue<Integer> needless) {
+    NavigableMap<Long, List<Optional<ValueRange>>> groups;
+    try {
+      groups =
+          ParquetSchema.rangesByMiddle(
+              parquet.file.file().getPath(), contents.apply(parquet.file.file()));
+    } catch (TaskException outOfReach) {
+      return;
+    }
+    long end = parquet.manifest().getTailOffset();
+    List<Integer> run = new ArrayList<>();
+    for (int at = parquet.chunks.size() - 1; at >= 0; at--) {
+      Chunk chunk = parquet.chunks.get(at);
+      if (chunk.getOffset() < end) {
+        run.add(parquet.first + at);
+      }
+      if (chunk.getRowStart() >= 0 && chunk.getOffset() < end) {
+        if (groups.subMap(chunk.getOffset(), end).values().stream()
+            .noneMatch(ranges -> conditions.mayMatch(FileFacts.of(table, parquet.file, ranges)))) {
+          needless.addAll(run);
+        }
+        run.clear();
+        end = chunk.getOffset();
+      }
+    }
+  }
+
+  /** The index in one chunk's object. */
+  private final class CarriedIndex {
+    private final ChunkedFile owner;
+    private final Chunk carrier;
+    private ChunkIndex index = ChunkIndex.getDefaultInstance();
+
+    CarriedIndex(ChunkedFile owner, Chunk carrier) {
+      this.owner = owner;
+      this.carrier = carrier;
+    }
+
+    ObjectSlice slice(int section) {
+      return ObjectSlice.ofSection(carrier.getObject().getId(), section);
+    }
+
+    Optional<byte[]> open(int section, Map<ObjectSlice, ByteBuffer> fetched) {
+      ByteBuffer sealed = fetched.get(slice(section));
+      byte[] key = owner.manifest().getKey().toByteArray();
+      try {
+        return sealed == null
+            ? Optional.empty()
+            : Optional.of(
+                SectionReader.ofSections(carrier.getObject().getId(), key, section, sealed)
+                    .readAll());
+      } catch (IOException damaged) {
+        return Optional.empty();
+      }
+    }
+
+    void load(Map<ObjectSlice, ByteBuffer> fetched) throws IOException {
+      ChunkIndex found =
+          ChunkIndex.parseFrom(open(IndexSections.FIRST, fetched).orElse(new byte[0]));
+      // A resumed put may have had other options.
+      if (found.getVersion() == IndexSections.VERSION
+          && TextOptions.parseFrom(found.getReading()).equals(owner.manifest().getReading())) {
+        index = found;
+      }
+    }
+
+    void skip(Function<Integer, Optional<byte[]>> sections) {
+      Map<Integer, Optional<byte[]>> opened = new HashMap<>();
+      for (int next = 0; next < index.getZonesCount(); next++) {
+        int zone = next;
+        List<Long> objects = index.getZones(zone).getObjectsList();
+        int from = owner.find(objects);
+        BiPredicate<Integer, String> filter =
+            (place, key) -> {
+              long hash = BloomFilters.hash(place, key);
+              return !index.getFilteredList().contains(place)
+                  || opened
+                      .computeIfAbsent(IndexSections.sectionOf(hash, carrier), sections)
+                      .map(section -> IndexSections.mayHold(hash, carrier, index, zone, section))
+                      .orElse(true);
+            };
+        if (from >= 0
+            && !conditions.mayMatch(
+                FileFacts.of(table, owner.file, index.getZones(zone), filter))) {
+          skipped.set(owner.first + from, owner.first + from + objects.size());
+        }
+      }
+    }
+  }
+}

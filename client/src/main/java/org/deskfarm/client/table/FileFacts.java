@@ -1,0 +1,86 @@
+package org.deskfarm.client.table;
+
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.schema.ValueRange;
+import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.IndexZone;
+import org.deskfarm.format.wire.ZoneRange;
+import org.deskfarm.query.RowFacts;
+
+/**
+ * What is known of some rows of one file, by the table's columns.
+ *
+ * @param ranges by the file's own places. A column with an empty one has no values
+ * @param filter whether the column at a place of the file's may have a key
+ */
+record FileFacts(
+    TableSchema table,
+    TableSchema.TableFile file,
+    Map<Integer, Optional<ValueRange>> ranges,
+    BiPredicate<Integer, String> filter)
+    implements RowFacts {
+  /** From a range, if it is known, for each of the file's columns. */
+  static FileFacts of(
+      TableSchema table, TableSchema.TableFile file, List<Optional<ValueRange>> known) {
+    Map<Integer, Optional<ValueRange>> ranges = new HashMap<>();
+    for (int place = 0; place < known.size(); place++) {
+      if (known.get(place).isPresent()
+          || file.own().getColumns(place).getType() == ColumnType.NO_VALUES) {
+        ranges.put(place, known.get(place));
+      }
+    }
+    return new FileFacts(table, file, ranges, (_, _) -> true);
+  }
+
+  static FileFacts of(
+      TableSchema table,
+      TableSchema.TableFile file,
+      IndexZone zone,
+      BiPredicate<Integer, String> filter) {
+    Map<Integer, Optional<ValueRange>> ranges = new HashMap<>();
+    for (ZoneRange range : zone.getRangesList()) {
+      ranges.put(
+          range.getPlace(),
+          range.getLeast().isEmpty()
+              ? Optional.empty()
+              : Optional.of(
+                  new ValueRange(
+                      new BigDecimal(range.getLeast()), new BigDecimal(range.getGreatest()))));
+    }
+    return new FileFacts(table, file, ranges, filter);
+  }
+
+  @Override
+  public Optional<ValueRange> range(int column) {
+    return isRanged(column)
+        ? ranges.getOrDefault(place(column), Optional.empty())
+        : Optional.empty();
+  }
+
+  @Override
+  public boolean isAllNull(int column) {
+    return place(column) < 0 || (isRanged(column) && range(column).isEmpty());
+  }
+
+  @Override
+  public boolean mayHold(int column, String key) {
+    return filter.test(place(column), key);
+  }
+
+  /** Another file may have made the column text, or a FLOAT's digits those of a DOUBLE. */
+  private boolean isRanged(int column) {
+    return ranges.containsKey(place(column))
+        && table.fields().get(column).column().getType() != ColumnType.VARCHAR
+        && file.own().getColumns(place(column)).getType() != ColumnType.FLOAT;
+  }
+
+  private int place(int column) {
+    return file.fields().indexOf(column);
+  }
+}

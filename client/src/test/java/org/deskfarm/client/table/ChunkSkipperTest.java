@@ -1,0 +1,233 @@
+package org.deskfarm.client.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.input.FileBytes;
+import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.TableFeed;
+import org.deskfarm.format.schema.ChunkRuns;
+import org.deskfarm.format.schema.IndexSections;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CutLimits;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlFragment;
+import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.plan.QueryTables;
+import org.deskfarm.sql.run.DuckDbDatabase;
+import org.deskfarm.sql.run.DuckDbLibrary;
+import org.deskfarm.sql.run.FragmentRunner;
+import org.deskfarm.transfer.ObjectSlice;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** DuckDB says which rows match. No chunk that has one may be skipped, and most others must be. */
+class ChunkSkipperTest {
+  private static final int ROWS = 36_500;
+  private static final TextOptions OPTIONS =
+      TextOptions.newBuilder()
+          .addAllIndexColumns(List.of("Policy", "claim", "paid", "born"))
+          .build();
+
+  @AutoClose private static QueryPlanner planner;
+  @AutoClose private static FragmentRunner runner;
+  private static byte[] text;
+  private static IndexedFile stored;
+
+  @BeforeAll
+  static void store() throws IOException {
+    var library = DuckDbLibrary.load();
+    planner = new QueryPlanner(new DuckDbDatabase(library));
+    runner = new FragmentRunner(library, 100_000_000);
+    text = tenYears(ROWS, "\n");
+    stored = IndexedFile.of(text, 30_000, OPTIONS);
+  }
+
+  /** Each row starts with its own offset. */
+  private static byte[] tenYears(int rows, String lineEnd) {
+    var random = new Random(1);
+    var file = new StringBuilder("start,day,stamp,policy,claim,paid,born,rate,late,note" + lineEnd);
+    for (int row = 0; row < rows; row++) {
+      LocalDate day = LocalDate.of(2015, 1, 1).plusDays(3_650L * row / rows);
+      int policy = row == rows / 3 ? 77 : random.nextInt(100, 20_000);
+      file.append(
+              Stream.of(
+                      file.length(),
+                      day,
+                      day + " 13:00:00",
+                      "P" + policy,
+                      policy,
+                      policy + ".50",
+                      LocalDate.ofEpochDay(policy),
+                      row == rows - 9 ? "NaN" : row + "e-1",
+                      row > rows - 50 ? row : "",
+                      row % 7 == 3 ? "\"a" + lineEnd + "b".repeat(row % 200) + "\"" : "roof")
+                  .map(String::valueOf)
+                  .collect(Collectors.joining(",")))
+          .append(lineEnd.repeat(row % 1_000 == 99 ? 2 : 1));
+    }
+    return file.toString().getBytes(UTF_8);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          day BETWEEN '2020-03-01' AND '2020-03-31'                     | 3
+          day >= DATE '2020-03-01' AND day < DATE '2020-03-01' + INTERVAL 1 MONTH | 3
+          year(day) = 2020 AND month(day) = 3                           | 4
+          extract(year FROM stamp) = 2020 AND quarter(stamp) = 2        | 6
+          date_trunc('month', day) = '2020-03-01'                       | 3
+          strftime(day, '%Y-%m') = '2020-03'                            | 3
+          stamp::DATE = '2020-03-01'                                    | 3
+          day < '2015-01-09' OR day > '2024-12-20'                      | 3
+          policy = 'P77'                                                | 3
+          policy IN ('P77', 'P1', 'P2', 'P3', 'P4', 'P5', 'P6', 'é')    | 4
+          claim = 77 OR policy = 'P3'                                   | 3
+          paid = 77.5                                                   | 3
+          born = '1970-03-19'                                           | 3
+          late IS NOT NULL                                              | 3
+          rate > 3600                                                   | 3
+          rate = 0.3                                                    | 3
+          day > '2030-01-01'                                            | 0
+          late IS NULL                                                  | 100
+          policy <> 'P77'                                               | 100
+          day < 'infinity'                                              | 100
+          strftime(day, '%m-%Y') = '03-2020'                            | 100
+          paid::INTEGER = 78                                            | 100
+          claim = 77 OR note LIKE 'a%'                                  | 100
+          claim IN (SELECT claim + 100 FROM '/t' WHERE policy = 'P77')  | 100
+          """)
+  void onlyChunksWithNoMatchAreSkipped(String condition, int mostPercentRead) throws Exception {
+    assertThat(percentRead(text, stored, stored::fetch, condition))
+        .isLessThanOrEqualTo(mostPercentRead);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void aRowIsFoundWhereverTheFileIsCut(String lineEnd) throws Exception {
+    byte[] few = tenYears(150, lineEnd);
+    for (int chunkSize : new int[] {37, 101, 400}) {
+      var cut = IndexedFile.of(few, chunkSize, OPTIONS);
+      for (int month = 1; month <= 12; month++) {
+        assertThat(percentRead(few, cut, cut::fetch, "month(day) = " + month)).isLessThan(100);
+      }
+    }
+  }
+
+  @Test
+  void anIndexThatIsOutOfReachOrDamagedSkipsNothing() throws Exception {
+    assertThat(percentRead(text, stored, _ -> Map.of(), "policy = 'P77'")).isEqualTo(100);
+    ChunkSkipper.SectionFetcher damaging =
+        sections -> {
+          Map<ObjectSlice, ByteBuffer> found = stored.fetch(sections);
+          found.replaceAll(
+              (slice, bytes) ->
+                  slice.first() == IndexSections.FIRST
+                      ? bytes
+                      : ByteBuffer.allocate(bytes.limit()));
+          return found;
+        };
+    assertThat(percentRead(text, stored, damaging, "policy = 'P77'")).isEqualTo(100);
+  }
+
+  @Test
+  void norDoesOneThatAResumedPutHasOutdated() throws Exception {
+    NamedFile.Builder otherOptions = stored.file().toBuilder();
+    otherOptions.getManifestBuilder().getReadingBuilder().setDecimalMark(".");
+    NamedFile.Builder otherChunks = stored.file().toBuilder();
+    for (Chunk.Builder chunk : otherChunks.getManifestBuilder().getChunksBuilderList()) {
+      chunk
+          .getObjectBuilder()
+          .setId(chunk.getObject().getId() + (chunk.getIndexSections() == 0 ? 1_000 : 0));
+    }
+    for (NamedFile.Builder file : List.of(otherOptions, otherChunks)) {
+      assertThat(
+              percentRead(
+                  text,
+                  new IndexedFile(file.build(), stored.objects()),
+                  stored::fetch,
+                  "policy = 'P77'"))
+          .isGreaterThan(98);
+    }
+  }
+
+  private static double percentRead(
+      byte[] bytes, IndexedFile put, ChunkSkipper.SectionFetcher fetcher, String condition)
+      throws Exception {
+    TableSchema schema = TableSchema.of(List.of(put.file()));
+    QueryTable table = QueryTables.of("/t", schema);
+    QueryPlan plan =
+        planner.plan(
+            "SELECT start FROM '/t' WHERE " + condition,
+            Map.of(),
+            _ -> table,
+            CutLimits.getDefaultInstance());
+    var skipper =
+        new ChunkSkipper(List.of(put.file()), schema, plan, 0, fetcher, _ -> FileBytes.of(bytes));
+    BitSet skipped = ChunkRuns.unpack(skipper.find());
+    NavigableSet<Long> matches = matches(bytes, table, condition);
+    assertThat(skipped.stream().mapToObj(put.file().getManifest()::getChunks))
+        .allMatch(
+            chunk ->
+                matches.subSet(chunk.getOffset(), chunk.getOffset() + chunk.getLength()).isEmpty());
+    assertThat(matches.isEmpty())
+        .as("nothing matches")
+        .isEqualTo(skipper.skippedBytes() == bytes.length);
+    return 100 - 100.0 * skipper.skippedBytes() / bytes.length;
+  }
+
+  private static NavigableSet<Long> matches(byte[] bytes, QueryTable table, String condition)
+      throws IOException {
+    String names =
+        table.getColumnsList().stream().map(SqlColumn::getName).collect(Collectors.joining(", "));
+    SqlFragment fragment =
+        SqlFragment.newBuilder()
+            .setSelect(
+                "WITH \"/t\"(%s) AS MATERIALIZED (FROM source(0)) SELECT start FROM \"/t\" WHERE %s"
+                    .formatted(names, condition))
+            .addSources(SqlSource.newBuilder().addAllColumns(table.getColumnsList()))
+            .addColumns(table.getColumns(0))
+            .build();
+    var starts = new TreeSet<Long>();
+    try (var feed =
+        new TableFeed(
+            table,
+            table.getColumnsList(),
+            List.of(Source.ofBytes("/t", bytes)),
+            new TaskContext(0))) {
+      runner.run(
+          fragment,
+          false,
+          List.of(feed),
+          block ->
+              Arrays.stream(block.columns().getFirst().low, 0, block.rows()).forEach(starts::add));
+    }
+    return starts;
+  }
+}
