@@ -44,9 +44,7 @@ sealed interface ValueBounds {
     };
   }
 
-  /**
-   * @param columns by their ids, the places of those that the facts are about
-   */
+  /** {@code columns} has, by their ids, the places of those that the facts are about. */
   static ValueBounds of(PlanExpression value, Map<Integer, Integer> columns, RowFacts rows) {
     if (value.hasConstant()) {
       return ofConstant(value.getConstant(), value.getType());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.NamedFile;
@@ -63,9 +65,12 @@ public final class Queries {
       throws IOException, InterruptedException {
     SubmitJob.Builder query = job.toBuilder();
     Map<String, QueryTable> found = new HashMap<>();
+    List<DescribedTable> described = new ArrayList<>();
     for (String path : planner.paths(statement.text())) {
       TableDescription description = tables.describe(path, watcher);
-      found.put(path, QueryTables.of(path, description.table()));
+      TableSchema schema = description.table();
+      described.add(new DescribedTable(description.files(), schema));
+      found.put(path, QueryTables.of(path, schema));
       query.addInputs(path).putRead(path, description.version());
     }
     QueryPlan plan =
@@ -81,9 +86,26 @@ public final class Queries {
         throw new NotATable(String.valueOf(e.getMessage()), e);
       }
     }
-    query.getProgramBuilder().setQuery(plan);
+    QueryPlan.Builder skipping = query.getProgramBuilder().setQuery(plan).getQueryBuilder();
+    try (RangeReader chunks = store.rangeReader()) {
+      for (int place = 0; place < described.size(); place++) {
+        DescribedTable table = described.get(place);
+        var skipper =
+            new ChunkSkipper(
+                table.files,
+                table.schema,
+                plan,
+                place,
+                store::sections,
+                file -> new FetchedBytes(file, chunks));
+        query.addSkipped(skipper.find());
+        skipping.getTablesBuilder(place).setSkippedBytes(skipper.skippedBytes());
+      }
+    }
     return query.build();
   }
+
+  private record DescribedTable(List<NamedFile> files, TableSchema schema) {}
 
   /** As {@link #plan}, which is done again if a table changes before the submit. */
   public SubmittedQuery submit(

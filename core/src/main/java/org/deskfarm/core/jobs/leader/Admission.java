@@ -18,6 +18,7 @@ import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.JobWeight;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.SkippedInput;
 import org.deskfarm.core.jobs.state.WaitingJob;
 import org.deskfarm.core.store.leader.JobMemoryLimit;
 import org.deskfarm.core.store.state.FileList;
@@ -193,6 +194,11 @@ public final class Admission {
     long bytes = 2 * Footprint.ofMessage(query.getSerializedSize());
     for (String table : query.getInputsList()) {
       FileList files = storage.select(List.of(table)).files();
+      int place = admitted.getTablesCount();
+      if (place < query.getSkippedCount()
+          && !SkippedInput.fits(query.getSkipped(place), files.asReadBy(query.getProgram()))) {
+        throw new Refused(Reason.CHANGED, table + " changed while the query was being planned");
+      }
       admitted.addTables(files.ids());
       // A stage that reads it has a list of its own.
       bytes += 2 * Footprint.ofJob(files);
@@ -347,6 +353,8 @@ public final class Admission {
   private static void checkOptions(SubmitJob job) {
     if (job.getProgram().hasStage()) {
       throw new Refused(Reason.INVALID, "only the coordinator starts the stages of a query");
+    } else if (job.getSkippedCount() > job.getProgram().getQuery().getTablesCount()) {
+      throw new Refused(Reason.INVALID, "only a query's tables can have chunks skipped");
     }
     within("reducers", job.getReducers(), 0, MAX_REDUCERS);
     within(

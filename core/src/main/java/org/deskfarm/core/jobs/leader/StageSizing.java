@@ -37,7 +37,7 @@ final class StageSizing {
     if (program.getAnswer() && !asked.getOutput().isEmpty()) {
       var _ = StoredColumns.of(query.plan());
     }
-    long bytes = StageSpecs.input(query, program).asReadBy(asked.getProgram()).bytes();
+    long bytes = StageSpecs.scannedBytes(query, program);
     var sizing = new Sizing(true, bytes, asked.getMaps(), slots);
     int hashed = asked.getReducers() > 0 ? asked.getReducers() : sizing.reducers();
     int reducers = program.getPartitions() > 0 ? program.getPartitions() : hashed;

@@ -12,6 +12,7 @@ import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,15 @@ final class SubmitTokens {
             .clearCurrentInput();
     essence.getProgramBuilder().clearMemoryBytes().clearTimeoutMillis();
     essence.getShippedBuilderList().forEach(file -> file.clearManifest().clearCopiedFrom());
+    if (job.getProgram().hasQuery()) {
+      // It depends on which indexes were within reach.
+      essence
+          .clearSkipped()
+          .getProgramBuilder()
+          .getQueryBuilder()
+          .getTablesBuilderList()
+          .forEach(QueryTable.Builder::clearSkippedBytes);
+    }
     if (job.hasIncremental()) {
       essence.getIncrementalBuilder().clearKey();
     }

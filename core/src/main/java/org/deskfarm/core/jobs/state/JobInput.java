@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs.state;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,8 +19,9 @@ import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskName;
 
 /**
- * A job's frozen input, cut into numbered splits that share no record and miss none. A job without
- * input has one empty split for each generator task.
+ * A job's frozen input, cut into numbered splits that share no record and miss none, but for those
+ * of the chunks that a query has logged as skipped. A job without input has one empty split for
+ * each generator task.
  *
  * <p>A split is worked out from the catalogue's own manifest when it is asked for. This costs four
  * bytes for each file, and four for each chunk of a file whose chunks are not one split each.
@@ -65,8 +67,9 @@ public final class JobInput {
             .mapToInt(Integer::intValue)
             .toArray();
     fileStarts = new int[files.count() + 1];
+    var skipped = new SkippedInput(files, fragmentStarts, spec.getSkippedList());
     for (int file = 0; file < files.count(); file++) {
-      long splits = cut(file);
+      long splits = cut(file, skipped.next());
       fileStarts[file + 1] = fileStarts[file] + (int) splits;
       exactCount += splits;
     }
@@ -182,12 +185,16 @@ public final class JobInput {
   }
 
   /** Returns how many splits the file has. */
-  private long cut(int index) {
+  private long cut(int index, BitSet skipped) {
     PackedManifest file = files.manifest(index);
-    if (whole(file)) {
+    if (!skipped.isEmpty() && skipped.cardinality() == file.chunkCount()) {
+      return 0;
+    } else if (whole(file)) {
       return mapsByFile.isEmpty() ? 1 : askedSlices(index);
     }
-    if (file.recordStartsInEveryChunk(records) && slices(file.longestChunk()) == 1) {
+    if (skipped.isEmpty()
+        && file.recordStartsInEveryChunk(records)
+        && slices(file.longestChunk()) == 1) {
       return file.chunkCount();
     }
     int[] starts = new int[file.chunkCount() + 1];
@@ -195,7 +202,7 @@ public final class JobInput {
     for (int i = 0; i < file.chunkCount(); i++) {
       Chunk chunk = file.chunk(i);
       boolean startsRecord = Splits.firstRecord(chunk, records) >= 0;
-      splits += startsRecord ? slices(chunk.getLength()) : 0;
+      splits += startsRecord && !skipped.get(i) ? slices(chunk.getLength()) : 0;
       starts[i + 1] = (int) splits;
     }
     chunkStarts.put(index, starts);

@@ -15,6 +15,7 @@ import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.QueryImage;
 import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageImage;
 import org.deskfarm.format.wire.StageSize;
@@ -41,6 +42,10 @@ public final class LoggedQuery {
     this.spec = spec;
     this.storage = storage;
     serial = image.getSerial();
+    history
+        .query()
+        .setSkippedBytes(
+            plan().getTablesList().stream().mapToLong(QueryTable::getSkippedBytes).sum());
     image.getStagesList().forEach(stage -> stages.put(StageIds.of(id(), stage.getSerial()), stage));
   }
 

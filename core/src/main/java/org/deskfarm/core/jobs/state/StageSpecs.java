@@ -12,6 +12,7 @@ import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.SkippedChunks;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
@@ -48,6 +49,7 @@ public final class StageSpecs {
             .setMaps(whole.getMaps())
             .setReducers(start.getReducers())
             .addAllShipped(broadcasts(query, program));
+    program.getMapsList().forEach(map -> spec.addSkipped(skipped(query, map)));
     if (program.getAnswer() && !whole.getOutput().isEmpty()) {
       stage.setPublishes(true);
       spec.setOutput(whole.getOutput()).setPartSuffix(".csv");
@@ -87,7 +89,28 @@ public final class StageSpecs {
     return StageSources.shared(map)
         .map(query::files)
         .filter(files -> files.count() > 0)
+        .filter(
+            files ->
+                !SkippedInput.isAll(skipped(query, map), files.asReadBy(query.spec().getProgram())))
         .orElseGet(() -> FileList.nameless("no table", Manifest.getDefaultInstance()));
+  }
+
+  /** The size of the {@link #input} that is not skipped. */
+  public static long scannedBytes(LoggedQuery query, SqlProgram program) {
+    long skipped =
+        program.getMapsList().stream()
+            .filter(map -> shared(query, map).chunks() > 0)
+            .flatMap(map -> StageSources.shared(map).filter(SqlSource::hasTable).stream())
+            .mapToLong(source -> query.plan().getTables(source.getTable()).getSkippedBytes())
+            .sum();
+    return Math.max(0, input(query, program).asReadBy(query.spec().getProgram()).bytes() - skipped);
+  }
+
+  private static SkippedChunks skipped(LoggedQuery query, SqlFragment map) {
+    return StageSources.shared(map)
+        .filter(source -> source.hasTable() && source.getTable() < query.spec().getSkippedCount())
+        .map(source -> query.spec().getSkipped(source.getTable()))
+        .orElse(SkippedChunks.getDefaultInstance());
   }
 
   /** Each task's order carries them. */
