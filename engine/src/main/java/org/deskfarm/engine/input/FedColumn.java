@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Text;
 import org.deskfarm.format.scan.Words;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.table.Cells;
@@ -145,7 +146,9 @@ final class FedColumn {
     add(length, keep(bytes, start, length));
   }
 
-  /** Adds fields that have no quotes, an empty one as NULL. Returns false unless they are ASCII. */
+  /**
+   * Adds fields as they were written, an empty one as NULL. Returns false unless they are ASCII.
+   */
   boolean addAscii(Cells cells, int from, int count) {
     int least = Integer.MAX_VALUE;
     int greatest = 0;
@@ -169,6 +172,47 @@ final class FedColumn {
     }
     values.count += count;
     return true;
+  }
+
+  /**
+   * Takes CSV's quotes off the last so many texts.
+   *
+   * @param keepsEmpty a pair of quotes is empty text, and not NULL
+   */
+  void unquote(int count, boolean keepsEmpty, RowSplitter splitter) {
+    var value = new Text();
+    for (int at = values.count - count; at < values.count; at++) {
+      int start = (int) values.high[at];
+      if (values.text[start] == '"' && values.low[at] > 0) {
+        byte[] written = values.text;
+        splitter.value(written, start, start + (int) values.low[at], value);
+        boolean inPlace = value.length() == values.low[at] - 2;
+        values.high[at] =
+            inPlace ? start + 1L : keep(value.bytes(), value.offset(), value.length());
+        values.low[at] = value.length();
+        values.nulls[at] = value.isEmpty() && !keepsEmpty ? 1 : 0;
+      }
+    }
+  }
+
+  /** Adds a Parquet batch's strings, and checks them as {@link #addBytes} does. */
+  void addStrings(ParquetBatch batch, int from, int count) {
+    int firstRow = values.count;
+    int firstByte = values.textBytes;
+    for (boolean assumesAscii : new boolean[] {true, false}) {
+      values.count = firstRow;
+      values.textBytes = firstByte;
+      for (int at = from; at < from + count; at++) {
+        if (batch.isNull(at)) {
+          addNulls(1);
+        } else {
+          addBytes(batch.bytes(at), 0, batch.bytes(at).length, assumesAscii);
+        }
+      }
+      if (Words.areAscii(values.text, firstByte, values.textBytes)) {
+        break;
+      }
+    }
   }
 
   BadRecordException named(BadRecordException cause) {

@@ -58,6 +58,10 @@ final class ParquetBatch {
     return numbers;
   }
 
+  void clear() {
+    size = 0;
+  }
+
   boolean hasNulls() {
     return hasNulls;
   }

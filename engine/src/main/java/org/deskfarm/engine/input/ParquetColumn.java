@@ -45,9 +45,6 @@ final class ParquetColumn implements ParquetValues {
   final PhysicalType type;
   final boolean unsigned;
 
-  /** The batch at hand is of strings that are all ASCII. */
-  boolean isAscii;
-
   private final boolean isExact;
   private final int scale;
   private final boolean isDate;
@@ -106,18 +103,30 @@ final class ParquetColumn implements ParquetValues {
   public int seek(long row) {
     while (row >= end) {
       batch.pass();
-      decoder.fill(batch);
-      start = end;
-      end += batch.size();
-      if (batch.size() == 0) {
-        throw file.refusal("the Parquet file is damaged: a column has too few values");
-      }
-      isAscii = isString && batch.isAllAscii();
-      if (isString && !isAscii) {
+      nextBatch();
+      if (isString && !batch.isAllAscii()) {
         accented.run();
       }
     }
     return (int) (row - start);
+  }
+
+  /** As {@link #seek}, for a reader that won't ask {@link #wasIntact}, and checks text itself. */
+  int seekUnchecked(long row) {
+    while (row >= end) {
+      batch.clear();
+      nextBatch();
+    }
+    return (int) (row - start);
+  }
+
+  private void nextBatch() {
+    decoder.fill(batch);
+    start = end;
+    end += batch.size();
+    if (batch.size() == 0) {
+      throw file.refusal("the Parquet file is damaged: a column has too few values");
+    }
   }
 
   /**

@@ -27,14 +27,13 @@ final class ParquetFeed implements FileFeed {
   public int add(int mostRows) {
     int count = Math.min(mostRows, file.restOfBatch(nextRow));
     if (count == 0) {
-      file.requireIntact();
       return 0;
     }
     for (FedColumn target : targets) {
       ParquetValues values = file.at(target.place);
       try {
         if (values instanceof ParquetColumn stored) {
-          add(stored, stored.seek(nextRow), count, target);
+          add(stored, stored.seekUnchecked(nextRow), count, target);
         } else {
           for (int each = 0; each < count; each++) {
             addNumber(BigDecimal.valueOf(values.number(values.seek(nextRow + each))), target);
@@ -54,7 +53,10 @@ final class ParquetFeed implements FileFeed {
 
   private static void add(ParquetColumn stored, int from, int count, FedColumn target) {
     ParquetBatch batch = stored.batch;
-    if (isAsStored(stored, target) && fit(stored, from, count, target.type)) {
+    if (stored.isText()) {
+      target.addStrings(batch, from, count);
+      return;
+    } else if (isAsStored(stored, target) && fit(stored, from, count, target.type)) {
       target.addAll(batch.numbers(), from, count, false);
       for (int at = from; at < from + count && stored.mayHaveNulls(); at++) {
         if (stored.isNull(at)) {
@@ -66,8 +68,6 @@ final class ParquetFeed implements FileFeed {
     for (int at = from; at < from + count; at++) {
       if (stored.isNull(at)) {
         target.addNulls(1);
-      } else if (stored.isText()) {
-        target.addBytes(batch.bytes(at), 0, batch.bytes(at).length, stored.isAscii);
       } else {
         addConverted(stored, at, target);
       }

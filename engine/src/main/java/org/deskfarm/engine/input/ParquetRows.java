@@ -206,7 +206,7 @@ final class ParquetRows implements RowInput {
   }
 
   /** After the last row. */
-  void requireIntact() {
+  private void requireIntact() {
     file.forget();
     for (int place = 0; place < columns.length; place++) {
       ParquetValues values = columns[place];

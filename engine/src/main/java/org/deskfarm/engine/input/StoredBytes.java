@@ -1,7 +1,6 @@
 package org.deskfarm.engine.input;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,6 +9,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ExtentFiles;
+import org.deskfarm.format.object.SeekableSection;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
@@ -17,18 +17,16 @@ import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
-/** The parts of a stored file that a split has. A chunk is decoded whole, and kept for a while. */
+/** The parts of a stored file that a split has. Only the frames that are asked for are decoded. */
 final class StoredBytes implements FileBytes {
-  /** Two chunks of the usual size, and a footer. */
-  private static final int KEPT_BYTES = 50_000_000;
+  /** Each keeps a few megabytes. */
+  private static final int MOST_OPEN_CHUNKS = 12;
 
-  /** So little from a chunk's start is read without the rest. */
-  private static final int PEEK_BYTES = 1024;
-
+  private final ExtentFiles files = new ExtentFiles();
   private final Split split;
   private final Map<Long, Extent> extents;
   private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
-  private final LinkedHashMap<Chunk, byte[]> decoded = new LinkedHashMap<>(8, 0.75f, true);
+  private final LinkedHashMap<Chunk, SeekableSection> bodies = new LinkedHashMap<>(8, 0.75f, true);
 
   StoredBytes(Split split, Map<Long, Extent> extents) {
     this.split = split;
@@ -43,6 +41,13 @@ final class StoredBytes implements FileBytes {
 
   @Override
   public synchronized byte[] read(long position, int length) throws IOException {
+    // They are opened again as they are needed, so nobody has to close this.
+    try (files) {
+      return readAcross(position, length);
+    }
+  }
+
+  private byte[] readAcross(long position, int length) throws IOException {
     byte[] bytes = new byte[length];
     for (int done = 0; done < length; ) {
       var found = chunks.floorEntry(position + done);
@@ -52,51 +57,35 @@ final class StoredBytes implements FileBytes {
       }
       Chunk chunk = found.getValue();
       int count = (int) Math.min(length - done, chunk.getLength() - start);
-      byte[] body = start + count <= PEEK_BYTES ? decode(chunk, (int) start + count) : whole(chunk);
-      System.arraycopy(body, (int) start, bytes, done, count);
-      done += count;
+      try {
+        done += body(chunk).read(chunk.getBodyStart() + (int) start, bytes, done, count);
+      } catch (DamagedObjectException e) {
+        throw TaskException.damaged(e.object(), split.getPath() + ": " + e.getMessage(), e);
+      }
     }
     return bytes;
   }
 
   @Override
   public synchronized void forget() {
-    decoded.clear();
+    bodies.clear();
   }
 
-  private byte[] whole(Chunk chunk) throws IOException {
-    byte[] body = decoded.get(chunk);
-    if (body == null) {
-      while (!decoded.isEmpty() && keptBytes() + chunk.getLength() > KEPT_BYTES) {
-        decoded.pollFirstEntry();
-      }
-      body = decode(chunk, chunk.getLength());
-      decoded.put(chunk, body);
-    }
-    return body;
-  }
-
-  private long keptBytes() {
-    return decoded.keySet().stream().mapToLong(Chunk::getLength).sum();
-  }
-
-  private byte[] decode(Chunk chunk, int length) throws IOException {
+  private SeekableSection body(Chunk chunk) {
     long id = chunk.getObject().getId();
     Extent extent = extents.get(id);
     if (extent == null) {
       throw new TaskException(Blame.NOBODY, "The task wasn't given object " + ObjectIds.name(id));
     }
-    try (var files = new ExtentFiles()) {
-      InputStream body =
-          files.open(extent, split.getKey().toByteArray(), Cut.BODY_SECTION).asStream();
-      body.skipNBytes(chunk.getBodyStart());
-      byte[] bytes = new byte[length];
-      if (body.readNBytes(bytes, 0, length) < length) {
-        throw new DamagedObjectException(id, "it is shorter than its chunk");
-      }
-      return bytes;
-    } catch (DamagedObjectException e) {
-      throw TaskException.damaged(e.object(), split.getPath() + ": " + e.getMessage(), e);
+    SeekableSection body =
+        bodies.computeIfAbsent(
+            chunk,
+            _ ->
+                new SeekableSection(
+                    id, files.openChunk(extent, split.getKey().toByteArray(), Cut.BODY_SECTION)));
+    if (bodies.size() > MOST_OPEN_CHUNKS) {
+      bodies.pollFirstEntry();
     }
+    return body;
   }
 }

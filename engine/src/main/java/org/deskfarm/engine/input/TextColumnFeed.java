@@ -56,15 +56,14 @@ final class TextColumnFeed {
       return;
     }
     Cells cells = stored.cells();
-    boolean isText = type.getType() == ColumnType.VARCHAR;
-    if (isText
-        && !(rows.table.mayHaveQuotes() && hasQuotes(cells, from, count))
-        && target.addAscii(cells, from, count)) {
+    if (type.getType() == ColumnType.VARCHAR && target.addAscii(cells, from, count)) {
+      if (rows.table.mayHaveQuotes()) {
+        target.unquote(count, fromQuery, reader.splitter);
+      }
       return;
     }
-    boolean ascii = isText && cells.areAscii(rows.table.rows());
     for (int row = from; row < from + count; row++) {
-      add(rows.moveTo(row).rawField(target.place), cells.end(row) > cells.start(row), ascii);
+      add(rows.moveTo(row).rawField(target.place), cells.end(row) > cells.start(row), false);
     }
   }
 
@@ -192,14 +191,5 @@ final class TextColumnFeed {
       }
     }
     return converted;
-  }
-
-  private static boolean hasQuotes(Cells cells, int from, int count) {
-    for (int row = from; row < from + count; row++) {
-      if (cells.bytes()[cells.start(row)] == '"') {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -58,6 +58,18 @@ public final class SectionReader {
     this.end = position + length;
   }
 
+  /** One that goes on from where another is, between two frames. */
+  SectionReader(SectionReader other) {
+    id = other.id;
+    key = other.key;
+    section = other.section;
+    source = other.source;
+    end = other.end;
+    position = other.position;
+    frameNumber = other.frameNumber;
+    next = other.next;
+  }
+
   /** Reads {@code section} out of consecutive sections that were fetched into memory. */
   public static SectionReader ofSections(long id, byte[] key, int section, ByteBuffer sections) {
     return new SectionReader(id, key, section, ByteSource.of(sections), 0, sections.remaining());
@@ -126,6 +138,23 @@ public final class SectionReader {
   /** The rest of the section. A read with room for a whole frame is spared a copy. */
   public SectionStream asStream() {
     return new SectionStream(this);
+  }
+
+  /** After {@link #nextLength}: whether those bytes are a frame of their own, and no table. */
+  boolean isAtText() throws IOException {
+    return group == null && !nextFrame().has(Frame.TABLE);
+  }
+
+  /** Moves past such a frame on its header's word, unless it is the last. */
+  boolean skipFrame() throws IOException {
+    Frame frame = nextFrame();
+    if (frame.has(Frame.LAST)) {
+      return false;
+    }
+    position += frame.totalLength();
+    frameNumber++;
+    next = null;
+    return true;
   }
 
   boolean readTable(Table into, Predicate<Table> wanted) throws IOException {

@@ -1,9 +1,11 @@
 package org.deskfarm.format.table;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
+import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.column.Sums;
@@ -28,6 +30,9 @@ public final class TableColumn {
 
   private static final String WRONG_COUNT = "a column has the wrong number of texts";
   private static final String WRONG_LENGTH = "a column's text is not as long as its fields";
+
+  /** Those that are idle. Making one takes longer than unpacking a few codes' texts. */
+  private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
   private final Table table;
   private final Cells cells = new Cells();
@@ -318,9 +323,11 @@ public final class TableColumn {
 
   private void unpack(Cells into, int total) {
     into.reserveBytes(total);
+    ZstdDecompressCtx idle = DECOMPRESSORS.pollFirst();
+    ZstdDecompressCtx zstd = idle != null ? idle : new ZstdDecompressCtx();
     try {
       long unpacked =
-          Zstd.decompressByteArray(
+          zstd.decompressByteArray(
               into.bytes,
               Cells.MARGIN,
               total,
@@ -330,6 +337,8 @@ public final class TableColumn {
       MalformedException.unless(unpacked == total, WRONG_LENGTH);
     } catch (ZstdException e) {
       throw new MalformedException("a column's text does not decompress: " + e.getMessage());
+    } finally {
+      DECOMPRESSORS.addFirst(zstd);
     }
   }
 

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.deskfarm.format.column.Sums;
 import org.deskfarm.format.scan.Words;
 import org.deskfarm.sql.block.BlockColumn;
 import org.deskfarm.sql.block.BlockColumn.Layout;
@@ -25,11 +26,16 @@ final class DuckDbVectors {
    */
   private static final int LONGEST_INLINE_TEXT = 12;
 
+  // By a text's length, the bits of its two words that it fills.
+  private static final long[] START_MASKS = masks(Integer.BYTES);
+  private static final long[] REST_MASKS = masks(-Integer.BYTES);
+
   /** In place of a field of a STRUCT that is NULL. */
   private static final int ABSENT = -1;
 
   private final DuckDbLibrary library;
   private byte[] raw = {};
+  private long[] pairs = {};
 
   DuckDbVectors(DuckDbLibrary library) {
     this.library = library;
@@ -165,31 +171,52 @@ final class DuckDbVectors {
 
   private void writeValues(BlockColumn column, long vector) {
     long data = library.call("vector_get_data", vector);
-    byte[] bytes = room(column.count, column.width);
-    long texts = column.textBytes > LONGEST_INLINE_TEXT ? keep(column, vector, data) : 0;
-    long[] firsts = column.layout == Layout.LIST ? column.high : column.low;
-    long[] seconds = column.layout == Layout.LIST ? column.low : column.high;
-    for (int at = 0; at < column.count; at++) {
-      long first = firsts[at];
-      long second = seconds[at];
-      if (column.layout == Layout.TEXT) {
-        int length = (int) first;
-        int start = (int) second;
-        first |=
-            Words.first(Words.at(column.text, start), Math.min(length, Integer.BYTES))
-                << Integer.SIZE;
-        second =
-            length > LONGEST_INLINE_TEXT
-                ? texts + start
-                : Words.first(
-                    Words.at(column.text, start + Integer.BYTES),
-                    Math.max(0, length - Integer.BYTES));
+    int count = column.count;
+    if (column.width == Long.BYTES) {
+      MemorySegment.copy(column.low, 0, MEMORY, JAVA_LONG, data, count);
+    } else if (column.layout == Layout.NARROW) {
+      byte[] bytes = room(count, column.width);
+      for (int at = 0; at < count; at++) {
+        // What runs past a value is overwritten by the next.
+        Words.put(bytes, at * column.width, column.low[at]);
       }
-      // What runs past a narrower value is overwritten by the next.
-      Words.put(bytes, at * column.width, first);
-      Words.put(bytes, at * column.width + Long.BYTES, second);
+      MemorySegment.copy(bytes, 0, MEMORY, JAVA_BYTE, data, count * column.width);
+    } else {
+      pairs = pairs.length < 2 * count ? new long[2 * count] : pairs;
+      switch (column.layout) {
+        case TEXT ->
+            pairTexts(
+                column,
+                Sums.largest(column.low, count) > LONGEST_INLINE_TEXT
+                    ? keep(column, vector, data)
+                    : 0);
+        case LIST -> pair(column.high, column.low, count);
+        default -> pair(column.low, column.high, count);
+      }
+      MemorySegment.copy(pairs, 0, MEMORY, JAVA_LONG, data, 2 * count);
     }
-    MemorySegment.copy(bytes, 0, MEMORY, JAVA_BYTE, data, column.count * column.width);
+  }
+
+  private void pair(long[] firsts, long[] seconds, int count) {
+    for (int at = 0; at < count; at++) {
+      pairs[2 * at] = firsts[at];
+      pairs[2 * at + 1] = seconds[at];
+    }
+  }
+
+  /** Short and long texts alternate at random, so it has no branch. */
+  private void pairTexts(BlockColumn column, long kept) {
+    long[] into = pairs;
+    for (int at = 0; at < column.count; at++) {
+      long length = column.low[at];
+      int start = (int) column.high[at];
+      int inline = Math.min((int) length, LONGEST_INLINE_TEXT);
+      long isLong = (LONGEST_INLINE_TEXT - length) >> 63;
+      long rest = Words.at(column.text, start + Integer.BYTES) & REST_MASKS[inline];
+      into[2 * at] =
+          length | ((Words.at(column.text, start) << Integer.SIZE) & START_MASKS[inline]);
+      into[2 * at + 1] = ((kept + start) & isLong) | (rest & ~isLong);
+    }
   }
 
   /**
@@ -204,6 +231,12 @@ final class DuckDbVectors {
           "unsafe_vector_assign_string_element_len", vector, 0, copy.address(), column.textBytes);
       return MEMORY.get(JAVA_LONG, data + Long.BYTES);
     }
+  }
+
+  private static long[] masks(int moreBytes) {
+    return IntStream.rangeClosed(0, LONGEST_INLINE_TEXT)
+        .mapToLong(length -> Words.first(-1L, Math.clamp((long) length + moreBytes, 0, Long.BYTES)))
+        .toArray();
   }
 
   private byte[] room(int values, int width) {
