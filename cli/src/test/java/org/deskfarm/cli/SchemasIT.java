@@ -1,9 +1,11 @@
 package org.deskfarm.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -49,6 +51,36 @@ final class SchemasIT extends OnOneFarm {
     farm.ok("put", write("c", "paid\n2024-01-01\n"), "/moved/");
     assertThat(farm.refused("head", "/moved")).contains("in /moved/a", "DATE in /moved/c");
     assertThat(farm.ok("head", "/moved/[bx]", "-n", "0").out()).isEqualTo("Paid,policy,note\n");
+  }
+
+  @Test
+  void aTableIsFetchedAsParquetWithItsTypes() throws Exception {
+    farm.ok("put", large("typed", ""), "/typed", "--chunk-size=300kB");
+    farm.ok("get", "/typed", "it's [1].parquet", "--table");
+    farm.ok("put", "it's [1].parquet", "/typed.parquet");
+
+    assertThat(farm.ok("describe", "/typed.parquet").out())
+        .contains("BIGINT", "VARCHAR", "DECIMAL(18,2)");
+    assertThat(
+            farm.ok("cat", "--table", "/typed.parquet")
+                .out()
+                .equals(farm.ok("cat", "--table", "/typed").out()))
+        .isTrue();
+
+    Files.write(folder.resolve("latin"), "id,town\n1,Köln\n".getBytes(ISO_8859_1));
+    farm.ok("put", "latin", "/latin");
+    assertThat(farm.refused("get", "/latin", "latin.parquet", "--table"))
+        .contains("/latin, line 2", "--encoding");
+    assertThat(folder.resolve("latin.parquet")).doesNotExist();
+  }
+
+  @Test
+  void aHeaderThatAGetRefusesIsNotDescribedAsSound() throws Exception {
+    farm.ok("put", write("words", "al,bath\nbo,york\n"), "/doubtful");
+
+    assertThat(farm.refused("get", "/doubtful", "doubtful.csv", "--table"))
+        .contains("--has-header");
+    assertThat(farm.run("describe", "/doubtful").expect(1).err()).contains("--has-header");
   }
 
   @Test

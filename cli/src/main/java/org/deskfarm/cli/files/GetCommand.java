@@ -11,8 +11,10 @@ import java.util.stream.Collectors;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.ReadingOptions;
 import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.cli.jobs.JobWatch;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Store;
+import org.deskfarm.client.table.TableDescription;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,8 +30,10 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
   /** Names by which other programs would take a file for something other than CSV. */
   private static final Pattern OTHER_FORMAT =
       Pattern.compile(
-          "(?is).*\\.(xls[xmb]?|ods|parquet|parq|pq|feather|arrow|ipc|orc|avro|json|jsonl|ndjson|xml|html?|tsv"
+          "(?is).*\\.(xls[xmb]?|ods|feather|arrow|ipc|orc|avro|json|jsonl|ndjson|xml|html?|tsv"
               + "|rds|rda|rdata|dta|sav|sas7bdat|db|sqlite3?|duckdb|pkl|pickle|h5|pdf|gz|zip|zst|bz2|xz|lz4|7z|tar)");
+
+  private static final Pattern PARQUET = Pattern.compile("(?is).*\\.(parquet|parq|pq)");
 
   @Parameters(index = "0", paramLabel = "REMOTE", description = "A file, a folder or a pattern.")
   private String remote = "";
@@ -52,7 +56,9 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--table",
-      description = "Make one CSV file with one header, of a job's output or of CSV files.")
+      description =
+          "Make one CSV file with one header, of a job's output or of CSV files; or one Parquet"
+              + " file, if LOCAL ends with .parquet.")
   private boolean table;
 
   @Mixin private ReadingOptions reading = new ReadingOptions();
@@ -73,14 +79,22 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
         !(table && OTHER_FORMAT.matcher(typed).matches()),
         "--table writes plain CSV, and "
             + typed
-            + " would pass for something else; end the name with .csv");
+            + " would pass for something else; end the name with .csv or .parquet");
     require(
         table || reading.given().isEmpty(), String.join(", ", reading.given()) + " needs --table");
+    boolean parquet = table && PARQUET.matcher(typed).matches();
+    require(
+        !parquet || reading.given().isEmpty(),
+        "Parquet gets the types that the put found, so give "
+            + String.join(", ", reading.given())
+            + " to put");
     TextOptions options = checked(reading::checked);
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "get")) {
       Store store = cluster.store();
-      if (table) {
+      if (parquet) {
+        getParquet(cluster, local);
+      } else if (table) {
         terminal()
             .message(leftOut(store.table(cluster.names().open(remote), local, options, progress)));
       } else if (merge) {
@@ -97,6 +111,14 @@ public final class GetCommand extends Subcommand implements Callable<Integer> {
       }
     }
     return ExitStatus.DONE;
+  }
+
+  private void getParquet(Cluster cluster, Path local) throws IOException, InterruptedException {
+    try (var watch = new JobWatch(terminal())) {
+      TableDescription found = cluster.tables().describe(remote, watch);
+      cluster.tables().toParquet(found.table(), local);
+      terminal().message(leftOut(found.leftOut()));
+    }
   }
 
   public static String leftOut(List<String> hidden) {

@@ -15,12 +15,12 @@ import org.deskfarm.client.Crew;
 import org.deskfarm.net.FolderSync;
 
 /** A local file or folder that is written under a hidden name, and gets its own only when whole. */
-final class Draft implements AutoCloseable {
+public final class Draft implements AutoCloseable {
   private final Path target;
   private final Scratch folder;
 
   /** Creates the target's parents, and refuses a target that exists. */
-  Draft(Path target) throws IOException {
+  public Draft(Path target) throws IOException {
     if (Files.exists(target, NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(target.toString());
     }
@@ -30,7 +30,7 @@ final class Draft implements AutoCloseable {
   }
 
   /** Where to write. Nothing is there yet. */
-  Path path() {
+  public Path path() {
     return folder.path().resolve("draft");
   }
 
@@ -43,13 +43,13 @@ final class Draft implements AutoCloseable {
    * Makes an empty file at, under or beside {@link #path}, with its parents. Whoever writes to it
    * must sync before closing it, since a later descriptor may not be told of a write that failed.
    */
-  Path makeFile(Path inside) throws IOException {
+  public Path makeFile(Path inside) throws IOException {
     makeFolder(Objects.requireNonNull(inside.getParent()));
     return folder.change(() -> Files.createFile(inside));
   }
 
   /** Syncs first, or a power cut could leave the name on a file that has holes. */
-  void publish() throws IOException, InterruptedException {
+  public void publish() throws IOException, InterruptedException {
     try (var crew = new Crew(Crew.MOST_TASKS);
         Stream<Path> written = Files.walk(path())) {
       for (Path entry : written.toList()) {

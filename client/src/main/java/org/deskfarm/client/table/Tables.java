@@ -3,6 +3,7 @@ package org.deskfarm.client.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -94,6 +95,13 @@ public final class Tables {
       throw new IOException(e.getMessage(), e);
     }
     return rows;
+  }
+
+  /** Writes a table as one local Parquet file, which must not exist yet. */
+  public void toParquet(TableSchema table, Path local) throws IOException, InterruptedException {
+    try (RangeReader chunks = store.rangeReader()) {
+      ParquetDownload.write(table, chunks, local);
+    }
   }
 
   private static List<String> spell(TableSchema table, TableSchema.TableFile file, RowInput row) {

@@ -3,11 +3,7 @@ package org.deskfarm.engine.output;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
@@ -27,9 +23,8 @@ import org.deskfarm.format.wire.TextOptions;
  * other file must have the same ones, in any order.
  */
 public final class CsvExport {
-  private static final Pattern PARTITION = Pattern.compile("(?<=/)([^/=]+)=[^/]*(?=/)");
 
-  private final Map<String, String> partitions = new HashMap<>();
+  private final HiveFolders partitions = new HiveFolders();
   private final Readers readers;
   private final Lines out;
   private List<String> names = List.of();
@@ -71,7 +66,7 @@ public final class CsvExport {
         firstFile = source.path();
         IntStream.range(0, names.size()).forEach(i -> write(Text.of(names.get(i)), i));
       }
-      requireSamePartition(rows);
+      partitions.add(rows.file(), name -> rows.fieldCount() == 0 || rows.has(Column.named(name)));
       int[] places = rows.fieldCount() == 0 ? new int[0] : placesIn(rows);
       while (rows.next()) {
         try {
@@ -102,26 +97,6 @@ public final class CsvExport {
 
   public void finish() {
     out.finish();
-  }
-
-  /**
-   * Hive keeps a column in folders' names, as in {@code year=2024}. Without it, rows would look
-   * alike.
-   */
-  private void requireSamePartition(RowInput rows) {
-    Matcher folder = PARTITION.matcher(rows.file());
-    while (folder.find()) {
-      String first = partitions.putIfAbsent(folder.group(1), folder.group());
-      if (first != null
-          && !first.equals(folder.group())
-          && rows.fieldCount() > 0
-          && !rows.has(Column.named(folder.group(1)))) {
-        throw new TaskException(
-            Blame.INPUT,
-            "the column %s is only in the names of folders, such as %s and %s, and the table would lack it; get one folder at a time"
-                .formatted(BadRecordException.quote(folder.group(1)), first, folder.group()));
-      }
-    }
   }
 
   private static int unnamed(RowInput rows) {

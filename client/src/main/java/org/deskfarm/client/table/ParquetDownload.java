@@ -1,0 +1,71 @@
+package org.deskfarm.client.table;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.deskfarm.client.get.Draft;
+import org.deskfarm.client.get.NotATable;
+import org.deskfarm.client.get.RangeReader;
+import org.deskfarm.engine.TaskContext;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.TableFeed;
+import org.deskfarm.engine.output.HiveFolders;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.text.ColumnNames;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.sql.plan.QueryTables;
+import org.deskfarm.sql.plan.RefusedStatementException;
+import org.deskfarm.sql.run.DuckDbException;
+import org.deskfarm.sql.run.DuckDbLibrary;
+import org.deskfarm.sql.run.ParquetExport;
+
+/** Makes one local Parquet file of a table, with its types. Nothing appears unless it is whole. */
+final class ParquetDownload {
+  private ParquetDownload() {}
+
+  static void write(TableSchema schema, RangeReader chunks, Path local)
+      throws IOException, InterruptedException {
+    List<Source> sources =
+        schema.files().stream()
+            .map(each -> new FetchedBytes(each.file(), chunks).source())
+            .toList();
+    try (var draft = new Draft(local)) {
+      QueryTable table = whole(schema);
+      try (FileChannel out =
+              FileChannel.open(draft.makeFile(draft.path()), StandardOpenOption.WRITE);
+          var rows =
+              new TableFeed(
+                  table,
+                  table.getColumnsList(),
+                  sources,
+                  new TaskContext(Runtime.getRuntime().maxMemory() / 2))) {
+        ParquetExport.write(DuckDbLibrary.load(), table.getColumnsList(), rows, draft.path());
+        out.force(false);
+      }
+      draft.publish();
+    } catch (TaskException | DuckDbException | RefusedStatementException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static QueryTable whole(TableSchema schema) throws NotATable {
+    QueryTable table = QueryTables.of("The table", schema);
+    if (table.getUnreadableCount() > 0) {
+      throw new NotATable(
+          "the column %s can't be read; get the files as they are, without --table"
+              .formatted(table.getUnreadable(0)));
+    }
+    var folders = new HiveFolders();
+    for (TableSchema.TableFile each : schema.files()) {
+      List<String> own =
+          ColumnNames.withoutLayout(
+              each.own().getColumnsList().stream().map(TypedColumn::getName).toList());
+      folders.add(each.file().getPath(), name -> own.contains(ColumnNames.withoutLayout(name)));
+    }
+    return table;
+  }
+}
