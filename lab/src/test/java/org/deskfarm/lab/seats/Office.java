@@ -35,6 +35,7 @@ final class Office {
   final Set<String> revoked = new HashSet<>();
   int reigns;
   int snapshots;
+  int spareSnapshotParts;
   long lastRecordMillis;
 
   /** The founder's disk, from when it was the only seat. */

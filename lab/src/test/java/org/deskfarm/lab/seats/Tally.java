@@ -2,6 +2,8 @@ package org.deskfarm.lab.seats;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -103,7 +105,11 @@ final class Tally implements Replica {
             .putLong(count)
             .putLong(digest)
             .putLong(damagedRest);
-    return List.of(ByteString.copyFrom(totals.flip()), ByteString.copyFrom(callers.flip()));
+    var parts =
+        new ArrayList<>(
+            List.of(ByteString.copyFrom(totals.flip()), ByteString.copyFrom(callers.flip())));
+    parts.addAll(Collections.nCopies(office.spareSnapshotParts, ByteString.copyFromUtf8("spare")));
+    return parts;
   }
 
   @Override

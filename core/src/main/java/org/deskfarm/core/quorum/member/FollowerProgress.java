@@ -14,6 +14,8 @@ import org.deskfarm.core.quorum.raft.Elections;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.SeatEcho;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** How each member is doing, by its echoes of the leader's beats. */
 final class FollowerProgress {
@@ -30,6 +32,8 @@ final class FollowerProgress {
     /** Its peer runs, and could join again as a new member. */
     LAPSED
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(FollowerProgress.class);
 
   private static final long SILENT_MILLIS = 700;
 
@@ -54,6 +58,7 @@ final class FollowerProgress {
   private static final long LAG_MILLIS = 1_000;
 
   private static final class Seen {
+    long followedAt;
     long heardAt;
     long currentAt = Long.MIN_VALUE / 2;
     long goal;
@@ -83,6 +88,7 @@ final class FollowerProgress {
     for (Member member : others) {
       if (!members.containsKey(member)) {
         var seen = new Seen();
+        seen.followedAt = loop.now();
         seen.heardAt = loop.now();
         seen.goal = consensus.lastIndex();
         members.put(member, seen);
@@ -193,6 +199,10 @@ final class FollowerProgress {
     Seen seen = requireNonNull(members.get(member));
     long now = loop.now();
     if (consensus.acknowledged(member) >= seen.goal) {
+      long behindMillis = now - Math.max(seen.currentAt, seen.followedAt);
+      if (behindMillis > LOADING_MILLIS) {
+        LOG.info("Member {} has caught up after {} ms", member.getName(), behindMillis);
+      }
       seen.goal = consensus.commitIndex();
       seen.currentAt = now;
       seen.everReady = true;

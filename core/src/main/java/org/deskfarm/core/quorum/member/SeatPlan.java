@@ -102,7 +102,10 @@ final class SeatPlan {
     } else if (working.size() < wanted && !ready.isEmpty()) {
       promoted = leastCrowded(ready, working);
     } else if (!vacant.isEmpty()) {
-      vacateWithoutStandby(vacant).ifPresent(nextVoters::remove);
+      Optional<Member> vacated = vacateWithoutStandby(vacant);
+      vacated.ifPresent(nextVoters::remove);
+      // It keeps its log, and so is the first to be ready if it was only busy.
+      vacated.filter(voter -> is(voter, Health.SILENT)).ifPresent(nextStandbys::add);
     } else if (live() > wanted + STANDBYS) {
       nextStandbys.remove(Collections.max(standbys, Comparator.comparing(this::healthOf)));
     } else if (tidy
@@ -174,7 +177,7 @@ final class SeatPlan {
     return voters.size() % 2 == 1;
   }
 
-  /** A seat normally stays vacant until a standby is ready. These are the exceptions. */
+  /** A vacant seat only raises the quorum, and the next standby may take long, or never come. */
   private Optional<Member> vacateWithoutStandby(List<Member> vacant) {
     int fewest = Math.min(wanted, FEWEST_IN_A_SHORTAGE);
     // A peer whose log is of no use is its own standby: it leaves and joins again.
@@ -185,11 +188,7 @@ final class SeatPlan {
     if (lapsed.isPresent() && voters.size() >= fewest) {
       return lapsed;
     }
-    // With nobody left to invite, seven seats would need four of the few peers that remain.
-    boolean shortage = only(standbys, Health.BEHIND).isEmpty() && outsiders().findAny().isEmpty();
-    return shortage && voters.size() > fewest
-        ? Optional.of(leastHopeful(vacant))
-        : Optional.empty();
+    return voters.size() > fewest ? Optional.of(leastHopeful(vacant)) : Optional.empty();
   }
 
   /**

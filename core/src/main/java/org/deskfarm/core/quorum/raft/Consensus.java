@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.SeatDisk;
@@ -25,6 +26,7 @@ import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftAppended;
 import org.deskfarm.format.wire.RaftBatch;
 import org.deskfarm.format.wire.RaftOperation;
+import org.deskfarm.format.wire.RaftSnapshotPull;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatMessage;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ public final class Consensus {
   private static final int LOYALTY_SECONDS = 3_600;
 
   private static final int PADDING_ENTRIES = 64;
+  private static final int PARTS_AT_ONCE = 4;
 
   private final Loop loop;
   private final RaftStateMachine machine;
@@ -49,6 +52,7 @@ public final class Consensus {
   private final RaftNodeImpl node;
   private final RaftState state;
   private final FirstCommit firstCommit;
+  private final Laggards laggards;
 
   /** The library's clock. It moves only when we have given up on a leader. */
   private long clockMillis;
@@ -84,6 +88,7 @@ public final class Consensus {
                 .build();
     machine.fuse.check();
     state = node.state();
+    laggards = new Laggards(loop, state);
     firstCommit = new FirstCommit(state, this::handle);
     node.start().join();
     machine.fuse.check();
@@ -258,6 +263,7 @@ public final class Consensus {
   }
 
   public void receive(Member from, SeatMessage message) {
+    laggards.heard(from);
     if (message.getVote().getTrial() && message.getTerm() > term() + 1) {
       // The library ignores the term of a refused pre-vote, so the best log could lag for ever.
       stepDown(message.getTerm());
@@ -286,6 +292,29 @@ public final class Consensus {
     }
     if (message.getAppended().getSuccess()) {
       sendHeldEntries(from);
+    } else if (message.hasSnapshotPull() && message.getTerm() == term()) {
+      sendPartsAhead(from, message.getSnapshotPull());
+    }
+  }
+
+  /**
+   * The library sends one part of a snapshot for each round trip, and a busy leader's are long. It
+   * heeds only the answer to its latest message, so those to these parts ask for none twice.
+   */
+  private void sendPartsAhead(Member member, RaftSnapshotPull pull) {
+    FollowerState follower = follower(member);
+    if (follower != null
+        && pull.getIndex() == snapshotIndex()
+        && pull.getNumber() % PARTS_AT_ONCE == 0) {
+      int parts = state.log().snapshotEntry().getSnapshotChunkCount();
+      IntStream.range(pull.getNumber() + 1, Math.min(parts, pull.getNumber() + PARTS_AT_ONCE))
+          .forEach(
+              part -> {
+                follower.resetRequestBackoff();
+                step(
+                    () ->
+                        node.sendSnapshotChunk(RaftModels.endpoint(member), pull.getIndex(), part));
+              });
     }
   }
 
@@ -343,8 +372,11 @@ public final class Consensus {
     }
     long logEnd = lastIndex();
     action.run();
-    if (SnapshotSpacing.allowsOne(state) && machine.worthASnapshot() && !candidate()) {
-      var _ = node.takeSnapshot();
+    if (SnapshotSpacing.allowsOne(state)
+        && machine.worthASnapshot()
+        && !candidate()
+        && !laggards.wouldStartAgain()) {
+      laggards.keepingEntries(() -> node.takeSnapshot().isDone());
     }
     machine.fuse.check();
     journal.saveSnapshot(state, snapshotArriving);
