@@ -1,10 +1,8 @@
 package org.deskfarm.core.jobs.cluster;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.deskfarm.core.env.Loop;
@@ -19,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class SchedulerContext {
   /** Long enough for a restarted peer to be back. */
   private static final long RETURN_MILLIS = 10_000;
-
-  /** Sets of floors are bit masks. Floors past this many share the last bit. */
-  public static final int FLOOR_BITS = 14;
 
   public final Loop loop;
   public final SessionManager sessionManager;
@@ -41,7 +36,6 @@ public final class SchedulerContext {
 
   private final Map<Session, WorkerState> workers = new LinkedHashMap<>();
   private final Set<WorkerState> working = new LinkedHashSet<>();
-  private final List<String> floors = new ArrayList<>();
   private int slots;
   private long changedAt;
 
@@ -78,15 +72,6 @@ public final class SchedulerContext {
   public int slotsToSizeBy() {
     sharing.review(true, now());
     return slots() + (sessionManager.settled() ? 0 : Math.max(0, store.loggedSlots() - slots));
-  }
-
-  public int floorBit(String floor) {
-    int number = floors.indexOf(floor);
-    if (number < 0) {
-      number = floors.size();
-      floors.add(floor.intern());
-    }
-    return 1 << Math.min(number, FLOOR_BITS - 1);
   }
 
   /** Shares the trunk out afresh. */

@@ -33,7 +33,7 @@ final class AttemptOrders {
 
   StartAttempt.Builder start(Attempt attempt) {
     TaskName task = attempt.task;
-    String floor = attempt.worker.session.floor();
+    String floor = planner.zoneOf(attempt.worker);
     var start =
         StartAttempt.newBuilder()
             .setTask(job.task(attempt.id, task))
@@ -59,7 +59,7 @@ final class AttemptOrders {
     if (!neighbours.isEmpty()) {
       input(task).stream().distinct().forEach(object -> addIfNear(object, neighbours, start));
     }
-    return start.addAllBandFloors(job.shuffle.floors());
+    return start.addAllBandFloors(planner.runFloors(attempt.worker));
   }
 
   private List<Long> input(TaskName map) {

@@ -136,15 +136,15 @@ final class Backups {
    * stood still, its floor seems unable to help, and any other is better.
    */
   private boolean suits(WorkerState worker, Attempt late) {
-    String floor = worker.session.floor();
-    boolean sameFloor = floor.equals(late.worker.session.floor());
+    String zone = bands.zones.of(worker);
     if (StalledFetchDetector.stuck(late, context.now())) {
-      return (!sameFloor || bands.workingFloors() == context.floorBit(floor))
+      return (!worker.session.floor().equals(late.worker.session.floor())
+              || bands.workingZones() == bands.zones.bit(zone))
           && !costs.waitsForUntried(worker, late.task);
     }
-    return sameFloor
+    return zone.equals(bands.zones.of(late.worker))
         || job.history.inputBytes() < SMALL_INPUT_BYTES
         || Double.isInfinite(context.trunk.bytesPerSecond())
-        || (costs.near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(floor)));
+        || (costs.near(worker, late.task) && (late.task.hasRange() || crossings.hasRoom(zone)));
   }
 }

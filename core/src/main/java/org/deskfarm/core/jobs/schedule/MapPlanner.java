@@ -25,6 +25,7 @@ import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.Backlog;
 import org.deskfarm.core.jobs.shuffle.Bands;
 import org.deskfarm.core.jobs.shuffle.Crossings;
+import org.deskfarm.core.jobs.shuffle.JobZones;
 import org.deskfarm.core.jobs.shuffle.MapSizer;
 import org.deskfarm.core.jobs.shuffle.SplitIndex;
 import org.deskfarm.core.jobs.state.LoggedJob;
@@ -36,27 +37,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes up a job's next map for a peer: which splits, and which bands of them. Output that must
- * cross between floors goes first, as fast as the trunk takes it. Output that needn't cross does so
- * only while the trunk has time to spare; otherwise each floor maps the split for its own band.
+ * cross between zones goes first, as fast as the trunk takes it. Output that needn't cross does so
+ * only while the trunk has time to spare; otherwise each zone maps the split for its own band.
  */
 final class MapPlanner {
   /** Why a peer would map a split, best first. */
   private enum Reason {
-    /** The floor of some band lacks it. */
+    /** The zone of some band lacks it. */
     EXPORT,
-    /** No floor that works has it, so it is rebuilt from parity or read from afar. */
+    /** No zone that works has it, so it is rebuilt from parity or read from afar. */
     ORPHAN,
-    /** The trunk has time, so one map can serve other floors as well as this one. */
+    /** The trunk has time, so one map can serve other zones as well as this one. */
     ALL_BANDS,
     /** Nothing crosses. */
     OWN_BANDS,
-    /** It is mapped once, and some of its output crosses whichever floor does that. */
+    /** It is mapped once, and some of its output crosses whichever zone does that. */
     SHARED,
-    /** Its readers' floor has it too, but the trunk and this peer have time. */
+    /** Its readers' zone has it too, but the trunk and this peer have time. */
     HELP,
-    /** This floor lacks it, and moving its input costs little beside mapping it. */
+    /** This zone lacks it, and moving its input costs little beside mapping it. */
     IMPORT,
-    /** This floor lacks it, and can rebuild it sooner than the trunk would bring its output. */
+    /** This zone lacks it, and can rebuild it sooner than the trunk would bring its output. */
     REBUILD
   }
 
@@ -113,6 +114,7 @@ final class MapPlanner {
   private final SchedulerContext context;
   private final SplitIndex index;
   private final Bands bands;
+  private final JobZones zones;
   private final MapSizer sizer;
   private final Crossings crossings;
 
@@ -132,13 +134,14 @@ final class MapPlanner {
     this.context = context;
     this.index = index;
     this.bands = bands;
+    zones = bands.zones;
     this.sizer = sizer;
     this.crossings = crossings;
   }
 
-  /** What a peer's floor may do just now. */
+  /** What a peer's zone may do just now. */
   private record Outlook(
-      int floor,
+      int zone,
       int own,
       boolean room,
       boolean spare,
@@ -191,7 +194,7 @@ final class MapPlanner {
         : null;
   }
 
-  /** What a map on this peer would send to other floors. */
+  /** What a map on this peer would send to other zones. */
   long crossingBytes(TaskName map, long weight, WorkerState worker) {
     return (long)
         (weight
@@ -209,7 +212,7 @@ final class MapPlanner {
         .allMatch(band -> backlog.pendingWeight(band) > bands.slots(band) * bytesPerSlot);
   }
 
-  /** How long the slowest floor needs for its pending splits. */
+  /** How long the slowest zone needs for its pending splits. */
   double secondsLeft(Backlog backlog) {
     return Tasks.bands(job.shuffle.allBands())
         .mapToDouble(
@@ -223,9 +226,9 @@ final class MapPlanner {
     double horizon = crossings.horizonSeconds();
     boolean idling =
         !holdsExports
-            && crossings.waitingSeconds(worker.session.floor()) < horizon / 2
-            && exportSeconds(context.floorBit(worker.session.floor()), backlog) > horizon;
-    if (!idling && index.count(reach -> reach >= 0 && (reach & bands.workingFloors()) == 0) == 0) {
+            && crossings.waitingSeconds(zones.of(worker)) < horizon / 2
+            && exportSeconds(zones.of(worker), backlog) > horizon;
+    if (!idling && index.count(reach -> reach >= 0 && (reach & bands.workingZones()) == 0) == 0) {
       return null;
     }
     Outlook outlook = outlook(worker, backlog, 0, Reason.ORPHAN);
@@ -254,16 +257,16 @@ final class MapPlanner {
   }
 
   private Outlook outlook(WorkerState worker, Backlog backlog, double mapSeconds, Reason worst) {
-    String name = worker.session.floor();
-    int floor = context.floorBit(name);
-    double trunkSeconds = crossings.waitingSeconds(name) + exportSeconds(floor, backlog);
-    double splitSeconds = crossings.seconds(backlog.meanWeight() * sizer.expansion());
+    String name = zones.of(worker);
+    int zone = zones.bit(name);
+    double trunkSeconds = crossings.waitingSeconds(name) + exportSeconds(name, backlog);
+    double splitSeconds = crossings.seconds(name, backlog.meanWeight() * sizer.expansion());
     boolean room = crossings.hasRoom(name);
     double mapBytes = sizer.bytes(worker.session, backlog, job.shuffle.allBands());
     boolean imports =
         job.history.inputBytes() < SMALL_INPUT_BYTES
             || (mapSeconds > SLOW_MAP_SECONDS
-                && crossings.seconds(mapBytes * bands.slots(name)) < mapSeconds);
+                && crossings.seconds(name, mapBytes * bands.slots(name)) < mapSeconds);
     // One at a time for each slot: a rebuild whose source leaves may fall back on the trunk.
     boolean mayRebuild =
         context.sessionManager.settled()
@@ -272,8 +275,8 @@ final class MapPlanner {
                     .count()
                 < worker.slots();
     return new Outlook(
-        floor,
-        bands.on(floor),
+        zone,
+        bands.on(zone),
         room,
         room
             && trunkSeconds + splitSeconds
@@ -283,32 +286,34 @@ final class MapPlanner {
         mayRebuild,
         mayRebuild
             && mapBytes / REBUILD_COST >= (double) sizer.leastBytes(backlog)
-            && crossings.slowerThanRebuilding(importSeconds(floor, backlog), mapSeconds),
+            && crossings.slowerThanRebuilding(importSeconds(name, backlog), mapSeconds),
         worst);
   }
 
-  /** How long the trunk needs for the pending output that must leave this floor. */
-  private double exportSeconds(int floor, Backlog backlog) {
-    double seconds = 0;
-    for (int band : Tasks.bands(bands.on(bands.workingFloors()) & ~bands.on(floor)).toArray()) {
-      seconds += lackedSeconds(band, reach -> (reach & floor) != 0, backlog);
-    }
-    return seconds;
+  /** How long the trunk needs for the pending output that must leave this zone. */
+  private double exportSeconds(String zone, Backlog backlog) {
+    int bit = zones.bit(zone);
+    double bytes =
+        Tasks.bands(bands.on(bands.workingZones()) & ~bands.on(bit))
+            .mapToDouble(band -> lackedBytes(band, reach -> (reach & bit) != 0, backlog))
+            .sum();
+    return crossings.seconds(zone, bytes);
   }
 
   /** The same for what must reach it. */
-  private double importSeconds(int floor, Backlog backlog) {
-    return Tasks.bands(bands.on(floor))
-        .mapToDouble(band -> lackedSeconds(band, _ -> true, backlog))
-        .sum();
+  private double importSeconds(String zone, Backlog backlog) {
+    double bytes =
+        Tasks.bands(bands.on(zones.bit(zone)))
+            .mapToDouble(band -> lackedBytes(band, _ -> true, backlog))
+            .sum();
+    return crossings.seconds(zone, bytes);
   }
 
-  private double lackedSeconds(int band, IntPredicate counted, Backlog backlog) {
+  private double lackedBytes(int band, IntPredicate counted, Backlog backlog) {
     int lacked =
         index.count(
             reach -> reach > 0 && (bands.on(reach) >> band & 1) == 0 && counted.test(reach));
-    return crossings.seconds(
-        lacked * backlog.meanWeight() * sizer.expansion() * job.shuffle.share(1 << band));
+    return lacked * backlog.meanWeight() * sizer.expansion() * job.shuffle.share(1 << band);
   }
 
   /** Some pending splits. Searches take turns through a long backlog. */
@@ -330,7 +335,7 @@ final class MapPlanner {
     while (splits.hasNext()) {
       int split = splits.nextInt();
       long cohort = job.kept.cohort(split);
-      long place = (cohort << (SchedulerContext.FLOOR_BITS + 1)) + index.reach(split);
+      long place = (cohort << (JobZones.BITS + 1)) + index.reach(split);
       long kind = place << Shuffle.MOST_BANDS | backlog.pending(split);
       IntList list = alike.get(kind);
       if (list == null) {
@@ -349,14 +354,14 @@ final class MapPlanner {
   }
 
   private @Nullable Offer offer(int reach, int pending, Outlook outlook) {
-    // A band whose floor is empty waits until that floor is back, or the band has moved.
-    int open = bands.divisible() ? pending & bands.on(bands.workingFloors()) : pending;
+    // A band whose zone is empty waits until that zone is back, or the band has moved.
+    int open = bands.divisible() ? pending & bands.on(bands.workingZones()) : pending;
     if (reach < 0 || open == 0 || (!bands.divisible() && pending != job.shuffle.allBands())) {
       return null;
     }
-    int working = reach & bands.workingFloors();
+    int working = reach & bands.workingZones();
     Offer offer =
-        (reach & outlook.floor) != 0
+        (reach & outlook.zone) != 0
             ? heldHere(open, bands.on(working), outlook)
             : lacked(open, working, outlook);
     return offer == null
@@ -366,7 +371,7 @@ final class MapPlanner {
         : offer;
   }
 
-  /** {@code served} are the bands whose own floors have the split. */
+  /** {@code served} are the bands whose own zones have the split. */
   private @Nullable Offer heldHere(int open, int served, Outlook outlook) {
     int own = open & outlook.own;
     int stuck = open & ~served & ~own;
@@ -439,18 +444,19 @@ final class MapPlanner {
       int split, Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
     return offer.of(0).equals(offer(index.check(split), backlog.pending(split), outlook))
         && (offer.reason != Reason.REBUILD
-            || context.store.rebuildableOn(job.splits.object(split), worker.session.floor()));
+            || context.store.rebuildableOn(job.splits.object(split), zones.of(worker)));
   }
 
   private long room(Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
     double room = sizer.bytes(worker.session, backlog, offer.bands);
     double crossing = sizer.expansion() * job.shuffle.share(offer.bands & ~outlook.own);
-    room = crossing > 0 ? Math.min(room, crossings.largestBytes() / crossing) : room;
+    room =
+        crossing > 0 ? Math.min(room, crossings.largestBytes(zones.of(worker)) / crossing) : room;
     if (offer.reason == Reason.EXPORT
         && job.spec.getMaps() == 0
-        && exportSeconds(outlook.floor, backlog) > crossings.horizonSeconds()) {
+        && exportSeconds(zones.of(worker), backlog) > crossings.horizonSeconds()) {
       // The trunk sets the job's time, so this map must be ready before the trunk runs dry.
-      double inHand = crossings.waitingSeconds(worker.session.floor());
+      double inHand = crossings.waitingSeconds(zones.of(worker));
       room = Math.min(room, (double) sizer.promptBytes(backlog, inHand));
     }
     boolean rebuilt = offer.reason == Reason.ORPHAN || offer.reason == Reason.REBUILD;

@@ -96,13 +96,13 @@ final class Planner {
     backlog = new Backlog(job);
     index = new SplitIndex(job, context);
     index.survey(backlog, FIRST_SURVEY);
-    bands = new Bands(job, context);
+    bands = new Bands(job, context, index.zones);
     bands.review(onDuty(context.eligible.of(job)));
     sizer = new MapSizer(job, context);
     sizes = new RangeSizes(job);
     sampler = new Sampler(job, context, index);
     purity = new PurityCheck(job, context, index);
-    crossings = new Crossings(context);
+    crossings = new Crossings(context, index.zones);
     maps = new MapPlanner(job, context, index, bands, sizer, crossings);
     homes = new ReducerAssignment(job, context, bands, sizes);
     costs = new TaskCosts(job, context, index, bands, blocklist, this::onDuty);
@@ -299,15 +299,15 @@ final class Planner {
     }
     task = purity.anyFailure() ? purity.next(worker) : null;
     task = task == null && reducing() ? reduces.next(worker, Search.LOCAL, 0) : task;
-    String floor = worker.session.floor();
+    String zone = zoneOf(worker);
     return task != null
         ? task
         : backup(
             worker,
             late ->
-                late.worker.session.floor().equals(floor)
+                zoneOf(late.worker).equals(zone)
                     && onDuty(late.worker)
-                    && bands.slots(floor) <= late.worker.slots());
+                    && bands.slots(zone) <= late.worker.slots());
   }
 
   void started(Attempt attempt) {
@@ -335,6 +335,15 @@ final class Planner {
             .mapToLong(job.splits::bytes)
             .sum();
     crossings.started(attempt);
+  }
+
+  String zoneOf(WorkerState worker) {
+    return index.zones.of(worker);
+  }
+
+  /** By band, the floors on which a peer's map is to store its runs. */
+  List<String> runFloors(WorkerState writer) {
+    return job.shuffle.floors().stream().map(zone -> index.zones.floorFor(zone, writer)).toList();
   }
 
   /** Whether the attempt should rebuild its input on its own floor, where that can be done. */

@@ -143,7 +143,7 @@ final class TaskCosts {
   boolean near(WorkerState worker, TaskName task) {
     return task.hasRange()
         ? bands.reads(worker, task.getRange())
-        : index.onFloor(task.getSplits(0), worker.session.floor());
+        : index.inZoneOf(task.getSplits(0), worker);
   }
 
   private boolean anyIdle(Set<String> peers) {

@@ -6,26 +6,20 @@ import java.util.stream.IntStream;
 import org.deskfarm.format.Replication;
 
 /**
- * Chooses each floor's share of a job's keys: the shares with which its slots, its disks and the
- * trunk would finish soonest. The rates are rough. An error toward one floor costs little, as the
+ * Chooses each zone's share of a job's keys: the shares with which its slots, its disks and the
+ * trunk would finish soonest. The rates are rough. An error toward one zone costs little, as the
  * others still map for it as fast as the trunk allows; so they are those of a quick job.
  *
- * @param trunk bytes a second, each way
  * @param orphans the part of the input that no present peer holds
- * @param pure whether each floor may map what it holds for its own band alone
+ * @param pure whether each zone may map what it holds for its own band alone
  */
 record BandShares(
-    List<Floor> floors,
-    double inputBytes,
-    double shuffleBytes,
-    double orphans,
-    double trunk,
-    boolean pure) {
+    List<Zone> zones, double inputBytes, double shuffleBytes, double orphans, boolean pure) {
   /**
    * Peers of one machine share a disk. {@code reach} is the part of the input that a present peer
-   * of the floor holds.
+   * of the zone holds, and {@code link} the bytes a second that it can send, and receive.
    */
-  record Floor(String name, int machines, int slots, long freeBytes, double reach) {}
+  record Zone(String name, int machines, int slots, long freeBytes, double reach, double link) {}
 
   private static final double MAPPED_BYTES_PER_SLOT_SECOND = 200e6;
   private static final double REDUCED_BYTES_PER_SLOT_SECOND = 25e6;
@@ -42,92 +36,141 @@ record BandShares(
   /** A PC that gathers more than this writes it to disk, on top of the three copies. */
   private static final double GATHERED_IN_MEMORY_BYTES = 2e9;
 
-  private static final int STEPS = 20;
+  /** Of the keys: how many one zone hands to another, at first and at last. */
+  private static final double LARGEST_STEP = 0.25;
 
-  /** In the order of the floors. They are tried between shares by slots and one floor alone. */
+  private static final double SMALLEST_STEP = 0.002;
+
+  private static final double LEAST_GAIN = 1e-6;
+
+  /** In the order of the zones. From shares by slots, keys are moved for as long as that helps. */
   double[] best() {
     double[] best = bySlots();
-    double[] even = best;
-    for (int favourite = 0; favourite < floors.size(); favourite++) {
-      for (int step = 1; step <= STEPS; step++) {
-        double bias = (double) step / STEPS;
-        double[] shares = Arrays.stream(even).map(share -> (1 - bias) * share).toArray();
-        shares[favourite] += bias;
-        best =
-            overflow(shares) < overflow(best)
-                    || (overflow(shares) == overflow(best) && seconds(shares) < seconds(best))
-                ? shares
-                : best;
+    for (int zone = 0; zone < zones.size(); zone++) {
+      double[] alone = new double[zones.size()];
+      alone[zone] = 1;
+      best = better(alone, best);
+    }
+    best = improve(best);
+    return better(improve(bySlots()), best);
+  }
+
+  private double[] improve(double[] start) {
+    double[] best = start;
+    for (double step = LARGEST_STEP; step > SMALLEST_STEP; ) {
+      double[] before = best;
+      for (int zone = 0; zone < zones.size(); zone++) {
+        best = better(withShare(best, zone, best[zone] + step), best);
+        best = better(withShare(best, zone, best[zone] - step), best);
       }
+      step /= Arrays.equals(before, best) ? 2 : 1;
     }
     return best;
   }
 
+  /** The others keep their proportions. */
+  private static double[] withShare(double[] shares, int zone, double wanted) {
+    double share = Math.clamp(wanted, 0, 1);
+    double others =
+        IntStream.range(0, shares.length).filter(i -> i != zone).mapToDouble(i -> shares[i]).sum();
+    if (others == 0) {
+      return shares;
+    }
+    double[] changed = Arrays.stream(shares).map(each -> each / others * (1 - share)).toArray();
+    changed[zone] = share;
+    return changed;
+  }
+
+  private double[] better(double[] challenger, double[] best) {
+    double spilled = overflow(challenger) - overflow(best);
+    return spilled < -1 || (spilled <= 0 && seconds(challenger) < (1 - LEAST_GAIN) * seconds(best))
+        ? challenger
+        : best;
+  }
+
   /**
-   * Whether the floors could gather from each other in the time that the maps take anyway. One band
-   * then serves them all, and each map stores one run, on its own floor. A trunk of unknown speed
+   * Whether the zones could gather from each other in the time that the maps take anyway. One band
+   * then serves them all, and each map stores one run, on its own zone. A trunk of unknown speed
    * may be narrow. Disks may be far quicker than a desktop's, and a pure job loses little by bands,
    * so it doesn't count on waiting for them.
    */
   boolean oneBandWillDo() {
     double[] shares = bySlots();
-    double crossing = Arrays.stream(shares).map(share -> share * (1 - share)).max().orElse(0);
-    double mapping =
-        pure
-            ? inputBytes
-                / floors.stream().mapToInt(Floor::slots).sum()
-                / MAPPED_BYTES_PER_SLOT_SECOND
-            : new BandShares(
-                    floors, inputBytes, shuffleBytes, orphans, Double.POSITIVE_INFINITY, pure)
-                .mapSeconds(shares, false);
-    return Double.isFinite(trunk) && crossing * shuffleBytes < trunk * mapping;
+    double gathering = 0;
+    double mapping = 0;
+    for (int i = 0; i < shares.length; i++) {
+      Zone zone = zones.get(i);
+      double mapped = Math.min(zone.reach, shares[i]);
+      gathering = Math.max(gathering, shares[i] * (1 - shares[i]) * shuffleBytes / zone.link);
+      mapping = Math.max(mapping, computingSeconds(zone, mapped));
+      mapping = Math.max(mapping, pure ? 0 : diskSeconds(zone, mapped, shares[i]));
+    }
+    return zones.stream().allMatch(zone -> Double.isFinite(zone.link)) && gathering < mapping;
+  }
+
+  BandShares among(List<Zone> some) {
+    return new BandShares(some, inputBytes, shuffleBytes, orphans, pure);
+  }
+
+  double secondsWithOneBand() {
+    return mapSeconds(bySlots(), false) + reduceSeconds(bySlots());
   }
 
   private double[] bySlots() {
-    double slots = floors.stream().mapToInt(Floor::slots).sum();
-    return floors.stream().mapToDouble(floor -> floor.slots / slots).toArray();
+    double slots = zones.stream().mapToInt(Zone::slots).sum();
+    return zones.stream().mapToDouble(zone -> zone.slots / slots).toArray();
   }
 
   double seconds(double[] shares) {
-    double mapping = Math.min(mapSeconds(shares, false), mapSeconds(shares, pure));
-    double reducing = 0;
-    for (int i = 0; i < shares.length; i++) {
-      reducing = Math.max(reducing, shares[i] / floors.get(i).slots);
-    }
-    return mapping + reducing * shuffleBytes / REDUCED_BYTES_PER_SLOT_SECOND;
+    return Math.min(mapSeconds(shares, false), mapSeconds(shares, pure)) + reduceSeconds(shares);
   }
 
-  /** Each floor maps all that it holds if {@code twice}, and otherwise its share of the input. */
+  private double reduceSeconds(double[] shares) {
+    double reducing = 0;
+    for (int i = 0; i < shares.length; i++) {
+      reducing = Math.max(reducing, shares[i] / zones.get(i).slots);
+    }
+    return reducing * shuffleBytes / REDUCED_BYTES_PER_SLOT_SECOND;
+  }
+
+  /** Each zone maps all that it holds if {@code twice}, and otherwise its share of the input. */
   private double mapSeconds(double[] shares, boolean twice) {
     double seconds = 0;
     for (int i = 0; i < shares.length; i++) {
-      Floor floor = floors.get(i);
-      double mapped = shares[i] == 0 ? 0 : Math.min(floor.reach, twice ? 1 : shares[i]);
-      double computing = mapped * inputBytes / floor.slots / MAPPED_BYTES_PER_SLOT_SECOND;
-      // The other floor's part of a rebuild crosses as one chunk's worth.
+      Zone zone = zones.get(i);
+      double mapped = shares[i] == 0 ? 0 : Math.min(zone.reach, twice ? 1 : shares[i]);
+      double computing = computingSeconds(zone, mapped);
+      // The other zone's part of a rebuild crosses as one chunk's worth.
       double rebuilding = shares[i] * orphans * inputBytes * STORED_SHARE;
-      double arriving = (shares[i] * (1 - mapped) * shuffleBytes + rebuilding) / trunk;
-      double diskBytes = mapped * inputBytes * READ_SHARE + writtenBytes(floor, shares[i]);
-      double disks = diskBytes / floor.machines / DISK_BYTES_PER_SECOND;
+      double arriving = (shares[i] * (1 - mapped) * shuffleBytes + rebuilding) / zone.link;
+      double disks = diskSeconds(zone, mapped, shares[i]);
       seconds = Math.max(seconds, Math.max(Math.max(computing, disks), arriving));
     }
     return seconds;
   }
 
-  private double writtenBytes(Floor floor, double share) {
-    double band = share * shuffleBytes;
-    return Replication.COPIES * band
-        + (band > GATHERED_IN_MEMORY_BYTES * floor.machines ? band : 0);
+  private double computingSeconds(Zone zone, double mapped) {
+    return mapped * inputBytes / zone.slots / MAPPED_BYTES_PER_SLOT_SECOND;
   }
 
-  /** The bytes that the floors' disks would have no room for, were nothing gathered in memory. */
+  private double diskSeconds(Zone zone, double mapped, double share) {
+    double bytes = mapped * inputBytes * READ_SHARE + writtenBytes(zone, share);
+    return bytes / zone.machines / DISK_BYTES_PER_SECOND;
+  }
+
+  private double writtenBytes(Zone zone, double share) {
+    double band = share * shuffleBytes;
+    return Replication.COPIES * band + (band > GATHERED_IN_MEMORY_BYTES * zone.machines ? band : 0);
+  }
+
+  /** The bytes that the zones' disks would have no room for, were nothing gathered in memory. */
   private double overflow(double[] shares) {
     return IntStream.range(0, shares.length)
         .mapToDouble(
             i ->
                 Math.max(
                     0,
-                    (Replication.COPIES + 1) * shares[i] * shuffleBytes - floors.get(i).freeBytes))
+                    (Replication.COPIES + 1) * shares[i] * shuffleBytes - zones.get(i).freeBytes))
         .sum();
   }
 }

@@ -13,20 +13,23 @@ import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 
-/** Which floors can work for a job just now, and which of its bands each of them reads. */
+/** Which zones can work for a job just now, and which of its bands each of them reads. */
 public final class Bands {
-  /** A floor with so much less than the largest has as good as emptied. */
+  /** A zone with so much less than the largest has as good as emptied. */
   private static final int WEAKNESS = 4;
 
   private static final long LEAST_GRACE_MILLIS = 1_000;
+
+  public final JobZones zones;
 
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Map<String, Integer> slots = new TreeMap<>();
   private final Map<Integer, Long> movesAt = new TreeMap<>();
-  private int workingFloors;
+  private int workingZones;
 
-  public Bands(LoggedJob job, SchedulerContext context) {
+  public Bands(LoggedJob job, SchedulerContext context, JobZones zones) {
+    this.zones = zones;
     this.job = job;
     this.context = context;
   }
@@ -34,18 +37,22 @@ public final class Bands {
   /** {@code fit} are the peers that the job may use. */
   public void review(Collection<WorkerState> fit) {
     slots.clear();
-    fit.forEach(worker -> slots.merge(worker.session.floor(), worker.slots(), Integer::sum));
-    workingFloors = slots.keySet().stream().mapToInt(context::floorBit).reduce(0, (a, b) -> a | b);
+    zones
+        .review(fit)
+        .forEach(
+            (zone, workers) ->
+                slots.put(zone, workers.stream().mapToInt(WorkerState::slots).sum()));
+    workingZones = slots.keySet().stream().mapToInt(zones::bit).reduce(0, (a, b) -> a | b);
   }
 
   /** As bits. */
-  public int workingFloors() {
-    return workingFloors;
+  public int workingZones() {
+    return workingZones;
   }
 
   /**
-   * Whether two floors give a split's records to the same bands. A script that combines may choose
-   * keys by what else it was given, and each floor packs splits into maps in its own way.
+   * Whether two zones give a split's records to the same bands. A script that combines may choose
+   * keys by what else it was given, and each zone packs splits into maps in its own way.
    */
   static boolean mapsAlikeEverywhere(SubmitJob spec) {
     List<String> combiner = spec.getProgram().getStreaming().getCombinerList();
@@ -57,46 +64,46 @@ public final class Bands {
     return mapsAlikeEverywhere(job.spec) && !job.shuffle.mapsOnce() && job.splits.generators() == 0;
   }
 
-  /** The bands whose readers are on any of these floors, which are given as bits. */
-  public int on(int floorBits) {
-    List<String> floors = job.shuffle.floors();
-    int mask = floors.isEmpty() && floorBits != 0 ? 1 : 0;
-    for (int band = 0; band < floors.size(); band++) {
-      mask |= (context.floorBit(floors.get(band)) & floorBits) != 0 ? 1 << band : 0;
+  /** The bands whose readers are on any of these zones, which are given as bits. */
+  public int on(int zoneBits) {
+    List<String> places = job.shuffle.floors();
+    int mask = places.isEmpty() && zoneBits != 0 ? 1 : 0;
+    for (int band = 0; band < places.size(); band++) {
+      mask |= (zones.bit(places.get(band)) & zoneBits) != 0 ? 1 << band : 0;
     }
     return mask;
   }
 
   public int of(WorkerState worker) {
-    return on(context.floorBit(worker.session.floor()));
+    return on(zones.bit(worker.session.floor()));
   }
 
   public boolean reads(WorkerState worker, int range) {
     return (of(worker) >> job.shuffle.bandOf(range).getNumber() & 1) != 0;
   }
 
-  public int slots(String floor) {
-    return Math.max(1, slots.getOrDefault(floor, 0));
+  public int slots(String zone) {
+    return Math.max(1, slots.getOrDefault(zone, 0));
   }
 
-  /** Of the band's floor. */
+  /** Of the band's zone. */
   public int slots(int band) {
-    List<String> floors = job.shuffle.floors();
-    return floors.isEmpty() ? Math.max(1, context.slots()) : slots(floors.get(band));
+    List<String> places = job.shuffle.floors();
+    return places.isEmpty() ? Math.max(1, context.slots()) : slots(places.get(band));
   }
 
   /**
-   * A band whose floor has emptied goes to the largest. That may mean mapping it all again, so the
-   * floor first gets as long to come back as the job has run.
+   * A band whose zone has emptied goes to the largest. That may mean mapping it all again, so the
+   * zone first gets as long to come back as the job has run.
    */
   public @Nullable BandMove dueMove(long ranMillis) {
     long now = context.now();
     String largest = slots.keySet().stream().max(Comparator.comparing(slots::get)).orElse(null);
-    List<String> floors = job.shuffle.floors();
-    for (int band = 0; band < floors.size(); band++) {
+    List<String> places = job.shuffle.floors();
+    for (int band = 0; band < places.size(); band++) {
       if (largest == null
           || !context.sessionManager.settled()
-          || WEAKNESS * slots.getOrDefault(floors.get(band), 0) >= slots(largest)) {
+          || WEAKNESS * slots.getOrDefault(places.get(band), 0) >= slots(largest)) {
         movesAt.remove(band);
         continue;
       }

@@ -11,7 +11,7 @@ import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskTimes;
 
 /**
- * The output that a job's running maps have yet to send to other floors. Enough is kept in hand to
+ * The output that a job's running maps have yet to send to other zones. Enough is kept in hand to
  * fill the trunk, and no more: what waits on a PC is lost if that PC leaves.
  */
 public final class Crossings {
@@ -41,6 +41,7 @@ public final class Crossings {
   public boolean yielding;
 
   private final SchedulerContext context;
+  private final JobZones zones;
   private final Map<String, Long> waiting = new HashMap<>();
   private final long startedAt;
 
@@ -58,7 +59,8 @@ public final class Crossings {
   /** Of the warm maps that sent nothing across: their time storing, less their time computing. */
   private long storingBeyondComputingMillis;
 
-  public Crossings(SchedulerContext context) {
+  public Crossings(SchedulerContext context, JobZones zones) {
+    this.zones = zones;
     this.context = context;
     startedAt = context.now();
   }
@@ -67,7 +69,7 @@ public final class Crossings {
     if (runningLeadSeconds == 0 && attempt.crossingBytes > 0) {
       runningLeadSeconds = computingSeconds(List.of(attempt), _ -> true);
     }
-    waiting.merge(attempt.worker.session.floor(), attempt.crossingBytes, Long::sum);
+    waiting.merge(zones.of(attempt.worker), attempt.crossingBytes, Long::sum);
   }
 
   public void finished(Attempt attempt, TaskTimes times) {
@@ -80,8 +82,8 @@ public final class Crossings {
   }
 
   /**
-   * Whether a split that two floors hold costs less if one maps it for both. That saves the other
-   * floor about half of a map's computing, and adds a third hop to the two that store its run.
+   * Whether a split that two zones hold costs less if one maps it for both. That saves the other
+   * zone about half of a map's computing, and adds a third hop to the two that store its run.
    */
   public boolean cheaperThanMappingAgain() {
     return storingBeyondComputingMillis <= 0;
@@ -115,17 +117,22 @@ public final class Crossings {
         .orElse(0);
   }
 
+  /** On the link of the largest zone. */
   public double seconds(double bytes) {
-    return bytes / bytesPerSecond();
+    return seconds(zones.largest(), bytes);
   }
 
-  private double bytesPerSecond() {
-    return context.trunk.bytesPerSecond() / (yielding ? YIELDED_PART : 1);
+  public double seconds(String zone, double bytes) {
+    return bytes / bytesPerSecond(zone);
   }
 
-  /** How long the trunk needs for what this floor's attempts will send. */
-  public double waitingSeconds(String floor) {
-    return seconds(waiting.getOrDefault(floor, 0L));
+  private double bytesPerSecond(String zone) {
+    return zones.bytesPerSecond(zone) / (yielding ? YIELDED_PART : 1);
+  }
+
+  /** How long the trunk needs for what this zone's attempts will send. */
+  public double waitingSeconds(String zone) {
+    return seconds(zone, waiting.getOrDefault(zone, 0L));
   }
 
   /** How much work the trunk should have in hand. */
@@ -141,15 +148,15 @@ public final class Crossings {
 
   /**
    * Whether to rebuild input rather than wait for output that needs the trunk for this long. The
-   * other floor must first free a slot, so running maps that are slower than usual add to the wait.
+   * other zone must first free a slot, so running maps that are slower than usual add to the wait.
    */
   public boolean slowerThanRebuilding(double trunkSeconds, double usualMapSeconds) {
     double late = Math.max(0, mapSeconds - usualMapSeconds);
     return trunkSeconds + late > horizonSeconds(mapSeconds - late);
   }
 
-  public boolean hasRoom(String floor) {
-    return waitingSeconds(floor) < horizonSeconds();
+  public boolean hasRoom(String zone) {
+    return waitingSeconds(zone) < horizonSeconds();
   }
 
   /**
@@ -161,8 +168,8 @@ public final class Crossings {
   }
 
   /** The most that one map should send across. */
-  public double largestBytes() {
+  public double largestBytes(String zone) {
     double seconds = (context.now() - startedAt) / GROWTH_MILLIS;
-    return Math.clamp(seconds, FIRST_MAP_SECONDS, LARGEST_MAP_SECONDS) * bytesPerSecond();
+    return Math.clamp(seconds, FIRST_MAP_SECONDS, LARGEST_MAP_SECONDS) * bytesPerSecond(zone);
   }
 }

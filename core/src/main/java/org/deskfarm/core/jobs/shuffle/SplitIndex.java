@@ -19,16 +19,17 @@ import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.TaskName;
 
 /**
- * Where a job's pending splits are: which peers hold them, and which floors have them in reach. It
+ * Where a job's pending splits are: which peers hold them, and which zones have them in reach. It
  * is a cache of the catalogue, renewed by a survey that goes round in small steps. So a split is
  * checked again before it is handed out.
  */
 public final class SplitIndex {
-  // A split's entry: the bits of the floors where a holder is present, and these two.
-  private static final int COUNTED = 1 << SchedulerContext.FLOOR_BITS;
+  // A split's entry: the bits of the zones where a holder is present, and these two.
+  private static final int COUNTED = 1 << JobZones.BITS;
   private static final int READABLE = COUNTED << 1;
 
   /** In a peer's list, the bits above these count the split's other holders on the same floor. */
@@ -59,6 +60,8 @@ public final class SplitIndex {
     final Set<String> sorted = new HashSet<>();
   }
 
+  public final JobZones zones;
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final short[] entries;
@@ -82,6 +85,7 @@ public final class SplitIndex {
   public SplitIndex(LoggedJob job, SchedulerContext context) {
     this.job = job;
     this.context = context;
+    zones = new JobZones(job, context);
     entries = new short[job.splits.count()];
     blocks = Math.ceilDiv(entries.length, BLOCK);
     BigInteger count = BigInteger.valueOf(blocks);
@@ -148,7 +152,7 @@ public final class SplitIndex {
         .forEach(this::uncount);
   }
 
-  /** The floors that have the split, or -1 if it can't be read or has yet to be looked up. */
+  /** The zones that have the split, or -1 if it can't be read or has yet to be looked up. */
   public int reach(int split) {
     return (entries[split] & READABLE) == 0 ? -1 : entries[split] & (COUNTED - 1);
   }
@@ -227,9 +231,10 @@ public final class SplitIndex {
     return context.store.presentHolders(job.splits.object(split));
   }
 
-  public boolean onFloor(int split, String floor) {
+  public boolean inZoneOf(int split, WorkerState worker) {
+    String zone = zones.of(worker);
     return job.splits.bytes(split) == 0
-        || holders(split).stream().anyMatch(holder -> holder.floor().equals(floor));
+        || holders(split).stream().anyMatch(holder -> Floors.contains(zone, holder.floor()));
   }
 
   private void enter(int split, Round round) {
@@ -252,7 +257,7 @@ public final class SplitIndex {
     // A split with nothing to read is at home on every floor.
     int floors = holders.isEmpty() && job.splits.bytes(split) == 0 ? COUNTED - 1 : 0;
     for (Session holder : holders) {
-      floors |= context.floorBit(holder.floor());
+      floors |= zones.bit(holder.floor());
     }
     uncount(split);
     entries[split] = (short) (floors | COUNTED | (readable ? READABLE : 0));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.function.DoublePredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BandSharesTest {
@@ -35,16 +36,15 @@ class BandSharesTest {
 
   @Test
   void aFloorGetsNoMoreThanItsDisksCanTake() {
-    var cramped = new BandShares.Floor("cramped", 22, 44, 40_000_000_000L, 1);
+    var cramped = new BandShares.Zone("cramped", 22, 44, 40_000_000_000L, 1, 1e12);
 
     assertThat(shares(1e12, true, cramped, floor(44, 1))[0]).isBetween(0.15, 0.2);
   }
 
   @Test
   void oneBandWillDoOnlyWhereTheTrunkOutrunsTheDisks() {
-    List<BandShares.Floor> floors = List.of(floor(64, 1), floor(64, 1));
     DoublePredicate willDo =
-        trunk -> new BandShares(floors, 400e9, 50e9, 0, trunk, false).oneBandWillDo();
+        trunk -> model(trunk, false, floor(64, 1), floor(64, 1)).oneBandWillDo();
 
     assertThat(willDo.test(Double.POSITIVE_INFINITY)).isFalse();
     assertThat(willDo.test(37e6)).isFalse();
@@ -53,17 +53,41 @@ class BandSharesTest {
 
   @Test
   void andForAPureJobOnlyWhereItOutrunsTheCores() {
-    List<BandShares.Floor> floors = List.of(floor(64, 1), floor(64, 1));
-
-    assertThat(new BandShares(floors, 400e9, 50e9, 0, 370e6, true).oneBandWillDo()).isFalse();
-    assertThat(new BandShares(floors, 400e9, 50e9, 0, 1e9, true).oneBandWillDo()).isTrue();
+    assertThat(model(370e6, true, floor(64, 1), floor(64, 1)).oneBandWillDo()).isFalse();
+    assertThat(model(1e9, true, floor(64, 1), floor(64, 1)).oneBandWillDo()).isTrue();
   }
 
-  private static double[] shares(double trunk, boolean pure, BandShares.Floor... floors) {
-    return new BandShares(List.of(floors), 400e9, 50e9, 0, trunk, pure).best();
+  @Test
+  void aSlowLinkShrinksOnlyItsOwnZonesShare() {
+    var remote = new BandShares.Zone("remote", 22, 44, ROOMY, 0.5, 1e6);
+
+    double[] shares = shares(1e9, true, floor(44, 0.5), remote, floor(44, 0.5));
+
+    assertThat(shares).containsExactly(new double[] {0.5, 0, 0.5}, within(0.03));
   }
 
-  private static BandShares.Floor floor(int slots, double reach) {
-    return new BandShares.Floor("floor", slots / 2, slots, ROOMY, reach);
+  private static double[] shares(double trunk, boolean pure, BandShares.Zone... zones) {
+    return model(trunk, pure, zones).best();
+  }
+
+  /** No zone's link is faster than the trunk. */
+  private static BandShares model(double trunk, boolean pure, BandShares.Zone... zones) {
+    List<BandShares.Zone> linked =
+        Stream.of(zones)
+            .map(
+                zone ->
+                    new BandShares.Zone(
+                        zone.name(),
+                        zone.machines(),
+                        zone.slots(),
+                        zone.freeBytes(),
+                        zone.reach(),
+                        Math.min(trunk, zone.link())))
+            .toList();
+    return new BandShares(linked, 400e9, 50e9, 0, pure);
+  }
+
+  private static BandShares.Zone floor(int slots, double reach) {
+    return new BandShares.Zone("floor", slots / 2, slots, ROOMY, reach, Double.POSITIVE_INFINITY);
   }
 }

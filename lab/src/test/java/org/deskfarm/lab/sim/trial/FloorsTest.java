@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.deskfarm.format.topology.Floors;
+import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.MapOutput;
+import org.deskfarm.format.wire.PolicyChange;
+import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Tag;
@@ -173,6 +177,38 @@ class FloorsTest {
     scene.awaitCommit(job);
   }
 
+  @EverySeed
+  void behindSlowLinksEachSiteMapsForItsOwnBandAndAllItsFloorsReduce(long seed) {
+    var scene = new Scene(seed, new Office.Plan(27, 3, 1, 20_000_000_000L).inSites(3), CHUNKS);
+    var change = PolicyChange.newBuilder().setReplaceLinks(true);
+    change.addLinksBuilder().setTier("site").setPlace("*").setBitsPerSecond(SLOW_TRUNK);
+    scene.user.<Reply>await(
+        "the links are stated",
+        done -> scene.user.change(AccessRequest.newBuilder().setChangePolicy(change), done));
+    scene.office.runFor(2_000);
+
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 27).setMaps(CHUNKS).setPureMap(true));
+
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+    assertThat(bandFloors(scene, job)).containsExactlyInAnyOrder("/site0/", "/site1/", "/site2/");
+    assertThat(scene.winners(job, false))
+        .allSatisfy(map -> assertRunsLieOnTheirFloors(scene, job, map))
+        .filteredOn(map -> Integer.bitCount(map.getTask().getBands()) != 1)
+        .hasSizeLessThan(CHUNKS / 10);
+    scene.awaitCommit(job);
+    assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(9);
+  }
+
+  @EverySeed
+  void everyOneOfManyFloorsReduces(long seed) {
+    var scene = new Scene(seed, new Office.Plan(48, 16, 1, SLOW_TRUNK), CHUNKS);
+
+    scene.awaitCommit(
+        scene.submit(scene.job(Code.Kind.STEADY, 50, 48).setMaps(CHUNKS).setPureMap(true)));
+
+    assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(16);
+  }
+
   private static SubmitJob.Builder job(Scene scene, Code.Kind kind, long taskMillis) {
     return scene.job(kind, taskMillis, 12).setMaps(CHUNKS);
   }
@@ -184,7 +220,7 @@ class FloorsTest {
   private static void assertRunsLieOnTheirFloors(Scene scene, long job, Winner map) {
     for (MapOutput run : map.getOutput().getRunsList()) {
       assertThat(scene.office.contents.holders(run.getObject().getId()))
-          .filteredOn(pc -> floor(pc).equals(bandFloors(scene, job).get(run.getBand())))
+          .filteredOn(pc -> Floors.contains(bandFloors(scene, job).get(run.getBand()), floor(pc)))
           .hasSizeGreaterThanOrEqualTo(3);
     }
   }

@@ -1,0 +1,137 @@
+package org.deskfarm.core.jobs.shuffle;
+
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.format.topology.Floors;
+
+/**
+ * The places between which a job spares the links: its sites, if several have a fair part of the
+ * PCs, and otherwise its floors. A zone is known by its path, and a set of them is a bit mask.
+ */
+public final class JobZones {
+  /** The smallest zones share the last bit. They have no bands of their own. */
+  public static final int BITS = 14;
+
+  /** Beside a site with this many times its PCs, another counts only as some more floors. */
+  private static final int OUTNUMBERED = 4;
+
+  private final SchedulerContext context;
+  private final boolean areSites;
+  private final List<String> numbered = new ArrayList<>();
+  private final Object2IntMap<String> bits = new Object2IntOpenHashMap<>();
+  private final Map<String, Double> rates = new HashMap<>();
+  private Map<String, List<WorkerState>> working = Map.of();
+  private String largest = "";
+
+  JobZones(LoggedJob job, SchedulerContext context) {
+    this.context = context;
+    List<String> ofBands = job.shuffle.floors();
+    areSites =
+        ofBands.isEmpty()
+            ? hasSeveralSites(context.workers())
+            : Floors.sitePath(ofBands.getFirst()).equals(ofBands.getFirst());
+    ofBands.forEach(this::bit);
+    review(context.workers());
+    largestFirst().forEach(this::bit);
+  }
+
+  public String of(WorkerState worker) {
+    return of(worker.session.floor());
+  }
+
+  /** That of a floor, or of a zone itself. */
+  public String of(String place) {
+    return areSites ? Floors.sitePath(place) : place;
+  }
+
+  public int bit(String place) {
+    int bit = bits.getInt(place);
+    if (bit == 0) {
+      String zone = of(place);
+      if (!numbered.contains(zone)) {
+        numbered.add(zone);
+      }
+      bit = 1 << Math.min(numbered.indexOf(zone), BITS - 1);
+      bits.put(place, bit);
+    }
+    return bit;
+  }
+
+  boolean hasOwnBit(String zone) {
+    return bit(zone) < 1 << (BITS - 1);
+  }
+
+  /** What the zone's link carries each way, as far as any other's can take it. */
+  public double bytesPerSecond(String zone) {
+    return rates.computeIfAbsent(
+        zone,
+        _ ->
+            working.keySet().stream()
+                .filter(other -> !other.equals(zone))
+                .mapToDouble(other -> context.trunk.bytesPerSecond(zone, other))
+                .max()
+                .orElseGet(context.trunk::bytesPerSecond));
+  }
+
+  /** Where a peer's run for this zone is stored: on its own floor, or on any PC's there. */
+  public String floorFor(String zone, WorkerState writer) {
+    List<WorkerState> there = working.get(zone);
+    if (zone.equals(of(writer))) {
+      return writer.session.floor();
+    }
+    return !areSites || there == null
+        ? zone
+        : there.get(context.loop.random().nextInt(there.size())).session.floor();
+  }
+
+  /** {@code fit} are the peers that the job may use. Returns them by zone. */
+  Map<String, List<WorkerState>> review(Collection<WorkerState> fit) {
+    rates.clear();
+    working = group(fit, this::of);
+    largest = working.isEmpty() ? largest : largestFirst().getFirst();
+    return working;
+  }
+
+  String largest() {
+    return largest;
+  }
+
+  private List<String> largestFirst() {
+    return working.entrySet().stream()
+        .sorted(Comparator.comparingInt(zone -> -zone.getValue().size()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static boolean hasSeveralSites(Collection<WorkerState> workers) {
+    List<Integer> sizes =
+        group(workers, Floors::sitePath).values().stream().map(List::size).toList();
+    return sizes.stream().filter(size -> OUTNUMBERED * size > Collections.max(sizes)).count() > 1;
+  }
+
+  private static Map<String, List<WorkerState>> group(
+      Collection<WorkerState> workers, UnaryOperator<String> placeOfFloor) {
+    Map<String, List<WorkerState>> groups = new TreeMap<>();
+    Map<String, List<WorkerState>> byFloor = new HashMap<>();
+    for (WorkerState worker : workers) {
+      byFloor
+          .computeIfAbsent(
+              worker.session.floor(),
+              floor -> groups.computeIfAbsent(placeOfFloor.apply(floor), _ -> new ArrayList<>()))
+          .add(worker);
+    }
+    return groups;
+  }
+}
