@@ -35,7 +35,7 @@ public final class Depots {
   private static final long FULL_BYTES = 1_000_000_000;
 
   /** A writer changes pairs if its own has been given this many times the lightest one's bytes. */
-  private static final double LOPSIDED = 1.5;
+  private static final double LOPSIDED = 1.05;
 
   /** Until then, outputs are too few to be even. */
   private static final int OUTPUTS_OF_LEEWAY = 16;
@@ -99,7 +99,7 @@ public final class Depots {
     long now = loop.now();
     long least =
         pairs.stream()
-            .filter(each -> each.shunnedUntil <= now)
+            .filter(each -> each.shunnedUntil <= now && usable.test(each))
             .mapToLong(each -> each.bytes)
             .min()
             .orElse(0);
@@ -182,20 +182,30 @@ public final class Depots {
             pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
     long now = loop.now();
     long least = pairs.stream().filter(usable).mapToLong(each -> each.bytes).min().orElse(0);
+    // With half the leeway, so that a writer is not sent where it would soon have to leave.
     Comparator<Pair> order =
-        Comparator.comparing((Pair each) -> lopsided(each, least, size))
+        Comparator.comparing((Pair each) -> lopsided(each, least, size / 2))
             .thenComparing(exposure)
             .thenComparingLong(each -> Math.max(each.shunnedUntil, now))
             .thenComparingLong(each -> each.bytes);
-    int most = Math.clamp(members.reconciledOn(floor) / PEERS_PER_PAIR, FEWEST_PAIRS, MOST_PAIRS);
     Pair best = pairs.stream().filter(usable).min(order).orElse(null);
-    if (pairs.size() < most && (best == null || best.bytes >= PEERS_PER_PAIR * size)) {
+    if ((best == null || best.bytes >= PEERS_PER_PAIR * size) && pairs.size() < mostPairs(floor)) {
       var opened = new Pair();
       pairs.add(opened);
       fill(floor, opened, pairs, holders);
       return pairs.stream().filter(usable).min(order).orElse(null);
     }
     return best;
+  }
+
+  /**
+   * A second depot on one machine would add readers, and no core, disk or port. One may be spared.
+   */
+  private int mostPairs(String floor) {
+    List<Member> peers = members.everyOn(floor);
+    long machines = peers.stream().map(each -> each.peer.info.getMachine()).distinct().count();
+    return Math.clamp(
+        Math.min(peers.size() / PEERS_PER_PAIR, machines / 2 - 1), FEWEST_PAIRS, MOST_PAIRS);
   }
 
   private void fill(String floor, Pair pair, List<Pair> pairs, List<PeerRecord> holders) {
@@ -236,11 +246,22 @@ public final class Depots {
     var all =
         new Spread(
             pairs.stream().flatMap(each -> each.members.stream()).map(each -> each.peer).toList());
-    return members.sample().stream()
-        .filter(each -> each.floor().equals(floor) && all.onPeer(each.peer) == 0)
+    // A sample may miss the last few machines that have no depot.
+    List<Member> sample =
+        members.sample().stream().filter(each -> each.floor().equals(floor)).toList();
+    boolean willDo =
+        sample.stream()
+            .anyMatch(
+                each ->
+                    all.onMachine(each.peer) + partner.onMachine(each.peer) == 0
+                        && !spared.test(each));
+    List<Member> candidates = willDo ? sample : members.everyOn(floor);
+    return candidates.stream()
+        .filter(each -> each.stores() && all.onPeer(each.peer) == 0)
         .filter(each -> partner.onMachine(each.peer) == 0 && !spared.test(each))
         .min(
             Comparator.comparingLong((Member each) -> given.getLong(each.name()) / FULL_BYTES)
+                .thenComparingInt(each -> veteran(each) ? 0 : all.onMachine(each.peer))
                 .thenComparingInt(each -> partner.onSwitch(each.peer))
                 .thenComparingLong(
                     each ->

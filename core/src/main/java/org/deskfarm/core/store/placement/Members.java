@@ -91,7 +91,11 @@ public final class Members {
   }
 
   int reconciledOn(String floor) {
-    return reconciledByFloor.getOrDefault(floor, List.of()).size();
+    return everyOn(floor).size();
+  }
+
+  List<Member> everyOn(String floor) {
+    return reconciledByFloor.getOrDefault(floor, List.of());
   }
 
   public boolean here(PeerRecord peer) {

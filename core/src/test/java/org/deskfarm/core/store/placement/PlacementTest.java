@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -114,6 +115,28 @@ class PlacementTest {
                 .flatMap(List::stream)
                 .distinct())
         .hasSizeGreaterThan(60);
+  }
+
+  @Test
+  void machinesWithManyPeersEachHaveOneDepotAndAnEvenShareOfTheRuns() {
+    var office = new FakeOffice(640, 4);
+    for (FakePeer peer : office.peers) {
+      peer.info = peer.info.toBuilder().setMachine("box" + Integer.parseInt(peer.name) / 8).build();
+      peer.join();
+    }
+    office.run(1_000);
+    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(1);
+    Map<FakePeer, Integer> runs = new HashMap<>();
+    for (int run = 0; run < 3_800; run++) {
+      request.clearHolders().addHolders("" + run * 4 % 320);
+      office.place(request).getFirst().forEach(depot -> runs.merge(depot, 1, Integer::sum));
+    }
+
+    assertThat(runs.keySet())
+        .extracting(depot -> depot.info.getMachine())
+        .hasSize(38)
+        .doesNotHaveDuplicates();
+    assertThat(runs.values()).allSatisfy(count -> assertThat(count).isBetween(170, 230));
   }
 
   @Test
