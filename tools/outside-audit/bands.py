@@ -45,6 +45,7 @@ class Banded:
         write(self.local / "code", {"map.sh": script.encode()})
         office.must("gen", "claims", self.local / "claims", "--size", "60MB", "--seed", draw.randrange(10**6))
         office.must("put", self.local / "claims", "/bands/claims", "--chunk-size", "1MB")
+        office.must("share", "/bands", "--with", "everyone")
         self.risk = risk.answer(self.local / "claims")
         office.check("1: protection is restored", wait_until(240, office.protected), "not after 240 s")
 

@@ -43,6 +43,10 @@ import org.deskfarm.cli.office.DiskFreeCommand;
 import org.deskfarm.cli.office.PeerCommand;
 import org.deskfarm.cli.office.StatusCommand;
 import org.deskfarm.cli.office.UserCommand;
+import org.deskfarm.cli.rights.ChownCommand;
+import org.deskfarm.cli.rights.GroupCommand;
+import org.deskfarm.cli.rights.ShareCommand;
+import org.deskfarm.cli.rights.UnshareCommand;
 import org.deskfarm.cli.sql.SqlCommand;
 import org.deskfarm.cli.tables.DescribeCommand;
 import org.deskfarm.cli.tables.HeadCommand;
@@ -79,6 +83,9 @@ public final class Main {
           TrashCommand.class,
           FsckCommand.class,
           SqlCommand.class,
+          ShareCommand.class,
+          UnshareCommand.class,
+          ChownCommand.class,
           RunCommand.class,
           StreamCommand.class,
           JobCommand.class,
@@ -90,6 +97,7 @@ public final class Main {
           ClusterCommand.class,
           PeerCommand.class,
           UserCommand.class,
+          GroupCommand.class,
           AdminCommand.class,
           GenerateCommand.class,
           LocalCommand.class,

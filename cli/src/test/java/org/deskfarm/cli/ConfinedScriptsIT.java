@@ -53,6 +53,7 @@ final class ConfinedScriptsIT {
   void aJobCannotReadWhatAnotherUsersLeftInSharedMemory() throws Exception {
     Path left = Path.of("/dev/shm").resolve(folder.getFileName());
     office.ok("user", "add", "bob");
+    office.ok("share", "/in", "--with=bob");
     try {
       office.run(
           "stream",

@@ -74,6 +74,7 @@ final class KeptStateIT {
       farm.ok("run", "risk", "--input", "/files/claims", "--output", "/plain", "--reducers", 2);
       assertThat(farm.lines("/plain")).isEqualTo(farm.lines("/risk"));
       assertThat(farm.lines("/again")).isEqualTo(farm.lines("/risk"));
+      requireOldFilesOpenUntilClosed(farm);
     }
   }
 
@@ -108,6 +109,18 @@ final class KeptStateIT {
       }
       requireFiles(farm);
     }
+  }
+
+  private static void requireOldFilesOpenUntilClosed(Farm farm) throws Exception {
+    farm.ok("user", "add", "newcomer");
+    String newcomer = "--profile=newcomer.profile";
+    farm.ok(newcomer, "cat", "/files", "/risk", "/trashed.txt");
+    farm.refused(newcomer, "cat", "/plain");
+    farm.ok("unshare", "/files", "--with=everyone");
+    farm.ok("run", "risk", "--input=/files/claims", "--output=/risk", "--replace");
+    farm.refused(newcomer, "cat", "/risk");
+    farm.ok("unshare", "/", "--with=everyone");
+    assertThat(farm.ok(newcomer, "ls").out()).isEmpty();
   }
 
   private void recoverWithout(Farm farm, String destroyed) throws Exception {

@@ -12,6 +12,7 @@ final class OtherUsersIT extends OnOneFarm {
     farm.ok("user", "add", "ann");
     farm.ok("user", "add", "bob");
     farm.ok("put", write("in", "a\n"), "/in");
+    farm.ok("share", "/in", "--with=bob");
     write("wait.sh", "until [ -e '%s/go' ]; do sleep 0.1; done; cat\n".formatted(folder));
     String job =
         farm.ok(

@@ -242,6 +242,7 @@ class SecurityIT {
   @Test
   void certificatesRenewByThemselves() throws Exception {
     office.ok("user", "add", "erin");
+    office.ok(ANN, "share", "/ann/notes", "--with=erin");
     office.kill("laptop");
     Path user = folder.resolve("erin.profile");
     Path peer = folder.resolve("laptop");

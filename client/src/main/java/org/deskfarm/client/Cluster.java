@@ -35,6 +35,10 @@ public final class Cluster implements AutoCloseable {
     return new Names(requests);
   }
 
+  public Shares shares() {
+    return new Shares(requests);
+  }
+
   public Store store() {
     return new Store(requests, transfers);
   }

@@ -23,7 +23,7 @@ final class Entries {
     json.addProperty("name", entry.getPath().substring(entry.getPath().lastIndexOf('/') + 1));
     json.addProperty("path", entry.getPath());
     json.addProperty("type", type(entry));
-    json.addProperty("size", entry.getSize());
+    json.addProperty("size", entry.getClosed() ? null : entry.getSize());
     json.addProperty("owner", entry.getOwner());
     json.addProperty("created", Instant.ofEpochMilli(entry.getCreatedMillis()).toString());
     if (entry.getExpiresMillis() != 0) {
@@ -49,7 +49,12 @@ final class Entries {
     var table = new TextTable("lrlll");
     for (Entry entry : entries) {
       String date = when.apply(entry);
-      table.row(type(entry), Units.bytes(entry.getSize()), entry.getOwner(), date, entry.getPath());
+      table.row(
+          type(entry),
+          entry.getClosed() ? "private" : Units.bytes(entry.getSize()),
+          entry.getOwner(),
+          date,
+          entry.getPath());
     }
     return table;
   }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.deskfarm.cli.command.JsonOption;
+import org.deskfarm.cli.rights.ReadsCommand;
 import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Identity.Role;
@@ -24,9 +25,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "admin",
     description =
-        "Invite PCs, set their policy, see who changed what, switch releases, or recover the"
-            + " cluster.",
-    subcommands = {PolicyCommand.class, SwitchCommand.class, RecoverCommand.class})
+        "Invite PCs, set their policy, see who changed or read what, switch releases, or recover"
+            + " the cluster.",
+    subcommands = {
+      PolicyCommand.class,
+      ReadsCommand.class,
+      SwitchCommand.class,
+      RecoverCommand.class
+    })
 public final class AdminCommand extends AccessCommand {
   @Command(name = "invite", description = "Print a token with which PCs can join. Keep it secret.")
   void invite(

@@ -1,6 +1,7 @@
 package org.deskfarm.client.salvage;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFile;
 import org.deskfarm.format.wire.TaggedFolder;
+import org.deskfarm.format.wire.UserGroup;
 
 /**
  * Puts files together from tags. A file is whole if its chunks tile it, and a put or an output if
@@ -53,6 +55,17 @@ final class FileReassembler {
         BinaryOperator.maxBy(
             Comparator.comparing((Dated dated) -> !dated.tag.getPrepared())
                 .thenComparing(Dated::position, Positions.ORDER)));
+  }
+
+  /** The groups that tags tell of, each as the newest has it. */
+  Collection<UserGroup> groups() {
+    Map<String, UserGroup> groups = new TreeMap<>();
+    newest.values().stream()
+        .filter(dated -> dated.tag.getGroupsCount() > 0)
+        .sorted(Comparator.comparing(Dated::position, Positions.ORDER))
+        .flatMap(dated -> dated.tag.getGroupsList().stream())
+        .forEachOrdered(group -> groups.put(group.getName(), group));
+    return groups.values();
   }
 
   /** Uses only the objects that are at hand. {@code awaited} are those of the staging folders. */

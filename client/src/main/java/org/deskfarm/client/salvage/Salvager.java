@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,6 +44,7 @@ import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TagBatch;
 import org.deskfarm.format.wire.TagPage;
 import org.deskfarm.format.wire.TaggedFile;
+import org.deskfarm.format.wire.UserGroup;
 
 /**
  * An administrator's search of the present peers for files that the catalogue has lost. What it has
@@ -106,6 +108,9 @@ public final class Salvager {
   private List<Commit> commits = List.of();
   private TaggedTree tree = new TaggedTree();
 
+  /** They go with the first files. */
+  private Collection<UserGroup> groups = List.of();
+
   public Salvager(Requests requests, Opener opener) {
     this(requests, opener, REQUEST_BYTES);
   }
@@ -129,6 +134,7 @@ public final class Salvager {
     FileReassembler.Solution solution = jigsaw.solve(holders::containsKey, awaited());
     commits = solution.commits();
     tree = solution.tree();
+    groups = jigsaw.groups();
     return new Findings(
         commits(false).flatMap(Commit::files).count(),
         commits(false)
@@ -285,9 +291,10 @@ public final class Salvager {
             .addObjects(object);
       }
     }
-    var salvage = Salvage.newBuilder().addAllFound(found);
+    var salvage = Salvage.newBuilder().addAllFound(found).addAllGroups(groups);
     copies.values().forEach(salvage::addCopies);
     ask(StoreRequest.newBuilder().setSalvage(salvage));
+    groups = List.of();
   }
 
   private static List<Long> objectsOf(Stream<TaggedFile> files) {

@@ -9,6 +9,7 @@ import org.deskfarm.core.access.leader.Authorizer;
 import org.deskfarm.core.access.state.Changes;
 import org.deskfarm.core.access.state.LoggedPolicy;
 import org.deskfarm.core.access.state.PrincipalRegistry;
+import org.deskfarm.core.access.state.ReadLog;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
@@ -19,6 +20,7 @@ import org.deskfarm.core.quarantine.state.Quarantine;
 import org.deskfarm.core.quorum.log.Instalments;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.Rights;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.CoordinatorImage;
@@ -26,8 +28,10 @@ import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.QuarantineImage;
+import org.deskfarm.format.wire.RecordedReads;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SnapshotHead;
+import org.deskfarm.format.wire.Submission;
 
 /** The state machine on every seat: the catalogue, the jobs, and the answers already given. */
 public final class Coordinator implements Replica {
@@ -52,6 +56,7 @@ public final class Coordinator implements Replica {
   private PrincipalRegistry register =
       new PrincipalRegistry(catalogue, AccessImage.getDefaultInstance());
   private Changes changes = new Changes(AccessImage.getDefaultInstance());
+  private ReadLog reads = new ReadLog(AccessImage.getDefaultInstance());
   private Quarantine quarantine = new Quarantine(QuarantineImage.getDefaultInstance());
   private LoggedPolicy policy = new LoggedPolicy(AccessImage.getDefaultInstance());
   private Instalments instalments = new Instalments(List.of());
@@ -99,6 +104,7 @@ public final class Coordinator implements Replica {
     register.save(image.getAccessBuilder());
     policy.save(image.getAccessBuilder());
     changes.save(image.getAccessBuilder());
+    reads.save(image.getAccessBuilder());
     quarantine.save(image.getAccessBuilder().getQuarantineBuilder());
 
     List<ByteString> parts = new ArrayList<>();
@@ -158,6 +164,7 @@ public final class Coordinator implements Replica {
       answers = new Answers(image);
       register = new PrincipalRegistry(catalogue, image.getAccess());
       changes = new Changes(image.getAccess());
+      reads = new ReadLog(image.getAccess());
       policy = new LoggedPolicy(image.getAccess());
       quarantine = new Quarantine(image.getAccess().getQuarantine());
       instalments = new Instalments(image.getInstalmentsList());
@@ -174,16 +181,17 @@ public final class Coordinator implements Replica {
     jobs.recovered(time, loop.random());
     quarantine.recovered();
     register.recovered();
+    reads.recovered(loop.wallClock());
   }
 
   @Override
   public Leadership lead(Log log) {
-    catalogue.sharesMemoryWith(() -> jobs.footprint() + answers.footprint());
+    catalogue.sharesMemoryWith(() -> jobs.footprint() + answers.footprint() + reads.footprint());
     return new Leader(
         new AgreedTimeLoop(loop, log),
         log,
         notary,
-        new Authorizer.Books(register, changes, catalogue, policy),
+        new Authorizer.Books(register, changes, reads, catalogue, policy),
         jobs,
         quarantine,
         answers);
@@ -204,13 +212,38 @@ public final class Coordinator implements Replica {
               case STORE -> catalogue.apply(record.getStore(), user, time);
               case JOB -> changeJob(record.getJob(), user);
               case ACCESS -> changeAccess(record);
-              case READS, INSTALMENT, KIND_NOT_SET -> Reply.newBuilder();
+              case READS -> noteReads(record.getReads());
+              case INSTALMENT, KIND_NOT_SET -> Reply.newBuilder();
             });
+  }
+
+  private Reply.Builder noteReads(RecordedReads given) {
+    given
+        .getReadsList()
+        .forEach(read -> reads.note(read.getWho(), List.of(read.getPath()), 0, time));
+    return Reply.newBuilder();
+  }
+
+  /** A job is given its input's keys when it starts, and again when it is retried. */
+  private void noteReads(JobRecord applied, long job) {
+    Submission submit = applied.getSubmit();
+    List<String> paths = new ArrayList<>();
+    if (submit.hasAdmitted() || applied.hasStart() || applied.hasResume()) {
+      paths.addAll(jobs.history(job).recipe().getInputsList());
+    }
+    paths.addAll(
+        (submit.hasDeferred() ? submit.getDeferred() : submit.getAdmitted()).getReadByClientList());
+    if (!paths.isEmpty()) {
+      reads.note(jobs.history(job).user(), paths.stream().distinct().toList(), job, time);
+    }
   }
 
   private Reply.Builder changeAccess(LogRecord record) {
     AccessRequest change = record.getAccess();
     if (change.hasSwitchRelease()) {
+      return Reply.newBuilder();
+    } else if (change.hasChangeGroup()) {
+      new Rights(catalogue.names).apply(change.getChangeGroup());
       return Reply.newBuilder();
     } else if (change.hasChangePolicy()) {
       policy.apply(change.getChangePolicy(), record.getTimeMillis());
@@ -228,6 +261,7 @@ public final class Coordinator implements Replica {
     }
     Reply.Builder reply = jobs.apply(record, user, time);
     quarantine.follow(record, reply.getJob().getStatus());
+    noteReads(record, reply.getJob().getStatus().getJob());
     return reply;
   }
 

@@ -3,6 +3,7 @@ package org.deskfarm.core.coordinator;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
@@ -11,15 +12,18 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.log.DurabilityLevel;
 import org.deskfarm.core.quorum.log.Instalments;
 import org.deskfarm.core.roster.Call;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.RequestId;
+import org.deskfarm.format.wire.RightsChange;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreRequest;
 
@@ -95,7 +99,14 @@ final class PendingRequest implements Call {
           case COMMIT_PUT, MOVE, REMOVE, RESTORE, SALVAGE -> true;
           default -> false;
         };
-    if (mayAlterInput && anyJobMayWait()) {
+    if (asked.hasChangeRights()) {
+      decide(
+          () -> {
+            RightsChange change =
+                leader.authorizer().grantees.resolve(asked.getChangeRights(), caller());
+            leader.store().handle(asked.toBuilder().setChangeRights(change).build(), this);
+          });
+    } else if (mayAlterInput && anyJobMayWait()) {
       decide(() -> leader.store().handle(asked, this));
     } else {
       leader.store().handle(asked, this);
@@ -188,11 +199,30 @@ final class PendingRequest implements Call {
             () -> {
               try {
                 Reply.Builder reply = Answers.orRefusal(read);
-                answerWhenSafe(reply);
+                if (reply.getStore().hasOpened() && !request.getStore().getOpen().getKeptStates()) {
+                  recordRead(request.getStore().getOpen(), reply);
+                } else {
+                  answerWhenSafe(reply);
+                }
               } catch (DamagedState damage) {
                 refuseAndStop(damage);
               }
             });
+  }
+
+  /**
+   * No key leaves before the log has it that it did. That is no client's change, so it has no id.
+   */
+  private void recordRead(OpenFiles open, Reply.Builder reply) {
+    var record = LogRecord.newBuilder().setTimeMillis(leader.loop().wallClock());
+    Stream.concat(Stream.of(open.getPath()), open.getMorePathsList().stream())
+        .map(Paths::tidyPattern)
+        .distinct()
+        .forEach(
+            path ->
+                record.getReadsBuilder().addReadsBuilder().setWho(caller().name()).setPath(path));
+    postpone();
+    Instalments.append(leader.log(), record.build(), _ -> orRefuse(() -> answerWhenSafe(reply)));
   }
 
   private void answerWhenSafe(Reply.Builder reply) {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.access.state.Changes;
 import org.deskfarm.core.access.state.LoggedPolicy;
 import org.deskfarm.core.access.state.PrincipalRegistry;
+import org.deskfarm.core.access.state.ReadLog;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
@@ -57,7 +58,11 @@ public final class Authorizer {
 
   /** The replicated state that a porter consults. */
   public record Books(
-      PrincipalRegistry register, Changes changes, Catalogue catalogue, LoggedPolicy policy) {}
+      PrincipalRegistry register,
+      Changes changes,
+      ReadLog reads,
+      Catalogue catalogue,
+      LoggedPolicy policy) {}
 
   private final Loop loop;
   private final Replica.Log log;
@@ -65,6 +70,8 @@ public final class Authorizer {
   private final Notary notary;
   private final PrincipalRegistry register;
   private final Changes changes;
+  private final ReadLog reads;
+  public final Grantees grantees;
   private final Departures departures;
   private final LoggedPolicy policy;
 
@@ -85,6 +92,8 @@ public final class Authorizer {
     this.notary = notary;
     register = books.register();
     changes = books.changes();
+    reads = books.reads();
+    grantees = new Grantees(register, books.catalogue().names.groups, log);
     policy = books.policy();
     sessionManager.announce(policy.current());
     sessionManager.bar(peer -> toBeRevoked.contains(peer) || isOut(peer));
@@ -99,7 +108,11 @@ public final class Authorizer {
     boolean allowed =
         switch (caller.role()) {
           case GUEST -> request.getAccess().hasEnrol() || request.getAccess().hasShowPolicy();
-          case PEER, USER -> !request.hasAccess() || request.getAccess().hasRenew();
+          case PEER -> !request.hasAccess() || request.getAccess().hasRenew();
+          case USER ->
+              !request.hasAccess()
+                  || request.getAccess().hasRenew()
+                  || request.getAccess().hasListGroups();
           case ADMIN -> !request.getAccess().hasEnrol();
         };
     if (!allowed) {
@@ -137,6 +150,12 @@ public final class Authorizer {
     switch (request.getKindCase()) {
       case APPOINT, INVITE, ADD_USER -> logged.accept(reply -> certify(reply, call));
       case GRANT_PRIORITY -> logged.accept(reply -> call.answer(reply.toBuilder()));
+      case CHANGE_GROUP ->
+          call.decide(
+              () -> {
+                grantees.check(request.getChangeGroup(), call.caller());
+                logged.accept(reply -> call.answer(reply.toBuilder()));
+              });
       case ENROL -> call.decide(() -> enrol(request.getEnrol(), call, logged));
       case CHANGE_POLICY -> {
         check(request.getChangePolicy());
@@ -158,6 +177,9 @@ public final class Authorizer {
       case REVOKE_PEERS -> remove(request.getRevokePeers().getNamesList(), call, logged);
       case RENEW -> log.read(() -> renew(call));
       case LIST_HOLDERS -> read(call, reply -> reply.addAllHolders(register.holders()));
+      case LIST_GROUPS -> read(call, reply -> reply.addAllGroups(grantees.groups().all()));
+      case LIST_READS ->
+          read(call, reply -> reply.setReads(reads.pageAfter(request.getListReads())));
       case LIST_CHANGES -> read(call, reply -> reply.addAllChanges(changes.all()));
       case QUARANTINE, RELIANCE_ON, READMITTED, KIND_NOT_SET ->
           throw new Refused(INVALID, "this version doesn't know that request");

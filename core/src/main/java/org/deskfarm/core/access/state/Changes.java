@@ -5,14 +5,17 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
+import org.deskfarm.core.store.state.Principals;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.GroupChange;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.RecordedChange;
 import org.deskfarm.format.wire.ReplyOrBuilder;
+import org.deskfarm.format.wire.RightsChange;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.SubmitJob;
 
@@ -84,10 +87,31 @@ public final class Changes {
           (change.getRemove().getPurge() ? "purge " : "remove ") + change.getRemove().getPath();
       case RESTORE -> "restore " + change.getRestore().getPath();
       case EMPTY_TRASH -> "empty trash " + change.getEmptyTrash().getPath();
+      case CHANGE_RIGHTS -> describe(change.getChangeRights());
       case SALVAGE -> "bring back files from their tags";
       case DISCARD_UNNAMED -> "discard unnamed objects";
       default -> "";
     };
+  }
+
+  private static String describe(RightsChange change) {
+    String name = Principals.name(change.getName());
+    return switch (change.getKind()) {
+      case SHARE ->
+          "share " + change.getPath() + " with " + name + (change.getWrite() ? ", to write" : "");
+      case UNSHARE -> "unshare " + change.getPath() + " with " + name;
+      case CHOWN -> "give " + change.getPath() + " to " + name;
+      case UNRECOGNIZED -> "";
+    };
+  }
+
+  private static String describe(GroupChange change) {
+    String group = change.getGroup().getName();
+    String users = String.join(", ", change.getGroup().getMembersList());
+    if (users.isEmpty()) {
+      return (change.getRemove() ? "remove group " : "add group ") + group;
+    }
+    return (change.getRemove() ? "remove from group " : "add to group ") + group + ": " + users;
   }
 
   private static String describe(PolicyChange change) {
@@ -135,6 +159,7 @@ public final class Changes {
       case REVOKE_PEERS ->
           "revoke peer " + String.join(", ", change.getRevokePeers().getNamesList());
       case SWITCH_RELEASE -> "switch to release " + change.getSwitchRelease().getRelease();
+      case CHANGE_GROUP -> describe(change.getChangeGroup());
       case CHANGE_POLICY -> describe(change.getChangePolicy());
       case DRAIN -> "drain peer " + change.getDrain();
       case CANCEL_DRAIN -> "cancel the drain of peer " + change.getCancelDrain();

@@ -15,6 +15,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.Principals;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessReply;
 import org.deskfarm.format.wire.AccessRequest;
@@ -117,6 +118,13 @@ public final class PrincipalRegistry {
   /** Null also for those whom the authority certified directly, such as the first peer. */
   public @Nullable Holder holder(Identity identity) {
     return holders.get(identity);
+  }
+
+  /** Whether a user or an administrator has this name, or with {@code ever}, has had it. */
+  public boolean isPerson(String name, boolean ever) {
+    return Stream.of(Role.USER, Role.ADMIN)
+        .map(role -> new Identity(role, name))
+        .anyMatch(each -> holders.containsKey(each) || (ever && revocations.containsKey(each)));
   }
 
   public List<Holder> holders() {
@@ -223,7 +231,9 @@ public final class PrincipalRegistry {
 
   private Holder addUser(AddUser user, Occasion when) {
     // Files and jobs belong to a name, so users and administrators can't share one.
-    if (person(user.getName()) != null) {
+    if (person(user.getName()) != null
+        || catalogue.names.groups.has(user.getName())
+        || user.getName().equals(Principals.EVERYONE_TYPED)) {
       throw new Refused(EXISTS, "the name " + user.getName() + " is taken");
     }
     Role role = user.getAdmin() ? Role.ADMIN : Role.USER;

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -21,6 +22,7 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.SkippedInput;
 import org.deskfarm.core.jobs.state.WaitingJob;
 import org.deskfarm.core.store.leader.JobMemoryLimit;
+import org.deskfarm.core.store.state.CodeShelf;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.JobStorage;
@@ -84,9 +86,26 @@ public final class Admission {
   public Submission.Builder decide(SubmitJob typed, Identity user, int slots) {
     try {
       String output = onlyAnswers(typed) ? "" : storage.spelling(Paths.tidy(typed.getOutput()));
-      typed.getReadMap().forEach(this::checkUnchanged);
+      typed
+          .getShippedList()
+          .forEach(file -> CodeShelf.requireOwn(Paths.tidy(file.getPath()), user));
+      Selection fetched = storage.selection(user);
+      typed.getReadMap().keySet().forEach(fetched::requireReadable);
+      typed.getReadMap().forEach((name, version) -> checkUnchanged(name, version, user));
       checkOutputsOfEarlier(typed, typed.getReadMap().keySet(), Long.MAX_VALUE);
-      return admit(typed.toBuilder().setOutput(output).clearRead().build(), user, slots);
+      Submission.Builder submission =
+          admit(
+              typed.toBuilder().setOutput(output).clearRead().clearInputReaders().build(),
+              user,
+              slots);
+      if (!submission.hasJoins()) {
+        (submission.hasDeferred()
+                ? submission.getDeferredBuilder()
+                : submission.getAdmittedBuilder())
+            .addAllInputReaders(fetched.readers())
+            .addAllReadByClient(new TreeSet<>(typed.getReadMap().keySet()));
+      }
+      return submission;
     } catch (Refused refused) {
       return refuse(typed, refused);
     }
@@ -129,7 +148,8 @@ public final class Admission {
   /** The rest of the decision on a job whose wait is over. */
   Admitted.Builder start(WaitingJob waiting, int slots) {
     SubmitJob job = waiting.spec();
-    Selection.Input input = select(job, waiting.history().view().getSubmittedMillis());
+    Selection.Input input =
+        select(job, waiting.history().submitter(), waiting.history().view().getSubmittedMillis());
     return size(job, waiting.history().submitter(), choose(job, input), input.files(), slots);
   }
 
@@ -151,7 +171,10 @@ public final class Admission {
     checkAfter(job);
     var pending = new PendingOutputs(jobs.unfinished(), job, user.name());
     job.getInputsList().forEach(pending::checkInput);
-    Selection.Input input = pending.awaitsAny() ? null : select(job, Long.MAX_VALUE);
+    if (pending.awaitsAny()) {
+      job.getInputsList().forEach(storage.selection(user)::requireReadable);
+    }
+    Selection.Input input = pending.awaitsAny() ? null : select(job, user, Long.MAX_VALUE);
     Admitted.Builder admitted = input == null ? defer(job) : choose(job, input);
     var submission = Submission.newBuilder().setJob(job).setCodeDigest(JobDigests.code(job));
     if (!job.getToken().isEmpty()) {
@@ -168,7 +191,7 @@ public final class Admission {
       admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
     }
     if (job.getProgram().hasQuery()) {
-      return submission.setAdmitted(withTables(job, admitted, input, slots));
+      return submission.setAdmitted(withTables(job, user, admitted, input, slots));
     }
     if (input == null) {
       checkRoom(2 * Footprint.ofMessage(job.getSerializedSize()), 0, slots);
@@ -183,7 +206,11 @@ public final class Admission {
 
   /** A query's plan is for the tables as its client saw them, so it can't wait for others. */
   private Admitted.Builder withTables(
-      SubmitJob query, Admitted.Builder admitted, Selection.@Nullable Input input, int slots) {
+      SubmitJob query,
+      Identity user,
+      Admitted.Builder admitted,
+      Selection.@Nullable Input input,
+      int slots) {
     if (input == null) {
       throw new Refused(Reason.INVALID, "a query can follow only jobs that have committed");
     } else if (query.getInputsCount() != query.getProgram().getQuery().getTablesCount()
@@ -193,7 +220,7 @@ public final class Admission {
     within("a query's tables", query.getInputsCount(), 0, MAX_TABLES);
     long bytes = 2 * Footprint.ofMessage(query.getSerializedSize());
     for (String table : query.getInputsList()) {
-      FileList files = storage.select(List.of(table)).files();
+      FileList files = storage.selection(user).input(List.of(table)).files();
       int place = admitted.getTablesCount();
       if (place < query.getSkippedCount()
           && !SkippedInput.fits(query.getSkipped(place), files.asReadBy(query.getProgram()))) {
@@ -212,9 +239,13 @@ public final class Admission {
     return Admitted.newBuilder().setFingerprint(SubmitTokens.fingerprintWaiting(job));
   }
 
-  private Selection.Input select(SubmitJob job, long submittedMillis) {
+  private Selection.Input select(SubmitJob job, Identity user, long submittedMillis) {
+    if (job.getAfterCount() > 0) {
+      // First, since the next check names outputs.
+      job.getInputsList().forEach(storage.selection(user)::requireReadable);
+    }
     checkOutputsOfEarlier(job, job.getInputsList(), submittedMillis);
-    Selection.Input input = storage.select(job.getInputsList());
+    Selection.Input input = storage.selection(user).input(job.getInputsList());
     if (!onlyAnswers(job)) {
       checkApart(job, input.named());
     }
@@ -226,6 +257,7 @@ public final class Admission {
     ChosenFiles ids = input.files().ids();
     return Admitted.newBuilder()
         .setInput(ids)
+        .addAllInputReaders(input.readers())
         .setFingerprint(
             job.getToken().isEmpty() ? ByteString.EMPTY : SubmitTokens.fingerprint(job, ids))
         .addAllLeftOut(input.leftOut())
@@ -288,8 +320,8 @@ public final class Admission {
     }
   }
 
-  private void checkUnchanged(String typed, long version) {
-    if (!storage.stillOpensAs(typed, version)) {
+  private void checkUnchanged(String typed, long version, Identity user) {
+    if (!storage.stillOpensAs(typed, version, user)) {
       throw new Refused(Reason.CHANGED, typed + " kept changing while the job was being submitted");
     }
   }

@@ -45,6 +45,7 @@ final class JobQueries {
       return status.build();
     }
     String path = Paths.tidy(watch.getOutput());
+    storage.selection(caller).requireReadable(path);
     long job = storage.writerOf(path);
     if (job == 0) {
       throw new Refused(Reason.NOT_FOUND, "no job's output is known to be at " + path);
@@ -56,14 +57,14 @@ final class JobQueries {
 
   JobList.Builder list(ListJobs filter, Identity caller) {
     String output = filter.getOutput().isEmpty() ? "/" : Paths.tidy(filter.getOutput());
-    long writer = storage.writerOf(output);
+    long writer = storage.shows(output, caller) ? storage.writerOf(output) : 0;
     Iterator<JobHistory> found =
         (filter.getArchived() ? jobs.histories().all() : jobs.histories().recent().stream())
             .filter(
                 job ->
                     filter.getOutput().isEmpty()
                         || job.id() == writer
-                        || Paths.within(job.view().getOutput(), output))
+                        || Paths.within(outputShown(job, caller), output))
             .filter(job -> passes(job, filter, caller))
             .sorted(Comparator.comparingLong(JobHistory::id).reversed())
             .iterator();
@@ -89,13 +90,33 @@ final class JobQueries {
         && job.view().getSubmittedMillis() >= filter.getSubmittedSinceMillis();
   }
 
+  /** Empty if the caller may not know where it is. */
+  private String outputShown(JobHistory job, Identity caller) {
+    String output = job.view().getOutput();
+    return job.belongsTo(caller) || output.isEmpty() || storage.shows(output, caller) ? output : "";
+  }
+
   /** A name is by default the command, and what tasks say may quote it or their records. */
   private JobStatus shown(JobHistory job, Identity caller) {
     JobStatus status = current.apply(job);
     if (job.belongsTo(caller)) {
       return status;
     }
-    JobStatus.Builder shown = status.toBuilder().clearName().clearTaskStatus().clearReuseNote();
+    JobStatus.Builder shown =
+        status.toBuilder()
+            .clearName()
+            .clearTaskStatus()
+            .clearReuseNote()
+            .clearLeftOut()
+            .clearKeptState()
+            .clearCodeDigest()
+            .clearOutputDigest()
+            .clearNotRetryable()
+            .setOutput(outputShown(job, caller));
+    shown.getFiguresBuilder().clearCounters();
+    if (status.hasStall()) {
+      shown.getStallBuilder().clearFiles();
+    }
     String obstacle = status.getStall().getObstacle();
     int quote = obstacle.indexOf(JobStates.LAST_FAILURE);
     if (quote >= 0) {

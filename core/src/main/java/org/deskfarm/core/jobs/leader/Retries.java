@@ -66,6 +66,7 @@ final class Retries {
     if (principals.isRevoked(owner)) {
       throw new Refused(Reason.FORBIDDEN, owner.name() + ", whose job it is, has been revoked");
     }
+    job.spec.getInputsList().forEach(jobs.storage().selection(owner)::requireReadable);
     if (caller.role() != Identity.Role.ADMIN) {
       principals.checkPriority(owner, job.spec.getPriority());
     }

@@ -41,6 +41,7 @@ final class SubmitTokens {
             .clearDeadlineMillis()
             .clearHolderWaitMillis()
             .clearLiveCopies()
+            .clearInputReaders()
             .clearCurrentInput();
     essence.getProgramBuilder().clearMemoryBytes().clearTimeoutMillis();
     essence.getShippedBuilderList().forEach(file -> file.clearManifest().clearCopiedFrom());

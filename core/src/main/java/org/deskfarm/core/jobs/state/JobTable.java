@@ -407,7 +407,10 @@ public final class JobTable {
   }
 
   private long deferred(Submission submission, Identity user, long time) {
-    SubmitJob spec = withCode(submission.getJob()).build();
+    SubmitJob spec =
+        withCode(submission.getJob())
+            .addAllInputReaders(submission.getDeferred().getInputReadersList())
+            .build();
     for (long earlier : spec.getAfterList()) {
       if (!unfinished(earlier) && history(earlier).state() != JobState.COMMITTED) {
         throw new Refused(Reason.CHANGED, "job " + earlier + " has just ended");
@@ -494,12 +497,16 @@ public final class JobTable {
     history.started(admitted, input.asReadBy(spec.getProgram()), time);
     var image =
         JobImage.newBuilder()
-            .setSpec(spec.toBuilder().setReducers(admitted.getReducers()))
+            .setSpec(
+                spec.toBuilder()
+                    .setReducers(admitted.getReducers())
+                    .addAllInputReaders(admitted.getInputReadersList()))
             .setSliceBytes(admitted.getSliceBytes())
             .setRelease(admitted.getRelease())
             .setShuffle(ShuffleImage.newBuilder().setWantedRanges(admitted.getWantedRanges()));
     var job = new LoggedJob(image.build(), history, storage);
     running.put(job.id(), job);
+    job.limitOutput();
     job.openLease(leader);
     job.reuse(admitted.getReuse());
   }

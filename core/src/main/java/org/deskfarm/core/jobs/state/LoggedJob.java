@@ -186,6 +186,10 @@ public final class LoggedJob {
     history.tasksChanged(winners);
   }
 
+  void limitOutput() {
+    storage.limitOutput(spec.getOutput(), history.submitter(), spec.getInputReadersList());
+  }
+
   void judge(PurityVerdict verdict) {
     if (!kept.judge(verdict)) {
       dropKeptRuns();
@@ -416,6 +420,7 @@ public final class LoggedJob {
       storage.states().check(kept.plan().getPath(), history.submitter());
     }
     storage.reserve(resumption.getOutput().toBuilder().setJob(id()).build(), history.submitter());
+    limitOutput();
     kept.reserve();
     suspension = null;
     if (resumption.getMemoryBytes() > 0) {

@@ -86,6 +86,9 @@ public final class LoggedQueries {
     FileList all = FileList.concat(tables);
     history.started(admitted, all.asReadBy(spec.getProgram()), time);
     history.remember(all);
+    if (admitted.hasOutput()) {
+      storage.limitOutput(spec.getOutput(), history.submitter(), admitted.getInputReadersList());
+    }
     history.query().clear();
     var image = QueryImage.newBuilder().setSerial(tables.size());
     running.put(history.id(), new LoggedQuery(history, spec, image.build(), storage));

@@ -10,7 +10,17 @@ public final class RequestKinds {
     return switch (request.getKindCase()) {
       case STORE ->
           switch (request.getStore().getKindCase()) {
-            case LIST, OPEN, PLACE, LOCATE, FSCK, CENSUS, NEXT_PAGE, UNNAMED, DOUBT, KIND_NOT_SET ->
+            case LIST,
+                OPEN,
+                PLACE,
+                LOCATE,
+                FSCK,
+                CENSUS,
+                NEXT_PAGE,
+                UNNAMED,
+                DOUBT,
+                SHOW_RIGHTS,
+                KIND_NOT_SET ->
                 false;
             default -> true;
           };
@@ -21,7 +31,15 @@ public final class RequestKinds {
           };
       case ACCESS ->
           switch (request.getAccess().getKindCase()) {
-            case RENEW, RELIANCE_ON, LIST_HOLDERS, LIST_CHANGES, SHOW_POLICY, KIND_NOT_SET -> false;
+            case RENEW,
+                RELIANCE_ON,
+                LIST_HOLDERS,
+                LIST_CHANGES,
+                LIST_GROUPS,
+                LIST_READS,
+                SHOW_POLICY,
+                KIND_NOT_SET ->
+                false;
             default -> true;
           };
       case STATUS, KIND_NOT_SET -> false;

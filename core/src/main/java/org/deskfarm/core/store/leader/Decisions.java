@@ -5,6 +5,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Members;
@@ -22,6 +23,7 @@ import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Restore;
+import org.deskfarm.format.wire.RightsChange;
 import org.deskfarm.format.wire.StoreRecord;
 
 /**
@@ -72,10 +74,10 @@ final class Decisions {
   }
 
   /** The record to log for one that a user asked for. */
-  StoreRecord.Builder decide(StoreRecord.Builder asked) {
+  StoreRecord.Builder decide(StoreRecord.Builder asked, Identity user) {
     try {
       switch (asked.getKindCase()) {
-        case BEGIN_PUT -> checkBegin(asked.getBeginPutBuilder());
+        case BEGIN_PUT -> checkBegin(asked.getBeginPutBuilder(), user);
         case ADD_CHUNKS -> memory.check("this put", weigh(asked.getAddChunks()));
         case COMMIT_PUT -> checkCommit(asked.getCommitPut());
         case SALVAGE ->
@@ -83,7 +85,8 @@ final class Decisions {
         case KEEP_SCHEMAS ->
             memory.check(
                 "these schemas", Footprint.ofMessage(asked.getKeepSchemas().getSerializedSize()));
-        case REMOVE -> resolve(asked.getRemoveBuilder());
+        case REMOVE -> resolve(asked.getRemoveBuilder(), user);
+        case CHANGE_RIGHTS -> respell(asked.getChangeRightsBuilder());
         case MOVE -> respell(asked.getMoveBuilder());
         case RESTORE -> respell(asked.getRestoreBuilder());
         case EMPTY_TRASH -> respell(asked.getEmptyTrashBuilder());
@@ -105,12 +108,12 @@ final class Decisions {
     }
   }
 
-  private void checkBegin(BeginPut.Builder put) {
+  private void checkBegin(BeginPut.Builder put, Identity user) {
     put.setPath(spelling(put.getPath()));
     put.getReadMap()
         .forEach(
             (name, version) -> {
-              if (!catalogue.stillOpensAs(name, version)) {
+              if (!catalogue.stillOpensAs(name, version, user)) {
                 throw new Refused(CHANGED, name + " has changed since it was fetched");
               }
             });
@@ -171,6 +174,10 @@ final class Decisions {
     return Spellings.inUse(Paths.tidy(typed), catalogue.names);
   }
 
+  private void respell(RightsChange.Builder change) {
+    change.setPath(spelling(change.getPath()));
+  }
+
   private void respell(Move.Builder move) {
     String from = spelling(move.getFrom());
     String to = spelling(move.getTo());
@@ -213,7 +220,7 @@ final class Decisions {
     return !NamePattern.isPattern(typed) && Spellings.isPlain(typed);
   }
 
-  private void resolve(Remove.Builder remove) {
+  private void resolve(Remove.Builder remove, Identity user) {
     remove.clearMatches();
     String typed = Paths.tidyPattern(remove.getPath());
     if (catalogue.names.find(typed) != null || meansItself(typed)) {
@@ -221,7 +228,7 @@ final class Decisions {
     }
     catalogue
         .names
-        .selection()
+        .selection(user)
         .matches(remove.getPath())
         .forEach(
             (path, node) ->

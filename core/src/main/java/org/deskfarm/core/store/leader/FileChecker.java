@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.placement.Balance;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
@@ -48,12 +49,12 @@ final class FileChecker {
   }
 
   /** Each page has the totals so far. */
-  PagedAnswers.Answer check(Fsck request) {
-    Selection selection = catalogue.names.selection();
+  PagedAnswers.Answer check(Fsck request, Identity user) {
+    Selection selection = catalogue.names.selection(user);
     FileList files =
         request.getAsInput()
             ? selection.input(List.of(request.getPath())).files()
-            : TreeWalk.all(selection.matches(request.getPath()));
+            : TreeWalk.all(selection.readableParts(request.getPath()));
     var check = new Check(files, Set.copyOf(request.getAvoidList()));
     if (!request.getAsInput() && Paths.names(request.getPath()).isEmpty()) {
       check.noteUnnamed(UnnamedObjects.count(catalogue, members));

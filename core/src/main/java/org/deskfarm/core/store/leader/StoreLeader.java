@@ -144,6 +144,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case RESTORE -> change(call, record.setRestore(request.getRestore()));
       case KEEP_SCHEMAS -> change(call, record.setKeepSchemas(request.getKeepSchemas()));
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
+      case CHANGE_RIGHTS -> change(call, record.setChangeRights(request.getChangeRights()));
       case SALVAGE -> change(call, record.setSalvage(request.getSalvage()));
       case DISCARD_UNNAMED -> {
         replicaReports.tagger.unnamed.requireSearched(Set.copyOf(request.getSearchedList()));
@@ -153,6 +154,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case ARRIVED -> queries.arrived(request.getArrived(), call);
       case LIST -> queries.list(request.getList(), call);
       case OPEN -> queries.open(request.getOpen(), call);
+      case SHOW_RIGHTS -> queries.showRights(request.getShowRights(), call);
       case NEXT_PAGE -> queries.nextPage(request.getNextPage(), call);
       case PLACE -> queries.place(request.getPlace(), call);
       case LOCATE -> {
@@ -167,8 +169,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       }
       case FSCK -> queries.fsck(request.getFsck(), call);
       case CENSUS -> queries.census(request.getCensus(), call);
-      case CHANGE_RIGHTS, SHOW_RIGHTS, KIND_NOT_SET ->
-          throw new Refused(INVALID, "this version doesn't know that request");
+      case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that request");
     }
   }
 
@@ -495,7 +496,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     var record = StoreRecord.newBuilder().setCommitPut(commit);
     if (put == null || put.request.getCode() || commit.getPart()) {
       change(call, record);
-    } else if (!decisions.decide(record).hasRefusal()) {
+    } else if (!decisions.decide(record, call.caller()).hasRefusal()) {
       waitingPuts.commit(commit, call, prepared -> change(call, prepared));
     } else if (record.getRefusal().getReason() == UNAVAILABLE && !sessionManager.settled()) {
       // Its holders may still be on their way to a leader that is new.
@@ -506,7 +507,8 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   private void change(Call call, StoreRecord.Builder record) {
-    Runnable change = () -> call.change(LogRecord.newBuilder().setStore(decisions.decide(record)));
+    Runnable change =
+        () -> call.change(LogRecord.newBuilder().setStore(decisions.decide(record, call.caller())));
     if (decisions.needsSettledState(record)) {
       call.decide(change);
     } else {

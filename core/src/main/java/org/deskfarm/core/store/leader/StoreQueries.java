@@ -17,7 +17,9 @@ import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.PagedAnswers;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Reads;
+import org.deskfarm.core.store.state.Rights;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.ListArrived;
 import org.deskfarm.format.wire.ListFiles;
@@ -69,11 +71,23 @@ final class StoreQueries {
   }
 
   void list(ListFiles request, Call call) {
-    call.read(() -> pages.first(Reads.list(request, catalogue.names), call.caller()));
+    call.read(
+        () -> pages.first(Reads.list(request, catalogue.names, call.caller()), call.caller()));
   }
 
   void open(OpenFiles request, Call call) {
-    call.read(() -> pages.first(Reads.open(request, catalogue.names), call.caller()));
+    call.read(
+        () -> pages.first(Reads.open(request, catalogue.names, call.caller()), call.caller()));
+  }
+
+  void showRights(String typed, Call call) {
+    call.read(
+        () ->
+            reply(
+                StoreReply.newBuilder()
+                    .setRights(
+                        new Rights(catalogue.names)
+                            .report(catalogue.spelling(Paths.tidy(typed)), call.caller()))));
   }
 
   void arrived(ListArrived request, Call call) {
@@ -159,7 +173,7 @@ final class StoreQueries {
   private boolean tryFsck(Fsck request, Call call, boolean last) {
     boolean informed = last || everyoneCounts();
     if (informed) {
-      call.read(() -> pages.first(checker.check(request), call.caller()));
+      call.read(() -> pages.first(checker.check(request, call.caller()), call.caller()));
     }
     return informed;
   }

@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Preparation;
+import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Reservation;
@@ -122,9 +123,9 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public boolean stillOpensAs(String typed, long version) {
+  public boolean stillOpensAs(String typed, long version, Identity user) {
     try {
-      return OpenedVersion.of(typed, names) == version;
+      return OpenedVersion.of(typed, names, user) == version;
     } catch (Refused gone) {
       return false;
     }
@@ -176,6 +177,10 @@ public final class Catalogue implements JobStorage {
       case RESTORE -> names.restore(record.getRestore(), user);
       case KEEP_SCHEMAS -> names.keep(record.getKeepSchemas(), user);
       case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash(), user);
+      case CHANGE_RIGHTS ->
+          reply
+              .getStoreBuilder()
+              .setNotice(new Rights(names).apply(record.getChangeRights(), user));
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
       case DISCARD_UNNAMED -> {
         leases.discardUnknown();
@@ -200,8 +205,7 @@ public final class Catalogue implements JobStorage {
       case WRONG_PARITY -> holdings.groups.doubt(record.getWrongParity());
       case PARITY_PLAN -> holdings.groups.apply(record.getParityPlan());
       case TIME_PASSED -> timePassed(record.getTimePassed());
-      case CHANGE_RIGHTS, KIND_NOT_SET ->
-          throw new Refused(INVALID, "this version doesn't know that change");
+      case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
   }
@@ -212,8 +216,13 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public Selection.Input select(List<String> typed) {
-    return names.selection().input(typed);
+  public Selection selection(Identity user) {
+    return names.selection(user);
+  }
+
+  @Override
+  public boolean shows(String path, Identity user) {
+    return names.clearance(user).isShown(path);
   }
 
   @Override
@@ -287,6 +296,11 @@ public final class Catalogue implements JobStorage {
   @Override
   public void reserve(Reservation reservation, Identity user) {
     outputs.reserve(reservation, user);
+  }
+
+  @Override
+  public void limitOutput(String path, Identity submitter, List<PrincipalSet> inputReaders) {
+    outputs.limit(path, submitter, inputReaders);
   }
 
   @Override

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Job code, named by its owner and its hash. It is in no listing, and goes when it is unused, or
  * with a stored file that it was copied from.
  */
-final class CodeShelf {
+public final class CodeShelf {
   static final String FOLDER = "/.code";
   static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
 
@@ -47,10 +47,7 @@ final class CodeShelf {
    */
   void checkVacant(BeginPut put, Identity user) {
     String path = put.getPath();
-    String own = Paths.tidy(FOLDER + "/" + user.name());
-    if (!path.startsWith(Paths.prefix(own))) {
-      throw new Refused(FORBIDDEN, "the job code of " + user.name() + " belongs under " + own);
-    }
+    requireOwn(path, user);
     CodeFact file = find(path);
     if (file != null
         && !put.getReplace()
@@ -59,6 +56,14 @@ final class CodeShelf {
       // A submit will follow, so the code must not expire in between.
       keep(usedBy(put, file).build());
       throw new Refused(EXISTS, path + " exists already");
+    }
+  }
+
+  /** Nobody may store or ship another's code, which may hold private files. */
+  public static void requireOwn(String path, Identity user) {
+    String own = Paths.tidy(FOLDER + "/" + user.name());
+    if (!path.startsWith(Paths.prefix(own))) {
+      throw new Refused(FORBIDDEN, "the job code of " + user.name() + " belongs under " + own);
     }
   }
 

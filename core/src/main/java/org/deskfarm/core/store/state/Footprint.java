@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import org.deskfarm.format.wire.Sharing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,11 @@ public final class Footprint {
   static long ofNode(@Nullable PackedManifest manifest) {
     return NODE
         + (manifest == null ? 0 : ofManifest(manifest.serialised().size(), manifest.chunkCount()));
+  }
+
+  /** Its names are short, and each is an object or two. */
+  static long ofSharing(Sharing sharing) {
+    return sharing.getSerializedSize() == 0 ? 0 : NODE + 12L * sharing.getSerializedSize();
   }
 
   /** It is there once more while a snapshot is written, and parsed while a job is admitted. */

@@ -5,19 +5,20 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.NodeFact;
+import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.StoreFact;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,11 @@ public final class Inode {
   int numberInSnapshot;
 
   private @Nullable Naming naming;
+  private @Nullable Sharing sharing;
+
+  /** What {@link #isUniform} last found, until anything here changes. */
+  private @Nullable Boolean uniform;
+
   private @Nullable PackedManifest manifest;
   private @Nullable ByteString keptState;
   private final NavigableMap<String, Inode> children;
@@ -128,6 +134,89 @@ public final class Inode {
     manifest = new PackedManifest(runs);
     size = manifest.size();
     footprint = Footprint.ofNode(manifest) + Footprint.ofKeptState(state.size());
+  }
+
+  public boolean hasSharing() {
+    return sharing != null;
+  }
+
+  public Sharing sharing() {
+    return sharing == null ? Sharing.getDefaultInstance() : sharing;
+  }
+
+  /** For a node that has no name yet, or under {@link #edit} or {@link #rewriteRights}. */
+  void setSharing(Sharing.Builder changed) {
+    footprint -= Footprint.ofSharing(sharing());
+    Sharing built = changed.build();
+    sharing = built.getSerializedSize() == 0 ? null : built;
+    footprint += Footprint.ofSharing(sharing());
+  }
+
+  /** Whether all under it has just its rights. Checks stop at such a folder, however large. */
+  boolean isUniform() {
+    if (uniform == null) {
+      uniform = children.isEmpty() || children.values().stream().noneMatch(this::hasOtherRights);
+    }
+    return uniform;
+  }
+
+  /** Those at or under which rights differ from this folder's. */
+  List<String> childrenWithOtherRights() {
+    return isUniform()
+        ? List.of()
+        : children.entrySet().stream()
+            .filter(child -> hasOtherRights(child.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+  }
+
+  private boolean hasOtherRights(Inode child) {
+    return child.sharing != null || !child.owner.equals(owner) || !child.isUniform();
+  }
+
+  /** Has the owner or the sharing of a descendant changed, and keeps the folders' totals right. */
+  void edit(List<String> names, Consumer<Inode> change) {
+    if (names.isEmpty()) {
+      change.accept(this);
+      return;
+    }
+    Inode child = child(names.getFirst());
+    footprint -= child.footprint;
+    child.edit(names.subList(1, names.size()), change);
+    footprint += child.footprint;
+    uniform = null;
+  }
+
+  /** The same for this node, and for all under it that have rights of their own. */
+  void rewriteRights(Consumer<Inode> change) {
+    change.accept(this);
+    childrenWithOtherRights()
+        .forEach(name -> edit(List.of(name), child -> child.rewriteRights(change)));
+  }
+
+  /** Under {@link #edit}. */
+  void changeOwner(String from, String to) {
+    forEachNode(
+        node -> {
+          node.owner = node.owner.equals(from) ? to : node.owner;
+          node.uniform = null;
+        });
+  }
+
+  /**
+   * For a draft. Each name in it keeps the rights that it has in what the draft replaces, but for
+   * those that another owner gave.
+   */
+  Inode sharedLike(@Nullable Inode old) {
+    rewriteRights(node -> node.setSharing(Sharing.newBuilder()));
+    if (old != null) {
+      Sharing.Builder kept = old.sharing().toBuilder();
+      setSharing(old.owner.equals(owner) ? kept : kept.clearGrants());
+      old.childrenWithOtherRights().stream()
+          .filter(children::containsKey)
+          .forEach(name -> edit(List.of(name), child -> child.sharedLike(old.child(name))));
+    }
+    return this;
   }
 
   public @Nullable Naming naming() {
@@ -259,6 +348,7 @@ public final class Inode {
   }
 
   private void alter() {
+    uniform = null;
     if (origin != null) {
       origin = new Origin(origin.job, true);
     }
@@ -295,24 +385,6 @@ public final class Inode {
         });
   }
 
-  /** The path of something here that this user may not change, if there is any. */
-  @Nullable String foreign(String path, Identity user) {
-    if (!changeableBy(user)) {
-      return path;
-    }
-    for (var child : children.entrySet()) {
-      String found = child.getValue().foreign(Paths.join(path, child.getKey()), user);
-      if (found != null) {
-        return found;
-      }
-    }
-    return null;
-  }
-
-  boolean changeableBy(Identity user) {
-    return owner.equals(SHARED) || owner.equals(user.name()) || user.role() == Identity.Role.ADMIN;
-  }
-
   Entry.Builder toEntry(String path) {
     var entry = naming == null ? Entry.newBuilder() : Entry.newBuilder().setNaming(naming);
     return entry
@@ -339,7 +411,12 @@ public final class Inode {
     out.add(
         StoreFact.newBuilder()
             .setNameless(
-                fact(name, out).clearOwner().clearCreatedMillis().clearBirth().clearPreparation()));
+                fact(name, out)
+                    .clearOwner()
+                    .clearSharing()
+                    .clearCreatedMillis()
+                    .clearBirth()
+                    .clearPreparation()));
   }
 
   private NodeFact.Builder fact(String name, Snapshot.Writer out) {
@@ -351,6 +428,9 @@ public final class Inode {
     }
     if (keptState != null) {
       fact.setKeptState(keptState);
+    }
+    if (sharing != null) {
+      fact.setSharing(sharing);
     }
     if (origin != null) {
       fact.setJob(origin.job).setAltered(origin.altered);
@@ -370,6 +450,9 @@ public final class Inode {
             fact.hasManifest() ? PackedManifest.parse(fact.getManifest(), in.columns(fact)) : null);
     node.countColumns(fact.hasColumns()).birth = fact.getBirth();
     node.preparation = fact.getPreparation();
+    if (fact.hasSharing()) {
+      node.setSharing(fact.getSharing().toBuilder());
+    }
     node.naming = fact.hasNaming() ? fact.getNaming() : null;
     node.origin = fact.getJob() == 0 ? null : new Origin(fact.getJob(), fact.getAltered());
     if (fact.hasKeptState()) {

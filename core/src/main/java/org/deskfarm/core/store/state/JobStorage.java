@@ -10,6 +10,7 @@ import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
+import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.StoredObject;
@@ -21,14 +22,17 @@ import org.jspecify.annotations.Nullable;
  */
 public interface JobStorage {
 
-  /** For the leader: the files that these names and patterns mean now. Changes nothing. */
-  Selection.Input select(List<String> typed);
+  /** For the leader: what names and patterns mean to this user now. Changes nothing. */
+  Selection selection(Identity user);
+
+  /** For the leader: whether this user may know of a tidy path, which need not exist. */
+  boolean shows(String path, Identity user);
 
   /** The files that the leader chose, or null unless each still has its path. */
   @Nullable FileList find(ChosenFiles chosen);
 
   /** For the leader: whether a name or pattern still has this {@link OpenedVersion}. */
-  boolean stillOpensAs(String typed, long version);
+  boolean stillOpensAs(String typed, long version, Identity user);
 
   boolean exists(String path);
 
@@ -73,6 +77,9 @@ public interface JobStorage {
 
   /** Keeps everyone else from creating this name, or any above or below it. */
   void reserve(Reservation reservation, Identity user);
+
+  /** Keeps the output that is reserved here from all who could not read the job's inputs. */
+  void limitOutput(String path, Identity submitter, List<PrincipalSet> inputReaders);
 
   /** Whether this job's output is at this path, with the files that the job gave it. */
   boolean holdsOutput(String path, long job);

@@ -33,6 +33,7 @@ public final class Namespace {
 
   private final StoreClock clock;
   public final Trash trash;
+  public final UserGroups groups = new UserGroups();
   final Reservations reservations = new Reservations();
   private Inode root = Inode.folder(Inode.SHARED, 0);
   private Namings namings = new Namings(null);
@@ -51,12 +52,28 @@ public final class Namespace {
     return node;
   }
 
-  Listing trashed(String path) {
-    return trash.list(Spellings.inTrash(path, trash, Paths::within));
+  /** What is in the trash has left its folder, and the rights that it had from there. */
+  Listing trashed(String path, Identity user) {
+    Clearance clearance = clearance(user);
+    return trash.list(
+        Spellings.inTrash(path, trash, Paths::within),
+        node -> clearance.reads(Audience.TOP.below(node)));
   }
 
-  public Selection selection() {
-    return new Selection(root);
+  public Selection selection(Identity user) {
+    return new Selection(clearance(user));
+  }
+
+  Clearance clearance(Identity user) {
+    return new Clearance(user, root, groups);
+  }
+
+  void edit(String path, Consumer<Inode> change) {
+    root.edit(Paths.names(path), change);
+  }
+
+  void rewriteRights(String path, Consumer<Inode> change) {
+    edit(path, node -> node.rewriteRights(change));
   }
 
   @Nullable FileList find(ChosenFiles chosen) {
@@ -92,8 +109,9 @@ public final class Namespace {
 
   /** Refuses unless this user could give this name to something now, in place of what has it. */
   void checkReplaceable(String path, Identity user) {
+    clearance(user).requireSight(path);
     if (find(path) != null) {
-      removable(path, user);
+      changeable(path, user);
     }
     checkUsable(path, user, ownerAt(path, user.name()));
   }
@@ -104,6 +122,7 @@ public final class Namespace {
   }
 
   private void checkVacant(String path, Identity user, String parentOwner) {
+    clearance(user).requireSight(path);
     if (find(path) != null) {
       throw new Refused(EXISTS, path + " exists already");
     }
@@ -158,9 +177,12 @@ public final class Namespace {
 
   void keep(KeepSchemas schemas, Identity user) {
     Set<ByteString> counted = new HashSet<>();
+    Clearance clearance = clearance(user);
     for (FoundSchema found : schemas.getFilesList()) {
       Inode file = find(found.getPath());
-      if (file != null && file.changeableBy(user) && file.lacksSchema(found.getStart())) {
+      if (file != null
+          && clearance.writes(clearance.audienceAt(found.getPath()))
+          && file.lacksSchema(found.getStart())) {
         root.addSchema(Paths.names(found.getPath()), found, counted.add(found.getColumns()));
       }
     }
@@ -176,6 +198,7 @@ public final class Namespace {
     }
     String parentOwner = parentOwner(to, node, user);
     checkFits(to, node, user, parentOwner);
+    checkNoWider(from, to, user);
     attach(to, renamed(detach(from)), parentOwner, false);
   }
 
@@ -256,6 +279,7 @@ public final class Namespace {
     root.save("", namings.state(), out);
     reservations.save(out);
     trash.save(out);
+    groups.save(out);
   }
 
   void load(Snapshot.Reader in) {
@@ -264,6 +288,10 @@ public final class Namespace {
     root.named(null);
     reservations.load(in);
     trash.load(in);
+    groups.load(in);
+    if (!in.hasRights()) {
+      new Rights(this).openToEveryone();
+    }
   }
 
   public @Nullable Inode find(String path) {
@@ -299,12 +327,15 @@ public final class Namespace {
       if (parent != null && !parent.isFolder()) {
         throw new Refused(INVALID, Paths.parent(at) + " is a file, not a folder");
       }
-      if (parent != null && !parent.changeableBy(user)) {
-        throw foreign(Paths.parent(at));
-      }
+
       if (parent == null) {
         checkUnclaimed(Paths.parent(at), user, parentOwner);
       }
+    }
+    Clearance clearance = clearance(user);
+    Clearance.Spot nearest = clearance.wayTo(path).getLast();
+    if (!clearance.writes(nearest.audience())) {
+      throw foreign(nearest, user);
     }
   }
 
@@ -330,25 +361,82 @@ public final class Namespace {
     node.walk(path, (at, _) -> Paths.tidy(at));
   }
 
+  /** A move takes on the rights of the new folder, and only an owner may add to them. */
+  private void checkNoWider(String from, String to, Identity user) {
+    Clearance clearance = clearance(user);
+    Audience before = clearance.audienceAt(from);
+    Audience there = clearance.audienceAt(to);
+    if (!clearance.governs(before.owner())
+        && !before.isCommon()
+        && (there.isCommon()
+            || !clearance.ownersOnWayTo(from).containsAll(clearance.ownersOnWayTo(to))
+            || !there.below(get(from)).isWithin(before))) {
+      throw new Refused(
+          FORBIDDEN,
+          "%s belongs to %s, who alone may move it to where others have rights"
+              .formatted(from, before.owner()));
+    }
+  }
+
+  /** The right to write in a folder is no right to take that folder away. */
   private Inode removable(String path, Identity user) {
+    Inode node = changeable(path, user);
+    Clearance clearance = clearance(user);
+    Audience own = clearance.audienceAt(path);
+    Audience above = clearance.audienceAt(Paths.parent(path));
+    if (!own.isCommon()
+        && !clearance.governs(own.owner())
+        && (above.isCommon() || !clearance.writes(above))) {
+      throw new Refused(
+          FORBIDDEN,
+          "%s belongs to %s; %s may write to it, but not move or remove it"
+              .formatted(path, own.owner(), user.name()));
+    }
+    return node;
+  }
+
+  private Inode changeable(String path, Identity user) {
     if (path.equals(Paths.ROOT)) {
       throw new Refused(INVALID, "the top of the store can't be moved, replaced or removed");
     }
+    Clearance clearance = clearance(user);
+    clearance.requireSight(path);
     Inode node = get(path);
-    String foreign = node.foreign(path, user);
+    Clearance.Spot foreign = firstForeign(clearance.wayTo(path).getLast(), clearance);
     if (foreign != null) {
-      throw foreign(foreign);
+      throw foreign(foreign, user);
     }
     return node;
   }
 
   private List<Trash.Item> trashedBy(Identity user, String path) {
+    Clearance clearance = clearance(user);
     return trash.within(path).stream()
-        .filter(item -> item.node().foreign(item.path(), user) == null)
+        .filter(
+            item -> item.node().owner.equals(Inode.SHARED) || clearance.governs(item.node().owner))
+        .filter(
+            item ->
+                firstForeign(
+                        new Clearance.Spot(
+                            item.path(), item.node(), Audience.TOP.below(item.node())),
+                        clearance)
+                    == null)
         .toList();
   }
 
-  private Refused foreign(String path) {
-    return new Refused(FORBIDDEN, path + " belongs to " + get(path).owner);
+  /** A common folder is only as much the user's as all that is in it. */
+  private static Clearance.@Nullable Spot firstForeign(Clearance.Spot spot, Clearance clearance) {
+    return Clearance.firstFailing(
+        spot,
+        spot.audience().isCommon()
+            ? audience -> audience.isCommon() || clearance.governs(audience.owner())
+            : clearance::writes);
+  }
+
+  private static Refused foreign(Clearance.Spot spot, Identity user) {
+    return new Refused(
+        FORBIDDEN,
+        "%s belongs to %s, and %s may not write to it"
+            .formatted(spot.path(), spot.audience().owner(), user.name()));
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenFiles;
@@ -23,8 +24,9 @@ public final class OpenedVersion {
     return version;
   }
 
-  static long of(String typed, Namespace names) {
-    PagedAnswers.Answer pages = Reads.open(OpenFiles.newBuilder().setPath(typed).build(), names);
+  static long of(String typed, Namespace names, Identity user) {
+    PagedAnswers.Answer pages =
+        Reads.open(OpenFiles.newBuilder().setPath(typed).build(), names, user);
     long version = 0;
     do {
       version += of(pages.next().getOpened());

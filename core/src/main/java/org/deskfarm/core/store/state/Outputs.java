@@ -11,7 +11,9 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
+import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Reservation;
+import org.deskfarm.format.wire.Sharing;
 import org.jspecify.annotations.Nullable;
 
 /** Jobs' outputs in the tree: what one may replace, whose it is, and how it appears. */
@@ -58,11 +60,31 @@ final class Outputs {
     names.reservations.add(planned);
   }
 
+  /**
+   * A replacement, or an administrator's output, stays with the place's owner if it tells them
+   * nothing new.
+   */
+  void limit(String path, Identity submitter, List<PrincipalSet> inputReaders) {
+    Reservation reservation = names.reservations.at(path);
+    Clearance owner = names.clearance(new Identity(Identity.Role.USER, reservation.getOwner()));
+    boolean stays =
+        (submitter.role() == Identity.Role.ADMIN || names.find(path) != null)
+            && inputReaders.stream().noneMatch(owner::isOutside);
+    names.reservations.add(
+        reservation.toBuilder()
+            .addAllInputReaders(inputReaders)
+            .setOutputOwner(
+                stays || submitter.name().equals(reservation.getOwner()) ? "" : submitter.name())
+            .build());
+  }
+
   CommitDraft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     Reservation reservation = names.reservations.at(path);
     // Release 0.1.0 noted only the path.
     boolean legacy = reservation.getJob() == 0;
-    String owner = legacy ? submitter : reservation.getOwner();
+    String ownerOfPlace = legacy ? submitter : reservation.getOwner();
+    String owner =
+        reservation.getOutputOwner().isEmpty() ? ownerOfPlace : reservation.getOutputOwner();
     long date = clock.dateOf(preparation);
     Inode folder = Inode.folder(owner, date);
     for (NamedFile file : files) {
@@ -70,17 +92,30 @@ final class Outputs {
           Paths.names(file.getPath()), Inode.file(owner, date, file.getManifest()), owner, date);
     }
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
-    return new CommitDraft(path, folder.draftedAs(owner, date, preparation.getNumber()));
+    Sharing kept =
+        folder
+            .draftedAs(owner, date, preparation.getNumber())
+            .sharedLike(names.find(path))
+            .sharing();
+    List<PrincipalSet> readers = reservation.getInputReadersList();
+    var grants =
+        kept.getGrantsList().stream().filter(grant -> readers.isEmpty() || !grant.getFromUpgrade());
+    folder.setSharing(
+        Sharing.newBuilder()
+            .addAllGrants(grants.toList())
+            .addAllWithheld(kept.getWithheldList())
+            .addAllInputReaders(readers));
+    return new CommitDraft(path, folder);
   }
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     Inode folder = draft(path, submitter, files, preparation).node();
-    names.reservations.remove(path);
+    String ownerOfPlace = names.reservations.remove(path).getOwner();
     var chunks = new LongArrayList();
     folder.files().forEach(file -> file.packed().forEachObject(chunks::add));
     chunks.forEach(holdings::hold);
     holdings.protect(chunks, ObjectPurpose.OUTPUT);
-    names.attach(path, folder, folder.origin == null ? Inode.SHARED : folder.owner, true);
+    names.attach(path, folder, folder.origin == null ? Inode.SHARED : ownerOfPlace, true);
     holdings.published(path, folder, preparation);
   }
 

@@ -186,7 +186,10 @@ public final class Puts {
               + " have fewer than three copies; put again with --resume");
     }
     return node.draftedAs(
-        names.ownerAt(put.path(), put.owner), clock.dateOf(preparation), preparation.getNumber());
+            names.ownerAt(put.path(), put.owner),
+            clock.dateOf(preparation),
+            preparation.getNumber())
+        .sharedLike(old);
   }
 
   void commit(CommitPut request, Identity user, Preparation preparation) {

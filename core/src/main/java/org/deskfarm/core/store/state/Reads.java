@@ -2,9 +2,13 @@ package org.deskfarm.core.store.state;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.IntFunction;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Listing;
@@ -20,7 +24,7 @@ public final class Reads {
   private Reads() {}
 
   /** Each name or pattern in turn gives its files, in the order of their paths. */
-  public static PagedAnswers.Answer open(OpenFiles request, Namespace names) {
+  public static PagedAnswers.Answer open(OpenFiles request, Namespace names, Identity user) {
     List<String> typed = new ArrayList<>(request.getMorePathsList());
     typed.addFirst(request.getPath());
     var opened = OpenedFiles.newBuilder();
@@ -30,11 +34,12 @@ public final class Reads {
         new TreeWalk(files, (_, _) -> true, emptyFolders::add)
             .withKeptStates(request.getKeptStates());
     for (String each : typed) {
-      Selection selection = names.selection();
-      var matches = selection.matches(each);
+      Selection selection = names.selection(user);
+      var matches =
+          request.getKeptStates() ? selection.readableParts(each) : selection.matches(each);
       selection.tableLogs().stream().limit(1).forEach(opened::addTableLogs);
       matches.forEach(walk::add);
-      String base = Selection.base(each, matches.firstKey());
+      String base = matches.isEmpty() ? Paths.ROOT : Selection.base(each, matches.firstKey());
       opened.setBase(base).setFolder(names.get(base).isFolder());
     }
     return new FilePages(files.build()) {
@@ -47,6 +52,12 @@ public final class Reads {
         PackedManifest text = manifest.unpacked();
         if (request.getUnpacked() && text != null && from == 0) {
           part.getUnpackedBuilder().addAllChunks(text.chunks());
+        }
+        if (request.getKeptStates()) {
+          part.clearKey();
+          if (part.hasUnpacked()) {
+            part.getUnpackedBuilder().clearKey();
+          }
         }
         opened.addFiles(NamedFile.newBuilder().setPath(path).setManifest(part));
         opened.setContinued(opened.getContinued() || from > 0);
@@ -71,35 +82,52 @@ public final class Reads {
   }
 
   /** What is in the named folder, or in each folder that matches; a file stands for itself. */
-  public static PagedAnswers.Answer list(ListFiles request, Namespace names) {
+  public static PagedAnswers.Answer list(ListFiles request, Namespace names, Identity user) {
     if (request.getTrash()) {
-      List<Entry> trash = names.trashed(Paths.tidy(request.getPath())).getEntriesList();
+      List<Entry> trash = names.trashed(Paths.tidy(request.getPath()), user).getEntriesList();
       return listing(trash.size(), trash::get);
-    } else if (request.getItself()) {
+    }
+    Clearance clearance = names.clearance(user);
+    Collection<Clearance.Spot> spots = new Selection(clearance).browse(request.getPath());
+    if (request.getItself()) {
       List<Entry> named = new ArrayList<>();
-      names
-          .selection()
-          .matches(request.getPath())
-          .forEach(
-              (path, node) -> {
-                Entry.Builder entry = node.toEntry(path);
-                named.add((node.isFolder() ? entry.clearSize() : entry).build());
-              });
+      for (Clearance.Spot spot : spots) {
+        Entry.Builder entry = entry(spot.path(), spot.node(), !clearance.reads(spot.audience()));
+        named.add((entry.getFolder() ? entry.clearSize() : entry).build());
+      }
       return listing(named.size(), named::get);
     }
     var found = new FileList.Builder();
-    names
-        .selection()
-        .matches(request.getPath())
-        .forEach(
-            (path, node) -> {
-              if (!node.isFolder()) {
-                found.add(Paths.parent(path), Paths.name(path), node);
-              }
-              node.children().forEach((name, child) -> found.add(path, name, child));
-            });
+    Set<Inode> closed = new HashSet<>();
+    for (Clearance.Spot spot : spots) {
+      if (!spot.node().isFolder()) {
+        found.add(Paths.parent(spot.path()), Paths.name(spot.path()), spot.node());
+      }
+      // Whoever reads a folder must be able to tell that they don't have all of it.
+      boolean showsAll = !spot.audience().isCommon() && clearance.reads(spot.audience());
+      boolean readsAll = showsAll && spot.node().isUniform();
+      spot.node()
+          .children()
+          .forEach(
+              (name, child) -> {
+                Audience audience = spot.audience().below(child);
+                if (showsAll || clearance.reaches(child, audience)) {
+                  found.add(spot.path(), name, child);
+                  if (!readsAll && !clearance.reads(audience)) {
+                    closed.add(child);
+                  }
+                }
+              });
+    }
     FileList entries = found.build();
-    return listing(entries.count(), i -> entries.node(i).toEntry(entries.path(i)).build());
+    return listing(
+        entries.count(),
+        i -> entry(entries.path(i), entries.node(i), closed.contains(entries.node(i))).build());
+  }
+
+  private static Entry.Builder entry(String path, Inode node, boolean closed) {
+    Entry.Builder entry = node.toEntry(path);
+    return closed ? entry.setClosed(true).clearSize().clearStart() : entry;
   }
 
   private static PagedAnswers.Answer listing(int count, IntFunction<Entry> entry) {

@@ -76,6 +76,7 @@ public final class RecoveredFolders {
       files.add(
           Inode.file(file.getOwner(), file.getCreatedMillis(), file.getManifest())
               .countColumns(!shares));
+      files.getLast().setSharing(file.getSharing().toBuilder());
       boolean removed = tree.isRemoved(file);
       String top =
           found.getIncomplete()
@@ -115,7 +116,9 @@ public final class RecoveredFolders {
       for (TaggedFolder folder : tree.above(file)) {
         above = Paths.join(above, folder.getName());
         if (tops.vacant(Paths.names(above))) {
-          attach(tops, above, Inode.folder(folder.getOwner(), folder.getCreatedMillis()));
+          Inode made = Inode.folder(folder.getOwner(), folder.getCreatedMillis());
+          made.setSharing(folder.getSharing().toBuilder());
+          attach(tops, above, made);
         }
       }
       if (tops.vacant(Paths.names(path))) {

@@ -87,6 +87,7 @@ public final class Salvages {
     catalogue.holdings.protect(puts, ObjectPurpose.PUT);
     catalogue.holdings.protect(outputs, ObjectPurpose.OUTPUT);
     salvage.getFoundList().forEach(folders::name);
+    salvage.getGroupsList().forEach(catalogue.names.groups::bringBack);
   }
 
   private static Stream<TaggedFile> filesOf(Salvage salvage) {

@@ -6,20 +6,26 @@ import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.format.text.InputNames;
+import org.deskfarm.format.wire.PrincipalSet;
 
 /**
- * Works out which files some typed names and patterns mean, all from one state of the tree. Only
- * the leader uses these rules, and it logs the files that they gave, so they are free to change.
+ * Works out which files some typed names and patterns mean to a user, all from one state of the
+ * tree. Only the leader uses these rules, and it logs the files that they gave, so they are free to
+ * change.
  */
 public final class Selection {
   /**
@@ -28,18 +34,25 @@ public final class Selection {
    * @param files each once, in the order of their paths
    * @param named the paths that the names and patterns matched
    * @param leftOut the first few of the hidden paths that were passed over, though they may be data
+   * @param readers who may read all of it
    */
-  public record Input(FileList files, List<String> named, List<String> leftOut, int leftOutTotal) {}
+  public record Input(
+      FileList files,
+      List<String> named,
+      List<String> leftOut,
+      int leftOutTotal,
+      List<PrincipalSet> readers) {}
 
   private static final int LEFT_OUT_SHOWN = 5;
 
-  private final Inode root;
+  private final Clearance clearance;
+  private final Set<Audience> audiences = new HashSet<>();
   private final NavigableSet<String> leftOut = new TreeSet<>();
 
   private final NavigableSet<String> tableLogs = new TreeSet<>();
 
-  Selection(Inode root) {
-    this.root = root;
+  Selection(Clearance clearance) {
+    this.clearance = clearance;
   }
 
   /** Of the names in a named folder, those that {@link InputNames} takes for input. */
@@ -57,7 +70,7 @@ public final class Selection {
       throw new Refused(NOT_FOUND, "no files to read: " + whyLeftOut());
     }
     List<String> shown = leftOut.stream().limit(LEFT_OUT_SHOWN).toList();
-    return new Input(files, List.copyOf(named.keySet()), shown, leftOut.size());
+    return new Input(files, List.copyOf(named.keySet()), shown, leftOut.size(), readers());
   }
 
   private boolean taken(String folder, String name) {
@@ -73,23 +86,81 @@ public final class Selection {
         + " was left out, as a hidden name or a shortcut; give its whole name to read it";
   }
 
-  /** What is at a name, or at each path that a pattern matches. Refuses if nothing is. */
+  /**
+   * What is at a name, or at each path that a pattern matches. Refuses if nothing is, or if the
+   * user may not read all of it: a part would pass for the whole. No key leaves the catalogue but
+   * through here.
+   */
   public NavigableMap<String, Inode> matches(String typed) {
+    var nodes = new TreeMap<String, Inode>();
+    for (Spot spot : find(typed, true).values()) {
+      Spot closed =
+          Clearance.firstFailing(
+              spot,
+              audience -> {
+                audiences.add(audience);
+                return clearance.reads(audience);
+              });
+      if (closed != null) {
+        throw denied(typed, closed);
+      }
+      nodes.put(spot.path(), spot.node());
+    }
+    return nodes;
+  }
+
+  /** As much of it as the user may read, for an answer that has no keys. */
+  public NavigableMap<String, Inode> readableParts(String typed) {
+    var parts = new TreeMap<String, Inode>();
+    browse(typed).forEach(spot -> clearance.addReadableParts(spot, parts));
+    return parts;
+  }
+
+  /** The matches that the user may read, or that lead to something that the user may. */
+  Collection<Spot> browse(String typed) {
+    return find(typed, false).values();
+  }
+
+  /** Refuses as {@link #matches} does, but not for what has yet to exist. */
+  public void requireReadable(String typed) {
+    try {
+      var _ = matches(typed);
+    } catch (Refused refused) {
+      if (refused.reason() != NOT_FOUND) {
+        throw refused;
+      }
+    }
+  }
+
+  /** Who may read all that has been matched so far. */
+  public List<PrincipalSet> readers() {
+    return Audience.commonReaders(audiences);
+  }
+
+  private NavigableMap<String, Spot> find(String typed, boolean whole) {
     String path = Paths.tidyPattern(typed);
-    var found = new TreeMap<>(Map.of(Paths.ROOT, root));
+    var found = new TreeMap<>(Map.of(Paths.ROOT, clearance.top));
     var logsPassed = new ArrayList<String>();
     for (String part : Paths.names(path)) {
-      var below = new TreeMap<String, Inode>();
-      if (InputNames.isInput(part)) {
-        found.forEach((at, folder) -> addLogs(at, folder, logsPassed));
+      var below = new TreeMap<String, Spot>();
+      for (Spot folder : found.values()) {
+        if (InputNames.isInput(part)) {
+          addLogs(folder.path(), folder.node(), logsPassed);
+        }
+        List<Spot> children = children(folder, part, whole);
+        if (whole
+            && folder.node().isFolder()
+            && !clearance.reads(folder.audience())
+            && (children.isEmpty()
+                || (NamePattern.isPattern(part) && !folder.node().children().containsKey(part)))) {
+          throw denied(typed, folder);
+        }
+        children.forEach(child -> below.put(child.path(), child));
       }
-      found.forEach(
-          (at, folder) ->
-              matching(part, folder.children(), name -> taken(at, name))
-                  .forEach(name -> below.put(Paths.join(at, name), folder.child(name))));
       found = below;
     }
     if (found.isEmpty()) {
+      clearance.requireRead(path);
       String hint = NamePattern.isPattern(path) ? ", and matches nothing as a pattern" : "";
       throw new Refused(
           NOT_FOUND,
@@ -97,6 +168,27 @@ public final class Selection {
     }
     noteLogsAbove(path, found, logsPassed);
     return found;
+  }
+
+  private List<Spot> children(Spot folder, String part, boolean whole) {
+    boolean open = clearance.reads(folder.audience());
+    Predicate<String> visible =
+        name ->
+            InputNames.isInput(name)
+                || (clearance.reads(folder.child(name).audience()) && taken(folder.path(), name));
+    return matching(part, folder.node().children(), visible).stream()
+        .map(folder::child)
+        .filter(child -> (whole && open) || clearance.reaches(child.node(), child.audience()))
+        .toList();
+  }
+
+  /** It names only what was typed, or what a listing would show. */
+  private Refused denied(String typed, Spot closed) {
+    String path = Paths.tidyPattern(typed);
+    clearance.requireRead(path);
+    Audience above = clearance.audienceAt(Paths.parent(closed.path()));
+    boolean listed = !above.isCommon() && clearance.reads(above);
+    return clearance.denied(listed ? closed.path() : "something in " + path, closed);
   }
 
   /** The logs of the tables that lie above what has been matched, but for files named outright. */
@@ -113,10 +205,10 @@ public final class Selection {
     }
   }
 
-  private void noteLogsAbove(String typed, NavigableMap<String, Inode> found, List<String> logs) {
+  private void noteLogsAbove(String typed, NavigableMap<String, Spot> found, List<String> logs) {
     String first = found.firstKey();
     boolean outright =
-        base(typed, first).equals(first) && !found.firstEntry().getValue().isFolder();
+        base(typed, first).equals(first) && !found.firstEntry().getValue().node().isFolder();
     for (String log : outright ? List.<String>of() : logs) {
       String table = Paths.parent(log) + "/";
       String below = found.ceilingKey(table);

@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.StorePart;
 /** The catalogue as a run of facts, cut into parts. */
 final class Snapshot {
   private static final int VERSION = 3;
+  private static final int FIRST_WITH_RIGHTS = 3;
   private static final int PART_BYTES = 900_000;
   private static final int SHARED_BYTES = 4_096;
 
@@ -141,9 +142,15 @@ final class Snapshot {
   static final class Reader extends Numbering {
     private final Iterator<ByteString> parts;
     private final Deque<StoreFact> facts = new ArrayDeque<>();
+    private int version;
 
     Reader(List<ByteString> parts) {
       this.parts = parts.iterator();
+    }
+
+    /** Once a fact has been read. */
+    boolean hasRights() {
+      return version >= FIRST_WITH_RIGHTS;
     }
 
     boolean at(StoreFact.KindCase kind) {
@@ -168,6 +175,7 @@ final class Snapshot {
             throw new IllegalArgumentException(
                 "the catalogue's snapshot has version " + part.getVersion() + ", not " + VERSION);
           }
+          version = part.getVersion();
           facts.addAll(part.getFactsList());
         } catch (InvalidProtocolBufferException e) {
           throw new IllegalArgumentException("the catalogue's snapshot is damaged", e);

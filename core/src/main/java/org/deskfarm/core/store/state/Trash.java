@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.StoreFact;
@@ -125,9 +126,14 @@ public final class Trash {
 
   void rewriteStates(Consumer<Inode> change) {
     rewrites++;
+    rewrite(item -> item.node.rewriteStates(change));
+  }
+
+  /** For a change that may alter how much memory an item takes. */
+  void rewrite(Consumer<Item> change) {
     for (Item item : items) {
       footprint -= item.node.footprint();
-      item.node.rewriteStates(change);
+      change.accept(item);
       footprint += item.node.footprint();
     }
   }
@@ -151,9 +157,10 @@ public final class Trash {
     }
   }
 
-  Listing list(String path) {
+  Listing list(String path, Predicate<Inode> shown) {
     var listing = Listing.newBuilder();
     within(path).stream()
+        .filter(item -> shown.test(item.node))
         .sorted(Comparator.comparing(Item::path))
         .map(
             item ->

@@ -50,7 +50,11 @@ final class NamedFiles {
     }
 
     TaggedFolder describe() {
-      return TaggedFolder.newBuilder()
+      var folder = TaggedFolder.newBuilder();
+      if (node.hasSharing()) {
+        folder.setSharing(node.sharing());
+      }
+      return folder
           .setId(id())
           .setName(name)
           .setParent(parent == null ? TaggedTree.TOP : parent.id())

@@ -3,21 +3,26 @@ package org.deskfarm.core.store.tags;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.Inode;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.core.store.state.Principals;
 import org.deskfarm.core.store.state.SameReadings;
+import org.deskfarm.core.store.state.UserGroups;
 import org.deskfarm.core.store.tags.NamedFiles.Folder;
 import org.deskfarm.core.store.tags.NamedFiles.Named;
 import org.deskfarm.format.Digests;
+import org.deskfarm.format.wire.Grant;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFile;
@@ -28,11 +33,16 @@ final class TagWalk {
   /** So much of a file's reading options is as much work as a chunk. */
   private static final int BYTES_PER_CHUNK = 2_000;
 
+  /** A group may have thousands of members, so only this many tags of a walk list them. */
+  private static final int TAGS_PER_GROUP = 8;
+
   /** An object's tag, serialised, and the number of its file's commit or preparation. */
   record Made(long object, long digest, ByteString tag, long birth) {}
 
   private final ObjectTable table;
   private final long edition;
+  private final UserGroups groups;
+  private final Object2IntOpenHashMap<String> groupTags = new Object2IntOpenHashMap<>();
   private final MessageDigest sha256 = Digests.sha256();
   private final Deque<Named> unlinked;
   private final TagRings rings = new TagRings();
@@ -43,6 +53,7 @@ final class TagWalk {
   TagWalk(Catalogue catalogue, Deque<Named> files) {
     table = catalogue.objects;
     edition = catalogue.holdings.eras.edition();
+    groups = catalogue.names.groups;
     unlinked = files;
   }
 
@@ -123,14 +134,37 @@ final class TagWalk {
       }
       Named named = link.files().get(tag.getFilesCount());
       tag.addFiles(readings.fold(describe(named)));
+      addGroups(named.file());
       Folder folder = named.folder();
       for (; folder.parent != null && described.add(folder); folder = folder.parent) {
         tag.addFolders(folder.describe());
+        addGroups(folder.node);
       }
       if (tag.getFilesCount() == link.files().size()) {
         made.accept(finish(link.object(), tag));
       }
       return named.file().packed().headBytes();
+    }
+
+    private void addGroups(Inode node) {
+      if (!node.hasSharing()) {
+        return;
+      }
+      Stream.concat(
+              node.sharing().getGrantsList().stream().map(Grant::getPrincipal),
+              node.sharing().getInputReadersList().stream()
+                  .flatMap(set -> set.getPrincipalsList().stream()))
+          .filter(Principals::isGroup)
+          .map(Principals::name)
+          .filter(groups::has)
+          .filter(
+              name -> tag.getGroupsList().stream().noneMatch(group -> group.getName().equals(name)))
+          .forEachOrdered(
+              name -> {
+                if (groupTags.addTo(name, 1) < TAGS_PER_GROUP) {
+                  tag.addGroups(groups.get(name));
+                }
+              });
     }
 
     /** The digest is in the clear, so the key goes into it, or a holder could test guesses. */
@@ -158,6 +192,9 @@ final class TagWalk {
     PackedManifest text = packed.unpacked();
     if (text != null) {
       manifest.setUnpacked(text.head());
+    }
+    if (named.file().hasSharing()) {
+      file.setSharing(named.file().sharing());
     }
     return file.setName(named.name())
         .setParent(named.folder().id())

@@ -38,6 +38,7 @@ class AdmissionTest extends OnAJobLog {
   @Test
   void aJobAddsAFewBytesForEachFileToASnapshotAndNoneForChunks() {
     IntStream.range(0, 50).forEach(day -> put(ANN, "/claims/" + day, 200));
+    shareWithEveryone("/claims");
     submit(ANN, job("/claims", "/first"));
     long before = snapshotBytes();
     IntStream.range(0, 100).forEach(each -> submit(ANN, job("/claims", "/out/" + each)));
@@ -51,6 +52,7 @@ class AdmissionTest extends OnAJobLog {
     put(ANN, "/in/b", 1);
     put(ANN, "/in/c", 1);
     long first = submit(ANN, job("/in", "/x"));
+    shareWithEveryone("/in");
     long second = submit(BOB, job("/in/[ab]", "/y"));
     List<Split> splits = splits(first);
     assertThat(splits)
@@ -246,6 +248,7 @@ class AdmissionTest extends OnAJobLog {
     long first = submit(ANN, job("/in", "/risk/new"));
     assertThatThrownBy(() -> submit(ANN, job("/risk", "/x"))).hasMessageContaining("--after 1");
     submit(ANN, job("/risk", "/x").setCurrentInput(true));
+    shareWithEveryone("/risk");
     submit(BOB, job("/risk", "/y"));
     SubmitJob.Builder second = job("/risk", "/z").addAfter(first).setToken("second");
     long waiting = submit(ANN, second);
@@ -261,12 +264,14 @@ class AdmissionTest extends OnAJobLog {
   @Test
   void foldersAndOutputsStayWithTheirOwner() {
     put(ANN, "/claims/2026/may", 0);
-    assertThatThrownBy(() -> put(BOB, "/claims/june", 0)).hasMessage("/claims belongs to ann");
+    assertThatThrownBy(() -> put(BOB, "/claims/june", 0))
+        .hasMessage("/claims belongs to ann, and is not shared with bob");
     SubmitJob.Builder job = job("/claims", "/risk/latest").setReplace(true).setReducers(0);
     submit(ANN, job);
     submit(ADMIN, job);
     put(ADMIN, "/claims/july", 0);
-    assertThatThrownBy(() -> put(BOB, "/risk/mine", 0)).hasMessage("/risk belongs to ann");
+    assertThatThrownBy(() -> put(BOB, "/risk/mine", 0))
+        .hasMessage("/risk belongs to ann, and is not shared with bob");
     submit(ANN, job);
     remove("/claims");
   }

@@ -12,6 +12,7 @@ import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.jobs.leader.Admission;
 import org.deskfarm.core.store.leader.JobMemoryLimit;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.Principals;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.AttemptDone;
@@ -30,6 +31,7 @@ import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.RightsChange;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.StoreRecord;
@@ -61,6 +63,13 @@ public abstract class OnAJobLog {
 
   public static SubmitJob.Builder job(String input, String output) {
     return SubmitJob.newBuilder().addInputs(input).setOutput(output).setKey(KEY);
+  }
+
+  public void shareWithEveryone(String path) {
+    store(
+        ADMIN,
+        StoreRecord.newBuilder()
+            .setChangeRights(RightsChange.newBuilder().setPath(path).setName(Principals.EVERYONE)));
   }
 
   public static SubmitJob.Builder incremental() {

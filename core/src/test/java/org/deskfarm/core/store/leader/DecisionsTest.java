@@ -37,7 +37,9 @@ class DecisionsTest {
     assertThatThrownBy(() -> office.begin(large))
         .hasMessageContainingAll("limit of 200 MB", "PC " + seat.name, "DESKFARM_PEER_MEMORY");
 
-    long job = Footprint.ofJob(office.catalogue.select(List.of("/small")).files());
+    long job =
+        Footprint.ofJob(
+            office.catalogue.selection(FakeOffice.ANN).input(List.of("/small")).files());
     office.leader().jobMemoryLimit().checkJob(job, 0);
     setMemory(seat, office.catalogue.footprint() + 1);
     assertThatThrownBy(() -> office.leader().jobMemoryLimit().checkJob(job, 0))
@@ -106,7 +108,7 @@ class DecisionsTest {
     catalogue.reserve(
         catalogue.planOutput("/out", FakeOffice.ANN, false).toBuilder().setJob(1).build(),
         FakeOffice.ANN);
-    catalogue.freezeInput(1, catalogue.select(List.of("/in")).files());
+    catalogue.freezeInput(1, catalogue.selection(FakeOffice.ANN).input(List.of("/in")).files());
     assertThat(catalogue.objects.pinned(last)).isFalse();
 
     Catalogue restored = Catalogue.restore(catalogue.snapshot());

@@ -36,7 +36,7 @@ class KeptStatesTest {
       office.put("/in/old-" + file, 1);
     }
     office.put("/in/recent", 1);
-    FileList files = office.catalogue.select(List.of("/in")).files();
+    FileList files = office.catalogue.selection(ANN).input(List.of("/in")).files();
     var state = KeptState.newBuilder();
     for (int file = 0; file < files.count(); file++) {
       state.addFilesBuilder().setContent(files.manifest(file).start()).setSplits(1);
@@ -66,7 +66,8 @@ class KeptStatesTest {
     office.put("/shipped", 1);
     office.put("/other", 1);
     var state = KeptState.newBuilder().setVersion(version);
-    state.addShipped(office.catalogue.select(List.of("/shipped")).files().manifest(0).start());
+    state.addShipped(
+        office.catalogue.selection(ANN).input(List.of("/shipped")).files().manifest(0).start());
     state.addFilesBuilder().setContent(7).setSplits(1);
     state.addMapsBuilder().getTaskBuilder().addSplits(0);
     KeptStates states = office.catalogue.states();
@@ -108,7 +109,8 @@ class KeptStatesTest {
   private long keepState(int runCount) {
     office.put("/in", 1);
     var state = KeptState.newBuilder();
-    long content = office.catalogue.select(List.of("/in")).files().manifest(0).start();
+    long content =
+        office.catalogue.selection(ANN).input(List.of("/in")).files().manifest(0).start();
     state.addFilesBuilder().setContent(content).setSplits(1);
     Winner.Builder map = state.addMapsBuilder();
     map.getTaskBuilder().addSplits(0);

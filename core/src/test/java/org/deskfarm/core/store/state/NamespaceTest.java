@@ -49,12 +49,16 @@ class NamespaceTest {
             "/old/claims/a.csv",
             "/old/claims/b");
     FileList files =
-        catalogue.select(List.of("/old/claims/b", "old", "/old/claims/_SUCCESS")).files();
+        catalogue
+            .selection(FakeOffice.ANN)
+            .input(List.of("/old/claims/b", "old", "/old/claims/_SUCCESS"))
+            .files();
     assertThat(IntStream.range(0, files.count()).mapToObj(files::path))
         .containsExactly(
             "/old/claims/_SUCCESS", "/old/claims/a.csv", "/old/claims/a/z", "/old/claims/b");
     assertThat(
-            Reads.open(OpenFiles.newBuilder().setPath("/in").build(), catalogue.names)
+            Reads.open(
+                    OpenFiles.newBuilder().setPath("/in").build(), catalogue.names, FakeOffice.ANN)
                 .next()
                 .getOpened()
                 .getEmptyFoldersList())
@@ -294,7 +298,8 @@ class NamespaceTest {
   }
 
   private List<String> list(String path, boolean trash) {
-    return Reads.list(ListFiles.newBuilder().setPath(path).setTrash(trash).build(), catalogue.names)
+    return Reads.list(
+            ListFiles.newBuilder().setPath(path).setTrash(trash).build(), catalogue.names, ADMIN)
         .next()
         .getListing()
         .getEntriesList()

@@ -43,7 +43,7 @@ class PutTest {
     office.send(lease, 1, 2);
     assertThatThrownBy(() -> office.commit(lease, 3))
         .hasMessage("the chunks of /a don't fit it at byte 0");
-    assertThatThrownBy(() -> office.catalogue.select(List.of("/a")))
+    assertThatThrownBy(() -> office.catalogue.selection(FakeOffice.ANN).input(List.of("/a")))
         .hasMessage("/a does not exist");
     office.ask(StoreRequest.newBuilder().setAbortPut(AbortPut.newBuilder().setLease(lease)));
     office.run(200);
@@ -134,7 +134,7 @@ class PutTest {
 
     assertThat(office.copiesOnDisks()).isEqualTo(9);
     assertThat(office.fsck().getObjects()).isEqualTo(3);
-    FileList files = office.catalogue.select(List.of("/gz")).files();
+    FileList files = office.catalogue.selection(FakeOffice.ANN).input(List.of("/gz")).files();
     Program java = Program.newBuilder().setJava(JavaProgram.getDefaultInstance()).build();
     assertThat(files.asReadBy(java).bytes()).isEqualTo(9 + 1);
     assertThat(files.asReadBy(Program.getDefaultInstance()).bytes()).isEqualTo(1 + 1);
@@ -200,7 +200,7 @@ class PutTest {
     large.skip(CodeShelf.KEPT_MILLIS - 60_000);
     assertThat(large.copiesOnDisks()).isEqualTo(6);
     assertThat(
-            Reads.list(ListFiles.getDefaultInstance(), large.catalogue.names)
+            Reads.list(ListFiles.getDefaultInstance(), large.catalogue.names, FakeOffice.ANN)
                 .next()
                 .getListing()
                 .getEntriesList())
@@ -221,7 +221,10 @@ class PutTest {
     var large = new FakeOffice(12, 2);
     large.put("/table", 1);
     OpenedFiles table =
-        Reads.open(OpenFiles.newBuilder().setPath("/table").build(), large.catalogue.names)
+        Reads.open(
+                OpenFiles.newBuilder().setPath("/table").build(),
+                large.catalogue.names,
+                FakeOffice.ANN)
             .next()
             .getOpened();
     BeginPut.Builder copy =

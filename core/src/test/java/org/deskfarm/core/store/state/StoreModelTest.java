@@ -123,7 +123,7 @@ class StoreModelTest {
       office.skip(Trash.KEPT_MILLIS);
       office.run(120_000);
       var listed = new TreeMap<String, List<Long>>();
-      Reads.open(OpenFiles.getDefaultInstance(), office.catalogue.names)
+      Reads.open(OpenFiles.getDefaultInstance(), office.catalogue.names, FakeOffice.ANN)
           .next()
           .getOpened()
           .getFilesList()

@@ -2,15 +2,18 @@ package org.deskfarm.lab.sim.trial;
 
 import com.google.protobuf.ByteString;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddUser;
 import org.deskfarm.format.wire.Issuer;
 import org.deskfarm.format.wire.PriorityGrant;
+import org.deskfarm.format.wire.Reply;
 
 /**
- * Registers the simulated user, and then grants it high priority and takes that back, at random.
+ * Registers the simulated users, and then grants the first high priority and takes that back, at
+ * random.
  */
 final class Administrator {
   private static final ByteString KEY = ByteString.copyFrom(new byte[91]);
@@ -25,12 +28,15 @@ final class Administrator {
     self = new User(office, new Identity(Identity.Role.ADMIN, "it"));
     random = self.station.loop.random();
     var appoint = AccessRequest.newBuilder().setAppoint(Issuer.newBuilder().setKey(KEY));
-    var user = AddUser.newBuilder().setName(User.NAME).setPublicKey(KEY);
+
     self.station.loop.execute(
-        () ->
-            self.change(
-                appoint,
-                _ -> self.change(AccessRequest.newBuilder().setAddUser(user), _ -> grant())));
+        () -> self.change(appoint, _ -> add(User.NAME, _ -> add(Colleague.NAME, _ -> grant()))));
+  }
+
+  private void add(String name, Consumer<Reply> done) {
+    self.change(
+        AccessRequest.newBuilder().setAddUser(AddUser.newBuilder().setName(name).setPublicKey(KEY)),
+        done);
   }
 
   private void grant() {

@@ -34,6 +34,7 @@ final class Ledger {
   final StateChecks states;
   final JobLedger jobs;
   final QueryLedger queries;
+  final RightsModel rights;
   private final Office office;
   private final TrialLog trace;
   private final Contents contents;
@@ -48,6 +49,7 @@ final class Ledger {
     contents = office.contents;
     names = new NamespaceModel(office.history);
     states = new StateChecks(office, names);
+    rights = new RightsModel(office, names);
     jobs = new JobLedger(office, names, this::commit);
     queries = new QueryLedger(office, names, this::publish);
   }
@@ -85,6 +87,9 @@ final class Ledger {
     }
     if (record.hasJob() || record.getStore().hasRemove() || record.getStore().hasEmptyTrash()) {
       jobs.followPurges();
+    }
+    if (first == null) {
+      rights.follow(record, reply);
     }
     states.applied(record);
   }
@@ -134,6 +139,7 @@ final class Ledger {
         Move move = record.getMove();
         if (granted(reply, names.exists(move.getFrom()) && vacant(move.getTo()))) {
           names.create(move.getTo(), names.chunks(move.getFrom()));
+          names.sharedWith(move.getTo()).addAll(names.sharedWith(move.getFrom()));
           names.remove(move.getFrom(), true);
         }
       }

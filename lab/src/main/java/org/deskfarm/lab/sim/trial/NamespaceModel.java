@@ -8,18 +8,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** What every name must hold, now and after each earlier record: a model of a flat namespace. */
 final class NamespaceModel {
   private static final int REPLACED_VERSIONS_KEPT = 2;
 
-  private record Trashed(String name, List<Long> chunks, boolean replaced) {}
+  private record Trashed(
+      String name, List<Long> chunks, boolean replaced, Set<String> sharedWith) {}
 
   private final AgreedLog history;
   private final Map<String, NavigableMap<Integer, Optional<List<Long>>>> versions = new TreeMap<>();
   private final List<Trashed> trash = new ArrayList<>();
+  private final Map<String, Set<String>> shares = new TreeMap<>();
 
   NamespaceModel(AgreedLog history) {
     this.history = history;
@@ -35,6 +39,11 @@ final class NamespaceModel {
 
   Optional<List<Long>> held(String name) {
     return versionsOf(name).lastEntry().getValue();
+  }
+
+  /** The principals that may read it, for the caller to change. */
+  Set<String> sharedWith(String name) {
+    return shares.computeIfAbsent(name, _ -> new TreeSet<>());
   }
 
   String lastChanged() {
@@ -61,7 +70,7 @@ final class NamespaceModel {
 
   void create(String name, List<Long> chunks) {
     if (exists(name)) {
-      trash.add(new Trashed(name, chunks(name), true));
+      trash.add(new Trashed(name, chunks(name), true, new TreeSet<>(sharedWith(name))));
       var older = trash.stream().filter(item -> item.replaced && item.name.equals(name)).toList();
       if (older.size() > REPLACED_VERSIONS_KEPT) {
         trash.remove(older.getFirst());
@@ -72,8 +81,9 @@ final class NamespaceModel {
 
   void remove(String name, boolean purge) {
     if (!purge) {
-      trash.add(new Trashed(name, chunks(name), false));
+      trash.add(new Trashed(name, chunks(name), false, sharedWith(name)));
     }
+    shares.remove(name);
     versionsOf(name).put(history.length(), Optional.empty());
   }
 
@@ -83,7 +93,13 @@ final class NamespaceModel {
 
   void restore(String name) {
     int newest = trash.stream().map(Trashed::name).toList().lastIndexOf(name);
+    sharedWith(name).addAll(trash.get(newest).sharedWith);
     create(name, trash.remove(newest).chunks);
+  }
+
+  void unshareAll(String principal) {
+    shares.values().forEach(each -> each.remove(principal));
+    trash.forEach(item -> item.sharedWith.remove(principal));
   }
 
   void emptyTrash() {

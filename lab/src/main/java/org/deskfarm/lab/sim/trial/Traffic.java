@@ -24,6 +24,7 @@ final class Traffic implements Users {
   private final Office office;
   private final RandomGenerator random;
   private final boolean banded;
+  private final Colleague colleague;
   private int busy;
   private boolean stopped;
 
@@ -37,6 +38,7 @@ final class Traffic implements Users {
     }
     poll(new User(office));
     var _ = new Administrator(office, () -> stopped);
+    colleague = new Colleague(office, () -> stopped);
   }
 
   /** Adds two users who ask queries. */
@@ -55,7 +57,7 @@ final class Traffic implements Users {
 
   @Override
   public boolean finished() {
-    return busy == 0;
+    return busy == 0 && colleague.finished();
   }
 
   /** Keeps asking for the name that changed last, which a deposed leader would get wrong. */
@@ -177,7 +179,8 @@ final class Traffic implements Users {
   }
 
   private String usedName() {
-    List<String> used = office.ledger.names.all();
+    List<String> used =
+        office.ledger.names.all().stream().filter(name -> !name.equals(Colleague.DEED)).toList();
     return used.isEmpty() || random.nextInt(10) == 0 ? name() : pick(used);
   }
 
