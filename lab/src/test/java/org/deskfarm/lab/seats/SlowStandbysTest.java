@@ -36,12 +36,12 @@ class SlowStandbysTest {
   void aNewcomerCatchesUpThoughASnapshotIsDueBeforeItHasLoadedTheLast() {
     office.spareSnapshotParts = 80;
     long gapMillis = logUntilASnapshot();
-    snapshotPartsTake(gapMillis / 10);
+    snapshotPartsTake(gapMillis / 5);
     List<Pc> going = new ArrayList<>(standbys());
     going.add(office.followers().getFirst());
 
     going.forEach(Pc::crash);
-    office.timeline.runFor(4 * gapMillis);
+    office.timeline.runFor(6 * gapMillis);
 
     assertThat(office.seats()).hasSize(9).doesNotContainAnyElementsOf(going);
   }
