@@ -6,3 +6,21 @@
 
 On one machine, 100 peers now get through an exodus, sleepers and storms in 0.9 to 1.3 times calm. That bed has one departure a second and no trunk. The Fleet has nine a second, and 1,000 peers
 need over 400 GB of memory. So: does the new commit hold there, what does renewing copies cost on a full trunk, and where do the machines' 25 CPU seconds a GB go?
+
+`1f8f5ca0`, on 100 two-core AMD EPYC machines with 5 Gb/s between the sites, for 59 core-hours. Each figure is one run. Every answer was right.
+
+| Run | Seconds | Over calm | CPU s/GB: workers, peers, machines | New connections | Maps run again |
+|---|---|---|---|---|---|
+| Cold | 70.5 | | 20.6, 21.6, 53.0 | 36,675 | 0 |
+| Calm | 38.5, 35.2 | | 7.8, 9.7, 24.2 | 10,744 | 0 |
+| Exodus | 56.1 | 1.52, where 0.3.0 had 3.9 | 8.0, 17.4, 37.4 | 57,827 | 135 of 13,930 |
+| Sleepers | 44.1 | 1.20, for 3.0 | 7.7, 11.1, 27.6 | 14,152, for 215,000 | 0 |
+| Storm 2 | **Cancelled at 198**, with its maps not quite done | | 10.0, 65.4, 118.1 | 301,644 | 1,738 |
+
+**So the storm still stalled, for reasons that 100 peers had not shown.** [The seats lost their majority](slow-standbys.md) for 25 s in the middle of the exodus, and nothing was renewed meanwhile.
+About 4,000 maps were storing their runs at any time, for 4 s each, and went with their PCs. The trunk was not the limit: 6 GB crossed it in a calm job.
+
+## 2. Do fewer workers and quicker seats end it?
+
+Peers now share their machine's cores, and vacant seats are given up at once. On one machine that nearly halves a calm job. Only the Fleet can say whether a storm's reruns and connections fall with it, how long a standby
+takes to load under a real job, and whether runs should be [renewed at two copies or at one](renewal.md).
