@@ -229,6 +229,7 @@ final class PieceReader {
         limit - position == Long.BYTES && frames.nextLength() < 0,
         "it holds more than its header says");
     sealedHash = Words.at(frame, position);
+    SpareFrames.giveBack(frame);
     frame = new byte[0];
   }
 
@@ -254,7 +255,8 @@ final class PieceReader {
       limit = frames.nextLength();
       MalformedException.unless(limit > 0, CUT_SHORT);
       if (frame.length < limit + ColumnCodec.SLACK) {
-        frame = new byte[limit + ColumnCodec.SLACK];
+        SpareFrames.giveBack(frame);
+        frame = SpareFrames.take(limit + ColumnCodec.SLACK);
       }
       frames.read(frame);
       position = 0;
