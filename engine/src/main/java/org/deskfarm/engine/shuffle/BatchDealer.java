@@ -17,13 +17,13 @@ final class BatchDealer {
   private static final int DRAWS_PER_LOT = 8;
 
   /** The lots, end to end. They share the text of the rows that were dealt. */
-  final Rows dealt;
+  private final Rows dealt;
 
   private int[] ends = {};
   private int[] places = {};
 
-  BatchDealer(RecordLayout layout) {
-    dealt = new Rows(layout);
+  BatchDealer(Rows dealt) {
+    this.dealt = dealt;
   }
 
   int lots() {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * bound are radix sorted, as a batch. The others, at most a strip of each piece, stay for the next.
  * With thousands of pieces a batch outgrows the cache, and is first dealt into smaller ones.
  */
-final class Merger {
+final class Merger extends SortedBatches {
   // The least that is decoded for a batch.
   private static final int BATCH_ROWS = 4096;
   private static final int BATCH_TEXT_BYTES = 256 << 10;
@@ -23,12 +23,6 @@ final class Merger {
    * A larger batch doesn't fit a core's own cache, with the rows that stay and the sort's words.
    */
   private static final int MOST_UNDEALT_CELLS = 64 << 10;
-
-  /** The current batch is those of these rows that {@link #order} lists, up to {@link #count}. */
-  final Rows rows;
-
-  int[] order = {};
-  int count;
 
   private final Rows pool;
   private final @Nullable BatchDealer dealer;
@@ -56,8 +50,8 @@ final class Merger {
   private long merged;
 
   Merger(RecordLayout layout, List<PieceReader> pieces) throws IOException {
+    super(layout);
     this.pieces = pieces.toArray(PieceReader[]::new);
-    pool = new Rows(layout);
     places = new int[pieces.size()];
     lastRows = new int[pieces.size()];
     prefixes = new long[pieces.size()];
@@ -72,10 +66,10 @@ final class Merger {
     // Half a strip of each piece stays, as a rule, and each row should be looked at about twice.
     batchRows = Math.max(BATCH_ROWS, strips / 2);
     dealer =
-        batchRows > Math.max(BATCH_ROWS, MOST_UNDEALT_CELLS / pool.width)
-            ? new BatchDealer(layout)
+        batchRows > Math.max(BATCH_ROWS, MOST_UNDEALT_CELLS / rows.width)
+            ? new BatchDealer(rows)
             : null;
-    rows = dealer == null ? pool : dealer.dealt;
+    pool = dealer == null ? rows : new Rows(layout);
     sorter = new RowSorter(rows);
     pool.reserveRows((int) Math.min(all.rows(), strips + batchRows + PieceHeader.LONGEST_STRIP));
     for (int place = 0; place < pieces.size(); place++) {
@@ -98,12 +92,12 @@ final class Merger {
     return pooled + dealt + (long) stripRows * RowSorter.BYTES_PER_ROW + 3 * stripTextBytes;
   }
 
-  /** Describes all the pieces together. */
+  @Override
   PieceHeader header() {
     return header;
   }
 
-  /** The sum of the hashes that the pieces' writers sealed, once there are no more batches. */
+  @Override
   long sealedHash() {
     long sum = 0;
     for (PieceReader piece : pieces) {
@@ -112,14 +106,12 @@ final class Merger {
     return sum;
   }
 
+  @Override
   double progress() {
     return header.rows() == 0 ? 1 : (double) merged / header.rows();
   }
 
-  /**
-   * Replaces the batch by the next, which may be empty. Returns false when every piece has been
-   * read to its end.
-   */
+  @Override
   boolean nextBatch() throws IOException {
     if (dealer == null || nextLot == dealer.lots()) {
       refill();

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.shuffle;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -15,6 +16,9 @@ final class Pages {
 
   private static final Deque<long[]> FREE = new ArrayDeque<>();
 
+  /** Weakly held, so that they never count against a task's memory cap. */
+  private static final Deque<WeakReference<long[]>> MORE = new ArrayDeque<>();
+
   private Pages() {}
 
   /** It may hold anything. */
@@ -22,6 +26,9 @@ final class Pages {
     long[] free;
     synchronized (FREE) {
       free = FREE.pollLast();
+      while (free == null && !MORE.isEmpty()) {
+        free = MORE.removeLast().get();
+      }
     }
     return free != null ? free : new long[WORDS];
   }
@@ -30,6 +37,8 @@ final class Pages {
     synchronized (FREE) {
       if (FREE.size() < MOST_KEPT) {
         FREE.add(page);
+      } else {
+        MORE.add(new WeakReference<>(page));
       }
     }
   }

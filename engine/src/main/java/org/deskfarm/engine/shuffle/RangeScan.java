@@ -10,12 +10,12 @@ import org.deskfarm.format.wire.ReduceTask;
  * MalformedException} comes in place of the end.
  */
 final class RangeScan {
-  private final Merger merger;
+  private final SortedBatches merger;
   private final GroupKey key;
   private final byte[] from;
   private final byte[] to;
 
-  RangeScan(RecordLayout layout, ReduceTask range, Merger merger) {
+  RangeScan(RecordLayout layout, ReduceTask range, SortedBatches merger) {
     this.merger = merger;
     key = new GroupKey(layout, range.getSplitGroupsCount() > 0);
     from = range.getFrom().toByteArray();

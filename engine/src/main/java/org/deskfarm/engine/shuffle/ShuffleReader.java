@@ -47,9 +47,9 @@ public final class ShuffleReader implements AutoCloseable {
 
   /** Opens the merge. Call it once. */
   public RecordCursor open() {
-    List<Merger> opened = new ArrayList<>();
-    checked(() -> opened.add(spills.merge(pieces, range.getPartition())));
-    Merger merger = opened.getFirst();
+    List<SortedBatches> opened = new ArrayList<>();
+    checked(() -> opened.add(merge()));
+    SortedBatches merger = opened.getFirst();
     records = merger.header().rows();
     var scan = new RangeScan(layout, range, merger);
     return new RecordCursor(
@@ -83,6 +83,13 @@ public final class ShuffleReader implements AutoCloseable {
     } catch (IOException e) {
       throw ShuffleFaults.of(e);
     }
+  }
+
+  private SortedBatches merge() throws IOException {
+    int partition = range.getPartition();
+    BucketMerge quick =
+        BucketMerge.of(layout, pieces, piece -> spills.open(piece, partition), context);
+    return quick != null ? quick : spills.merge(pieces, partition);
   }
 
   private void advance(RangeScan scan, RecordCursor cursor) throws IOException {

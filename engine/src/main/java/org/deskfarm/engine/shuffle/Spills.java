@@ -26,7 +26,7 @@ final class Spills implements AutoCloseable {
   private static final int KEY_BYTES = 32;
 
   /** Keeps a merge's rows within the limits of an array. */
-  private static final long MAX_MERGE_BYTES = 1 << 30;
+  static final long MAX_MERGE_BYTES = 1 << 30;
 
   private final RecordLayout layout;
   private final Path scratch;

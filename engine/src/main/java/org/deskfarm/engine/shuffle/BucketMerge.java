@@ -1,0 +1,199 @@
+package org.deskfarm.engine.shuffle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.deskfarm.engine.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders thousands of small pieces of numbers, if they fit in memory, by a sample sort. Each piece
+ * is decoded from end to end and dealt into {@link Buckets} of rising keys, and then each bucket is
+ * sorted. All of that stays in the cache, where a {@link Merger} would hold a strip of every piece.
+ * See journal/wide-merges.md.
+ */
+final class BucketMerge extends SortedBatches {
+  interface Opener {
+    PieceReader open(Piece piece) throws IOException;
+  }
+
+  /** A merger of fewer fits the cache. */
+  static final int FEWEST_PIECES = Integer.getInteger("few", 512);
+
+  private static final int BUCKETS = 256;
+  private static final int SAMPLED_PIECES = 16;
+  private static final int BATCH_CELLS = Integer.getInteger("cells", 48 << 10);
+
+  private final Buckets buckets;
+  private final RowSorter sorter = new RowSorter(rows);
+
+  /** The first row of each bucket but the first. */
+  private final Rows splitters;
+
+  private final int[] sizes = new int[BUCKETS];
+  private long[] rowBuckets = {};
+  private @Nullable PieceHeader header;
+  private @Nullable Rows words;
+  private long sealedHash;
+  private int nextBucket;
+  private long merged;
+
+  private BucketMerge(RecordLayout layout, long memoryBytes) {
+    super(layout);
+    buckets = new Buckets(layout, BUCKETS, new MapMemory(memoryBytes, false));
+    splitters = new Rows(layout);
+  }
+
+  /** Null if these pieces don't suit it. They may then have been read in vain. */
+  static @Nullable BucketMerge of(
+      RecordLayout layout, List<Piece> pieces, Opener opener, TaskContext context)
+      throws IOException {
+    long storedBytes = pieces.stream().mapToLong(piece -> piece.extent().getLength()).sum();
+    // A bucket packs less tightly than a piece.
+    if (layout.hasText()
+        || pieces.size() < FEWEST_PIECES
+        || 3 * storedBytes > context.memoryBytes()) {
+      return null;
+    }
+    var merge = new BucketMerge(layout, context.memoryBytes());
+    return merge.sample(pieces, opener, context) && merge.fill(pieces, opener, context)
+        ? merge
+        : null;
+  }
+
+  private boolean sample(List<Piece> pieces, Opener opener, TaskContext context)
+      throws IOException {
+    for (int i = 0; i < SAMPLED_PIECES; i++) {
+      PieceReader piece = opener.open(pieces.get(i * pieces.size() / SAMPLED_PIECES));
+      while (piece.hasMore()) {
+        piece.read(rows);
+        if (!fits(rows.size, context)) {
+          return false;
+        }
+      }
+    }
+    if (rows.size == 0) {
+      return false;
+    }
+    sort();
+    int[] chosen =
+        IntStream.range(1, BUCKETS)
+            .map(bucket -> order[(int) ((long) bucket * count / BUCKETS)])
+            .toArray();
+    splitters.gather(rows, chosen, 0, chosen.length);
+    rows.clear();
+    return true;
+  }
+
+  private boolean fill(List<Piece> pieces, Opener opener, TaskContext context) throws IOException {
+    int batchRows = BATCH_CELLS / rows.width;
+    rowBuckets = new long[batchRows + PieceHeader.LONGEST_STRIP];
+    for (Piece each : pieces) {
+      PieceReader piece = opener.open(each);
+      header = header == null ? piece.header : header.plus(piece.header);
+      for (int bucket = 0; piece.hasMore(); ) {
+        int from = rows.size;
+        piece.read(rows);
+        bucket = place(from, bucket);
+        if (rows.size >= batchRows && !deal(context)) {
+          return false;
+        }
+      }
+      sealedHash += piece.sealedHash();
+    }
+    return rows.size == 0 || deal(context);
+  }
+
+  /** Walks a piece's latest rows and the splitters side by side. Returns the last row's bucket. */
+  private int place(int from, int firstBucket) {
+    long[] keys = rows.columns[0];
+    long[] limits = splitters.columns[0];
+    int bucket = firstBucket;
+    int row = from;
+    while (row < rows.size && bucket < BUCKETS - 1) {
+      int stays =
+          keys[row] == limits[bucket]
+              ? rows.compare(row, splitters, bucket, 1, rows.width) >>> 31
+              : Rows.less(keys[row], limits[bucket]);
+      rowBuckets[row] = bucket;
+      row += stays;
+      bucket += 1 - stays;
+    }
+    Arrays.fill(rowBuckets, row, rows.size, bucket);
+    return bucket;
+  }
+
+  /** Returns whether every bucket can still be sorted at once. */
+  private boolean deal(TaskContext context) {
+    int largest = 0;
+    for (int row = 0; row < rows.size; row++) {
+      sizes[(int) rowBuckets[row] >>> buckets.shift]++;
+    }
+    for (int size : sizes) {
+      largest = Math.max(largest, size);
+    }
+    buckets.add(rows, rowBuckets);
+    rows.clear();
+    context.alive();
+    return fits(largest, context);
+  }
+
+  /** Arrays that grow may be half as large again as what they hold. */
+  private boolean fits(int sortedRows, TaskContext context) {
+    long rowBytes = (2L * rows.width + 2) * Long.BYTES + RowSorter.BYTES_PER_ROW;
+    return buckets.bytes() + sortedRows * rowBytes * 3 / 2
+        <= Math.min(context.memoryBytes(), Spills.MAX_MERGE_BYTES);
+  }
+
+  @Override
+  PieceHeader header() {
+    return requireNonNull(header);
+  }
+
+  @Override
+  long sealedHash() {
+    return sealedHash;
+  }
+
+  @Override
+  double progress() {
+    // Dealing took about half of the time.
+    return (1 + (double) merged / header().rows()) / 2;
+  }
+
+  @Override
+  boolean nextBatch() {
+    if (nextBucket == buckets.count()) {
+      return false;
+    }
+    RowPacking packing = requireNonNull(buckets.packing());
+    if (words == null) {
+      words =
+          new Rows(
+              new RecordLayout(
+                  Collections.nCopies(packing.words(), RecordLayout.Type.NUMBER),
+                  0,
+                  packing.words()));
+    }
+    buckets.take(nextBucket++, Integer.MAX_VALUE / 2, 1, words, rows);
+    rows.reserveRows(words.size);
+    packing.unpack(words.columns, words.size, 0, rows.width, rows.columns);
+    rows.size = words.size;
+    sort();
+    merged += count;
+    return true;
+  }
+
+  private void sort() {
+    count = rows.size;
+    order = order.length < count ? new int[rows.capacity()] : order;
+    for (int row = 0; row < count; row++) {
+      order[row] = row;
+    }
+    sorter.sort(order, 0, count);
+  }
+}
