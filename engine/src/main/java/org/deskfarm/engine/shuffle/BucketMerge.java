@@ -22,11 +22,11 @@ final class BucketMerge extends SortedBatches {
   }
 
   /** A merger of fewer fits the cache. */
-  static final int FEWEST_PIECES = Integer.getInteger("few", 512);
+  static final int FEWEST_PIECES = 1_000;
 
   private static final int BUCKETS = 256;
   private static final int SAMPLED_PIECES = 16;
-  private static final int BATCH_CELLS = Integer.getInteger("cells", 48 << 10);
+  private static final int BATCH_CELLS = 48 << 10;
 
   private final Buckets buckets;
   private final RowSorter sorter = new RowSorter(rows);

@@ -3,7 +3,6 @@ package org.deskfarm.engine.shuffle;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges sorted pieces, a narrow range of keys at a time.
@@ -12,21 +11,12 @@ import org.jspecify.annotations.Nullable;
  * each strip and not for each record. Strips are decoded from its top into one pool of rows. The
  * top's last row is then a bound: no undecoded strip holds a smaller one. The pool's rows up to the
  * bound are radix sorted, as a batch. The others, at most a strip of each piece, stay for the next.
- * With thousands of pieces a batch outgrows the cache, and is first dealt into smaller ones.
  */
 final class Merger extends SortedBatches {
   // The least that is decoded for a batch.
   private static final int BATCH_ROWS = 4096;
   private static final int BATCH_TEXT_BYTES = 256 << 10;
 
-  /**
-   * A larger batch doesn't fit a core's own cache, with the rows that stay and the sort's words.
-   */
-  private static final int MOST_UNDEALT_CELLS = 64 << 10;
-
-  private final Rows pool;
-  private final @Nullable BatchDealer dealer;
-  private int nextLot;
   private final RowSorter sorter;
   private final PieceHeader header;
   private final PieceReader[] pieces;
@@ -52,6 +42,7 @@ final class Merger extends SortedBatches {
   Merger(RecordLayout layout, List<PieceReader> pieces) throws IOException {
     super(layout);
     this.pieces = pieces.toArray(PieceReader[]::new);
+    sorter = new RowSorter(rows);
     places = new int[pieces.size()];
     lastRows = new int[pieces.size()];
     prefixes = new long[pieces.size()];
@@ -65,18 +56,12 @@ final class Merger extends SortedBatches {
     header = all;
     // Half a strip of each piece stays, as a rule, and each row should be looked at about twice.
     batchRows = Math.max(BATCH_ROWS, strips / 2);
-    dealer =
-        batchRows > Math.max(BATCH_ROWS, MOST_UNDEALT_CELLS / rows.width)
-            ? new BatchDealer(rows)
-            : null;
-    pool = dealer == null ? rows : new Rows(layout);
-    sorter = new RowSorter(rows);
-    pool.reserveRows((int) Math.min(all.rows(), strips + batchRows + PieceHeader.LONGEST_STRIP));
+    rows.reserveRows((int) Math.min(all.rows(), strips + batchRows + PieceHeader.LONGEST_STRIP));
     for (int place = 0; place < pieces.size(); place++) {
       if (this.pieces[place].hasMore()) {
-        this.pieces[place].read(pool);
+        this.pieces[place].read(rows);
         if (this.pieces[place].hasMore()) {
-          put(unfinished++, place, pool.size - 1, pool.prefix(pool.size - 1));
+          put(unfinished++, place, rows.size - 1, rows.prefix(rows.size - 1));
         }
       }
     }
@@ -88,8 +73,7 @@ final class Merger extends SortedBatches {
   /** What a piece with strips of this size adds to a merge's memory. Text grows by doubling. */
   static long bytesFor(int stripRows, int fields, long stripTextBytes) {
     long pooled = stripRows * 3L / 2 * ((fields + 1L) * Long.BYTES + 3 * Integer.BYTES);
-    long dealt = stripRows * 3L / 4 * ((fields + 1L) * Long.BYTES + Integer.BYTES);
-    return pooled + dealt + (long) stripRows * RowSorter.BYTES_PER_ROW + 3 * stripTextBytes;
+    return pooled + (long) stripRows * RowSorter.BYTES_PER_ROW + 3 * stripTextBytes;
   }
 
   @Override
@@ -113,19 +97,15 @@ final class Merger extends SortedBatches {
 
   @Override
   boolean nextBatch() throws IOException {
-    if (dealer == null || nextLot == dealer.lots()) {
-      refill();
+    if (started) {
+      dropBatch();
     }
-    if (dealer != null) {
-      int start = dealer.start(nextLot++);
-      count = dealer.start(nextLot) - start;
-      for (int i = 0; i < count; i++) {
-        order[i] = start + i;
-      }
-    }
+    started = true;
+    decode();
+    select();
     sorter.sort(order, 0, count);
     merged += count;
-    return pool.size > 0;
+    return rows.size > 0;
   }
 
   /** Writes all that is merged as one piece. */
@@ -138,22 +118,8 @@ final class Merger extends SortedBatches {
     writer.end(sealedHash());
   }
 
-  private void refill() throws IOException {
-    if (started) {
-      dropBatch();
-    }
-    started = true;
-    decode();
-    long[] rowPrefixes = pool.isText[0] ? textPrefixes() : pool.columns[0];
-    select(rowPrefixes);
-    if (dealer != null) {
-      dealer.deal(pool, rowPrefixes, order, count);
-      nextLot = 0;
-    }
-  }
-
   private void dropBatch() {
-    pool.retain(staying, stayingCount);
+    rows.retain(staying, stayingCount);
     for (int i = 0; i < stayingCount; i++) {
       marks[staying[i]] = i;
     }
@@ -163,13 +129,13 @@ final class Merger extends SortedBatches {
   }
 
   private void decode() throws IOException {
-    int enoughRows = pool.size + batchRows;
-    long enoughText = (long) pool.textSize + Math.max(BATCH_TEXT_BYTES, pool.textSize / 2);
-    while (unfinished > 0 && pool.size < enoughRows && pool.textSize < enoughText) {
+    int enoughRows = rows.size + batchRows;
+    long enoughText = (long) rows.textSize + Math.max(BATCH_TEXT_BYTES, rows.textSize / 2);
+    while (unfinished > 0 && rows.size < enoughRows && rows.textSize < enoughText) {
       PieceReader piece = pieces[places[0]];
-      piece.read(pool);
+      piece.read(rows);
       if (piece.hasMore()) {
-        sink(0, places[0], pool.size - 1, pool.prefix(pool.size - 1));
+        sink(0, places[0], rows.size - 1, rows.prefix(rows.size - 1));
       } else {
         unfinished--;
         sink(0, places[unfinished], lastRows[unfinished], prefixes[unfinished]);
@@ -178,29 +144,29 @@ final class Merger extends SortedBatches {
   }
 
   /** Parts the rows at the bound. The heap's rows stay even if they equal it. */
-  private void select(long[] rowPrefixes) {
-    if (marks.length < pool.size) {
-      marks = new int[pool.capacity()];
-      order = new int[pool.capacity()];
-      staying = new int[pool.capacity()];
+  private void select() {
+    if (marks.length < rows.size) {
+      marks = new int[rows.capacity()];
+      order = new int[rows.capacity()];
+      staying = new int[rows.capacity()];
     }
     if (unfinished == 0) {
       Arrays.setAll(order, row -> row);
       stayingCount = 0;
     } else {
-      Arrays.fill(marks, 0, pool.size, 0);
+      Arrays.fill(marks, 0, rows.size, 0);
       for (int at = 0; at < unfinished; at++) {
         marks[lastRows[at]] = 1;
       }
-      stayingCount = part(rowPrefixes);
+      stayingCount = part(rows.isText[0] ? textPrefixes() : rows.columns[0]);
     }
-    count = pool.size - stayingCount;
+    count = rows.size - stayingCount;
   }
 
   private long[] textPrefixes() {
-    long[] all = pool.spareColumn();
-    for (int row = 0; row < pool.size; row++) {
-      all[row] = pool.prefix(row);
+    long[] all = rows.spareColumn();
+    for (int row = 0; row < rows.size; row++) {
+      all[row] = rows.prefix(row);
     }
     return all;
   }
@@ -211,7 +177,7 @@ final class Merger extends SortedBatches {
     int[] order = this.order;
     long bound = prefixes[0];
     int stay = 0;
-    for (int row = 0, size = pool.size; row < size; row++) {
+    for (int row = 0, size = rows.size; row < size; row++) {
       staying[stay] = row;
       order[row - stay] = row;
       long prefix = rowPrefixes[row];
@@ -221,7 +187,7 @@ final class Merger extends SortedBatches {
   }
 
   private int staysDespitePrefix(int row) {
-    return marks[row] | pool.compare(lastRows[0], pool, row, 0, pool.width) >>> 31;
+    return marks[row] | rows.compare(lastRows[0], rows, row, 0, rows.width) >>> 31;
   }
 
   /** Puts a piece at a place in the heap, or as far below as it belongs. */
@@ -242,7 +208,7 @@ final class Merger extends SortedBatches {
 
   private int less(int at, int row, long prefix) {
     return prefixes[at] == prefix
-        ? pool.compare(lastRows[at], pool, row, 0, pool.width) >>> 31
+        ? rows.compare(lastRows[at], rows, row, 0, rows.width) >>> 31
         : Rows.less(prefixes[at], prefix);
   }
 

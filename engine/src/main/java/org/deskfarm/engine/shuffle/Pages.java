@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Arrays of one size, which a worker's maps pass on to each other. A new array has to be cleared,
+ * Arrays of one size, which a worker's tasks pass on to each other. A new array has to be cleared,
  * lies outside the cache, and may be memory that the system has yet to provide.
  */
 final class Pages {

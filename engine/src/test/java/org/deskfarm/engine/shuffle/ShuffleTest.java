@@ -178,6 +178,34 @@ class ShuffleTest {
     assertReduces(outputs, emitted);
   }
 
+  /** With less memory the sample sort gives up, at its start or half way. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void thousandsOfPiecesOfNumbersComeBackInOrderInAnyMemory(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    layout = new RecordLayout(List.of(NUMBER, NUMBER, NUMBER), 1, 1 + seed % 2);
+    List<Supplier<Object>> columns =
+        List.of(seed % 4 == 0 ? () -> 7L : numbers(random), numbers(random), numbers(random));
+    List<TaskOutput> outputs = new ArrayList<>();
+    List<List<Object>> emitted = new ArrayList<>();
+    memory = 200_000;
+    for (int map = 0; map < BucketMerge.FEWEST_PIECES; map++) {
+      List<List<Object>> records =
+          Stream.generate(() -> columns.stream().map(Supplier::get).toList())
+              .limit(random.nextInt(1 << random.nextInt(9)))
+              .toList();
+      // The sample misses these, and they are all for one bucket.
+      records = map == 1 ? Collections.nCopies(30_000, List.of(7L, 7L, 7L)) : records;
+      outputs.add(map(records));
+      emitted.addAll(records);
+    }
+
+    for (long bytes : new long[] {AMPLE, 3_000_000, 200_000}) {
+      memory = bytes;
+      assertReduces(outputs, emitted);
+    }
+  }
+
   @Test
   void oneKeyMayBeManyTimesMemory() throws IOException {
     memory = 300_000;
