@@ -94,9 +94,6 @@ final class TotalSearch implements TotalFinder.RowTexts {
       }
       finder.add(figures, this);
     }
-    if (row > 0) {
-      keep(rows.moveTo(row - 1).lineNumber(), rows::rawField);
-    }
     hasLast = false;
   }
 
@@ -119,7 +116,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
     return table != null && row > 0 ? copy(table, row - 1) : hasLast ? last : null;
   }
 
-  /** A verdict with what concerns totals. The file's last row must have come as text. */
+  /** A verdict with what concerns totals. The file's last two rows must have come as text. */
   FileVerdict.Builder finish() {
     List<Long> sums =
         finder.finish(rowsKept > 1 ? beforeLast : null, hasLast ? last : null, lastFigures);
