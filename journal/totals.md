@@ -20,7 +20,7 @@ A match scores the logarithm of the sum over its terms' common divisor, so round
 
 Two rules are not arithmetic. One is for [a first or last row that stands apart](bugs/total_that_is_no_sum_is_added.md), and came after the table below. pandas's `All` can hold a median or a spread of records that aren't in the file, so `ClosingRow` still goes by its label, its place and bounds.
 
-## Measured
+## Measured, with sums alone
 
 `org.deskfarm.engine.input.OrdinaryTables 1000 4`, on the test class path of `engine`. The rules were adjusted on seeds 1 to 3. Cells are the percentage of files judged wrongly, **now / by 0.3.0's rules**.
 For files with totals, now is wrong unless it finds exactly those; 0.3.0 is counted right if it refuses at all. "Claims" are log-normal and Pareto amounts in cents. "Hard" are round amounts, counts under ten, word counts, a ledger with reversals, and nine zeros in ten.
@@ -53,11 +53,48 @@ The ranges for 0.3.0 are refusals of `Total,0`, which the count calls wrong thou
 - **That a label which also stands on rows that are no sums is a category.** `Total,0` under a group of zeros is no telling sum, so it vetoed the real ones: 60% of sparse files with groups of three were wrong. Leaving such rows out gave 27%, and letting zeros follow a last total gave 0.
 - **That a row equal to the sum of all others is rare.** A ledger's a, b, -b, a has two. A figure that repeats a recent term now scores nothing.
 
+## Sums alone were not enough
+
+446 files from pandas went through 0.3.0 and the search for sums. Ten totals that 0.3.0 refused were now added in silence, and 21 of the 178 ordinary files were newly refused.
+A total under a filter is the sum of rows that the file doesn't mark, and a full recovery is a sum and no total. The table above had neither kind, so it flattered the rule.
+
+**The rule now: a row is a total if it is labelled as one or its figures are sums, unless the file shows that records look like it.**
+
+| Part | How |
+|---|---|
+| Labelled | `TotalLooks` is 0.3.0's own test, and the put runs it too. So nothing that 0.3.0 refused by a label is read without a reason |
+| Records look so | Such rows follow each other twice, with nothing between them to add up. Or most rows with no first value are small |
+| A sum that is a record | It has two texts of its own, or two and no gap, and no word for a total. Or it continues a doubling |
+
+Counting how often a label recurs was rejected on paper: filtered subtotals recur too. Asking whether the label's column holds categories fails on a column of regions with one filtered total.
+
+All 446 files are now judged rightly, but the rule was made with their kinds in view. `OrdinaryTables 300 4` gives these percentages of wrong verdicts, **now / by 0.3.0's rules**:
+
+| Amounts | File | 3 rows a group | 5 | 10 | 30 | 1,000 |
+|---|---|---|---|---|---|---|
+| Claims | No total; ids | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Claims | No total; `Total` is a kind of loss | 64 / 65 | 82 / 84 | 94 / 99 | 81 / 100 | 0 / 100 |
+| Claims | No total; some first values missing | 2.7 / 2.7 | 2.7 / 2.7 | 2 / 2 | 0 / 0 | 0 / 0.8 |
+| Claims | Totals called `Total` | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Claims | Totals with an unknown word | 0 / 100 | 0 / 100 | 0 / 100 | 0 / 100 | 0 / 100 |
+| Hard | No total; ids | 0 / 0 | 0.5 / 0 | 0.07 / 0 | 0 / 0 | 0 / 0 |
+| Hard | No total; `Total` is a kind of loss | 64 / 64 | 85 / 87 | 93 / 99 | 82 / 100 | 0.07 / 100 |
+| Hard | No total; some first values missing | 1.5 / 1.5 | 1.1 / 1.1 | 0.9 / 0.9 | 0.6 / 0.6 | 0 / 0.3 |
+| Hard | Totals called `Total` | 0 / 9.9 | 0 / 7.7 | 0 / 4.2 | 0 / 0.5 | 0.1 / 0 |
+| Hard | Totals with an unknown word | 20 / 89 | 12 / 93 | 7.7 / 96 | 2.4 / 100 | 0.4 / 100 |
+
+**The price** is in the rows for a kind of loss. A small table with no other text beside that label is refused nearly as often as by 0.3.0, where sums alone read it.
+`Shell,120` `BP,210` `Total,5` has the bytes of a filtered total, and a refusal costs an option where a misreading costs the answer. Five such cases of `TotalsTest` changed sides, and three are now a known bug.
+
 ## Not found
 
-Subtotals above their rows, a total that is sorted past row 256, totals in a file of one column or in Parquet, and a row in mid-file that is labelled `Total` and holds something else, such as a mean. 0.3.0 refused the first two and the last, if it knew the word.
+A total with an unknown word that is no sum, stands above its rows or is sorted past row 256; and totals in a file of one column or in Parquet.
+Filtered totals are also missed if their label comes straight after itself twice, as in a report of three levels that calls each `Total`.
 
 ## Headers
 
 `al,bath` above `bo,york` can't be told from a header by any amount of reading. So the question was turned round: what shows that it is one? `HeaderEvidence` takes a digit, a case or a length that all the values have and the name lacks,
 and a column in which new values are rarer than one in twenty. That refused `name,city` above `alice,london`, which is too ordinary, so some forty usual names count too. That list can only spare a refusal. These signs were not measured on real tables of words, beyond R's data sets, of which none was refused for this.
+
+Four small tables such as `Broker,Underwriter` above `Marsh,Smith` were then refused. Only a dictionary tells that from two rows of data, so a second list has about a hundred of an office's subjects, with those four in mind.
+Every name must be in it, since `Broker` is also a channel. Other small tables of words still need `--has-header`.

@@ -26,4 +26,6 @@ One value in the last column, anywhere in the file, gets it refused.
 **On the way.** The first fix didn't look at the header, and [refused an export that quotes only its values](quoted_ids_taken_for_row_names.md). The second took only numbers for names.
 
 **From 0.4.0** both forms in the table are refused, unless the first column is named as keys are (`id`, `code`, `date` and so on), which explains why its values all differ. `norAreRowNamesWithNoQuotes` and `norAreRowNamesThatDoNotCount` pass.
-What is left is the table's first line itself, as `norAreRowNamesUnderTheNameOfAKey`. A whole-file judgement can't help there, since the two files are the same bytes.
+Under such a name it is still refused if the first values count from 1 and the second could be the key: they all differ, and none has decimals (`norAreRowNamesUnderTheNameOfAKey`).
+Without the test that they differ, an ordinary export of transactions was refused. One whose second column does differ now needs `--allow trailing`.
+What is left is a frame whose rows were filtered or named, as in `id,closed` above `3,30,` and `4,40,`. That is byte for byte a day's export, which must be read.

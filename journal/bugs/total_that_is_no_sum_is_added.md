@@ -7,6 +7,6 @@ They had a spreadsheet's total under a filter, a total whose range missed the la
 
 **Fix:** `OuterRow` takes a first or last row for a total if its label is a word for one, no other row has that label, and it has no text of its own. One more sign is needed, since `Total` is also a firm and a kind of loss: eight other rows, a gap where they all have a value, or `Grand`.
 
-**Still read:** such a row in mid-file, or beside fewer than eight rows with no other sign. `Shell,120` `BP,210` `Total,5` looks just the same.
+**That left** such a row in mid-file, or beside fewer than eight rows. [A later rule](filtered_total_is_added.md) has those.
 
 **Test:** `TotalsTest.aLoneTotalAtEitherEndNeedNotAddUp`, and three cases of `findsTheTotalsAndNothingElse`.

@@ -1,0 +1,44 @@
+# Reading only the chunks that a query needs
+
+## The problem
+
+One month of ten years, or one policy, took a scan of everything. At 60 TB there are 2.7 million chunks, so their ranges would cost each seat half a gigabyte, and their Bloom filters come to hundreds.
+
+## Where to keep them
+
+| Option | Verdict |
+|---|---|
+| In the manifests | Not built: the seats' memory, and their log isn't sealed |
+| In each chunk, about itself | Not built: a look-up makes 2.7 million reads, and needs every chunk within reach |
+| Objects of their own | Not built. The commit, tags, recovery, `fsck` and rights would each have to learn of them, and small files would have twice the objects |
+| **Further sections of one chunk in every 7 to 64** | Built. The catalogue gains one number on those chunks, and nothing else changes |
+
+The judge reads chunks after they are sealed, so the sections are appended to a sealed object before it is sent. Their nonces are new, since a section's number is part of them.
+A chunk takes whichever zones are finished. Only a file's last chunk waits for the judge; any other could hold the memory that the judge's next chunk needs.
+
+A filter is cut into 256 parts, and a section has the same parts of all its zones. So a look-up reads about 8 kB of each 2 MB.
+Types aren't known until the file ends, and another file may widen them, so a value goes in both as text and as its number.
+
+The client decides, and the submit logs runs of skipped chunks. The leader can't, since `core` reads no data.
+
+## Measured
+
+2.0 GB of generated claims in one file, sorted by date, in 22 MB chunks, on three local peers. Each count and sum was DuckDB's.
+
+| Condition | Read |
+|---|---|
+| One month, 0.85% of the rows | 2.2%: two chunks |
+| A policy with no rows; with 1; 5; 8; 20 | 0; 1.1%; 5.4%; 7.6%; 16% |
+
+The median policy has nine rows in about as many chunks, so **3% is missed at this size.** It would take about 6 GB, or smaller chunks. `SkippingIT` has 3% with tiny ones.
+At this size the command takes about a second either way. The gain is in the peers' work, and grows with the table.
+
+A put of that file took 25.7 to 29.3 CPU seconds, and 28.3 to 31.3 with `--index policy_id`, in three alternating runs. It took 6.0 to 6.9 s, and 7.7 to 9.2, since one thread judges a file.
+
+At 60 TB a look-up would still make some 600,000 small reads from its client (extrapolated). A second level over each file's indexes, or asking the peers, is the next step.
+
+## On the way: the put's CPU
+
+A profile showed the search for totals decoding every column of every table, to keep one row that it never used. Without that, the put took 25.6 to 26.4 CPU seconds instead of 29.4 to 29.8, and 5.3 s instead of 6.2 to 6.9, in three alternating runs.
+That is still 13 a gigabyte, and 7 of the 26 are the JIT compilers. One put of 8 GB took 73, or 9.2 a gigabyte, so each further gigabyte costs about 8.
+Making tables is over a quarter of the rest, reading them back against bad memory nearly a quarter, and SHA-256 a tenth.
