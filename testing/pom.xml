@@ -24,5 +24,10 @@
       <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.trino.tpch</groupId>
+      <artifactId>tpch</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

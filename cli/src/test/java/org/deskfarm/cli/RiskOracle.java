@@ -13,7 +13,7 @@ import java.util.List;
 
 /** The risk job's answer, according to DuckDB. */
 public final class RiskOracle {
-  private static final Path QUERY = Path.of("../examples/src/test/resources/risk.sql");
+  static final Path QUERY = Path.of("../examples/src/test/resources/risk.sql");
 
   private RiskOracle() {}
 

@@ -3,7 +3,8 @@ package org.deskfarm.query;
 import static java.util.Objects.requireNonNull;
 
 /**
- * Every so many rows of each task.
+ * About one in so many rows of each task, at uneven steps: even ones could fall in with the rows'
+ * own pattern.
  *
  * @param perTask how many of them stand for one task's worth of the whole
  */
@@ -15,6 +16,7 @@ record RowSample(Relation rows, long perTask) {
     long share = Math.max(1, requireNonNull(whole.ceiling()).rows() / tasks);
     long step = Math.max(1, share / WANTED_PER_TASK);
     return new RowSample(
-        whole.choose("", " QUALIFY (row_number() OVER () - 1) % " + step + " = 0"), share / step);
+        whole.choose("", " QUALIFY hash(row_number() OVER () - 1) % " + step + " = 0"),
+        share / step);
   }
 }

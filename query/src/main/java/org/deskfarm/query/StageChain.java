@@ -25,6 +25,9 @@ final class StageChain {
 
   private static final int HASHED = 0;
 
+  /** What a join's hash table adds to a row. Every task builds a broadcast's anew. */
+  private static final int JOINED_ROW_BYTES = 24;
+
   private final QueryPlan plan;
   private final Map<Integer, StageSize> committed;
   private final List<QueryStage> ready = new ArrayList<>();
@@ -142,7 +145,8 @@ final class StageChain {
                     new Relation.Ceiling(
                         size.getRows(),
                         size.getBytes(),
-                        size.getBytes() <= limits().getBroadcastBytes(),
+                        size.getBytes() + size.getRows() * JOINED_ROW_BYTES
+                            <= limits().getBroadcastBytes(),
                         false)));
   }
 

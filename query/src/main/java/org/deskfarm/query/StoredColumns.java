@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.UUID;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.QueryPlan;
@@ -48,7 +47,7 @@ public final class StoredColumns {
               .setType(ColumnType.DECIMAL)
               .setPrecision(type.getPrecision())
               .setScale(type.getScale());
-      case INTERVAL, UUID, BLOB, LIST, STRUCT, UNRECOGNIZED ->
+      case INTERVAL, LIST, STRUCT, UNRECOGNIZED ->
           throw new IllegalArgumentException(
               "An output can't hold the %s in column %s. Cast it, as with ::VARCHAR."
                   .formatted(type.getKind(), column.getName()));

@@ -1,10 +1,14 @@
 package org.deskfarm.sql.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
@@ -66,6 +70,8 @@ public final class QueryPlanner implements AutoCloseable {
       CutLimits limits) {
     ParsedStatement parsed = parse(statement);
     var plan = QueryPlan.newBuilder().setLimits(limits);
+    plan.setStatementDigest(
+        ByteString.copyFrom(Digests.sha256().digest(statement.getBytes(UTF_8))));
     parsed.paths().forEach(path -> plan.addTables(tables.apply(path).toBuilder().setPath(path)));
     // It also holds the clock still, and its end drops the views.
     database.run("BEGIN");

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.SqlColumn;
@@ -22,6 +23,10 @@ public final class DuckDbDatabase implements TextDatabase {
   private static final SqlColumn TEXT =
       SqlColumn.newBuilder().setType(SqlTypes.of(Kind.VARCHAR)).build();
 
+  /** It would otherwise start four idle threads for each core. */
+  private static final Map<String, String> ONE_THREAD =
+      Map.of("threads", "1", "async_threads", "0");
+
   final long connection;
   private final DuckDbLibrary library;
   private final long database;
@@ -33,12 +38,14 @@ public final class DuckDbDatabase implements TextDatabase {
       MemorySegment made = arena.allocate(JAVA_LONG);
       require(library.succeeds("create_config", made.address()));
       long config = made.get(JAVA_LONG, 0);
-      require(
-          library.succeeds(
-              "set_config",
-              config,
-              arena.allocateFrom("threads").address(),
-              arena.allocateFrom("1").address()));
+      ONE_THREAD.forEach(
+          (name, value) ->
+              require(
+                  library.succeeds(
+                      "set_config",
+                      config,
+                      arena.allocateFrom(name).address(),
+                      arena.allocateFrom(value).address())));
       require(library.succeeds("open_ext", 0, made.address(), config, 0));
       library.release("destroy_config", config);
       database = made.get(JAVA_LONG, 0);

@@ -1,12 +1,8 @@
 package org.deskfarm.sql.plan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.deskfarm.testing.TpcTexts;
 import org.junit.jupiter.api.Named;
 
 /** Statements in a resource, each after a comment that names it. */
@@ -25,10 +21,6 @@ final class StatementFiles {
   }
 
   static String text(String resource) {
-    try (InputStream in = StatementFiles.class.getResourceAsStream(resource)) {
-      return new String(in.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return TpcTexts.resource("/org/deskfarm/sql/plan/" + resource);
   }
 }

@@ -6,28 +6,18 @@ import io.trino.tpcds.Results;
 import io.trino.tpcds.Session;
 import io.trino.tpcds.Table;
 import io.trino.tpcds.column.Column;
-import io.trino.tpch.CustomerGenerator;
-import io.trino.tpch.Distributions;
-import io.trino.tpch.LineItemGenerator;
-import io.trino.tpch.NationGenerator;
-import io.trino.tpch.OrderGenerator;
-import io.trino.tpch.PartGenerator;
-import io.trino.tpch.PartSupplierGenerator;
-import io.trino.tpch.RegionGenerator;
-import io.trino.tpch.SupplierGenerator;
-import io.trino.tpch.TextPool;
-import io.trino.tpch.TpchColumn;
-import io.trino.tpch.TpchEntity;
-import io.trino.tpch.TpchTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.deskfarm.query.SqlText;
+import org.deskfarm.testing.TpcH;
+import org.deskfarm.testing.TpcTexts;
 
 /** The tables of TPC-H or TPC-DS, from Trino's generators. */
 final class TpcTables implements AutoCloseable {
@@ -44,17 +34,7 @@ final class TpcTables implements AutoCloseable {
 
   static TpcTables h(double scale, Path folder) throws IOException {
     var tables = new TpcTables(folder);
-    Distributions words = Distributions.getDefaultDistributions();
-    // The usual pool is 300 MB, and takes seconds to fill.
-    var pool = new TextPool(1 << 20, words);
-    tables.addH("customer", new CustomerGenerator(scale, 1, 1, words, () -> pool));
-    tables.addH("orders", new OrderGenerator(scale, 1, 1, words, () -> pool));
-    tables.addH("lineitem", new LineItemGenerator(scale, 1, 1, words, () -> pool));
-    tables.addH("part", new PartGenerator(scale, 1, 1, words, () -> pool));
-    tables.addH("partsupp", new PartSupplierGenerator(scale, 1, 1, () -> pool));
-    tables.addH("supplier", new SupplierGenerator(scale, 1, 1, words, () -> pool));
-    tables.addH("nation", new NationGenerator(words, () -> pool));
-    tables.addH("region", new RegionGenerator(words, () -> pool));
+    TpcH.generate(scale, folder).forEach(tables::add);
     return tables;
   }
 
@@ -85,23 +65,7 @@ final class TpcTables implements AutoCloseable {
 
   /** One of Apache Spark's texts, with its tables as paths. */
   String statement(String resource) {
-    String text =
-        StatementFiles.text(resource)
-            .replaceAll("--.*", "")
-            .replace("with revenue", "WITH revenue")
-            .replaceAll("c_last_review_date\\b", "$0_sk")
-            .replace('`', '"')
-            .replaceAll("(?i)\\b(returns|at)\\b", "\"$1\"");
-    return names.stream()
-        .filter(text::contains)
-        .map(name -> "%s AS NOT MATERIALIZED (FROM '/%s')".formatted(name, name))
-        .collect(
-            joining(
-                ", ",
-                "WITH ",
-                text.stripLeading().startsWith("WITH")
-                    ? text.replaceFirst("WITH", ",")
-                    : "\n" + text));
+    return TpcTexts.withPaths(resource, names);
   }
 
   @Override
@@ -109,23 +73,17 @@ final class TpcTables implements AutoCloseable {
     twins.close();
   }
 
-  private void addH(String name, Iterable<? extends TpchEntity> rows) throws IOException {
-    List<String> lines = new ArrayList<>();
-    rows.forEach(row -> lines.add(row.toLine().replaceFirst("\\|$", "")));
-    add(name, TpchTable.getTable(name).getColumns().stream().map(TpcTables::declared), lines);
-  }
-
   private void addDs(Table table, List<String> lines) throws IOException {
-    add(table.getName(), Stream.of(table.getColumns()).map(TpcTables::declared), lines);
+    Map<String, String> types = new LinkedHashMap<>();
+    Stream.of(table.getColumns()).forEach(column -> types.put(column.getName(), type(column)));
+    add(
+        table.getName(),
+        TpcTexts.reading(Files.write(folder.resolve(table.getName()), lines), types));
   }
 
-  private void add(String name, Stream<String> columns, List<String> lines) throws IOException {
-    Path file = Files.write(folder.resolve(name), lines);
+  private void add(String name, String select) {
     names.add(name);
-    twins.with(
-        "/" + name,
-        "FROM read_csv(%s, delim = '|', header = false, auto_detect = false, columns = {%s})"
-            .formatted(SqlText.literal(file.toString()), columns.collect(joining(", "))));
+    twins.with("/" + name, select);
   }
 
   private static String line(Table table, List<String> cells) {
@@ -139,30 +97,14 @@ final class TpcTables implements AutoCloseable {
         .collect(joining("|"));
   }
 
-  private static String declared(TpchColumn<?> column) {
-    return declared(
-        column.getColumnName(),
-        switch (column.getType().getBase()) {
-          case IDENTIFIER -> "BIGINT";
-          case DOUBLE -> "DECIMAL(15, 2)";
-          default -> column.getType().getBase().name();
-        });
-  }
-
-  private static String declared(Column column) {
+  private static String type(Column column) {
     var type = column.getType();
-    return declared(
-        column.getName(),
-        switch (type.getBase()) {
-          case IDENTIFIER -> "BIGINT";
-          case DECIMAL ->
-              "DECIMAL(%s, %s)"
-                  .formatted(type.getPrecision().orElseThrow(), type.getScale().orElseThrow());
-          default -> type.getBase().name();
-        });
-  }
-
-  private static String declared(String name, String type) {
-    return name + ": '" + type + "'";
+    return switch (type.getBase()) {
+      case IDENTIFIER -> "BIGINT";
+      case DECIMAL ->
+          "DECIMAL(%s, %s)"
+              .formatted(type.getPrecision().orElseThrow(), type.getScale().orElseThrow());
+      default -> type.getBase().name();
+    };
   }
 }

@@ -1,9 +1,13 @@
 package org.deskfarm.core.jobs.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import org.deskfarm.core.jobs.schedule.Sizing;
 import org.deskfarm.core.jobs.state.LoggedQuery;
 import org.deskfarm.core.jobs.state.StageSpecs;
+import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.QueryStage;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageStart;
@@ -15,6 +19,9 @@ import org.deskfarm.query.StoredColumns;
 final class StageSizing {
   /** Each task's order lists them. */
   private static final int MOST_BROADCAST_CHUNKS = 20_000;
+
+  private static final long LEAST_REDUCE_BYTES = 32_000_000;
+  private static final long USUAL_REDUCE_BYTES = 500_000_000;
 
   private StageSizing() {}
 
@@ -38,12 +45,39 @@ final class StageSizing {
       var _ = StoredColumns.of(query.plan());
     }
     long bytes = StageSpecs.scannedBytes(query, program);
-    var sizing = new Sizing(true, bytes, asked.getMaps(), slots);
-    int hashed = asked.getReducers() > 0 ? asked.getReducers() : sizing.reducers();
+    long slice = new Sizing(true, bytes, asked.getMaps(), slots).sliceBytes();
+    int hashed =
+        asked.getReducers() > 0 ? asked.getReducers() : reducers(readBytes(query, program), slots);
     int reducers = program.getPartitions() > 0 ? program.getPartitions() : hashed;
     return StageStart.newBuilder()
         .setStage(stage)
         .setReducers(program.hasReduce() ? reducers : 0)
-        .setSliceBytes(sizing.sliceBytes());
+        .setSliceBytes(
+            asked.getMaps() > 0 ? slice : Math.max(slice, ChunkCutter.DEFAULT_CHUNK_SIZE));
+  }
+
+  /** One wave, unless that would make them large. Most stages send on far less than they read. */
+  private static int reducers(long readBytes, int slots) {
+    long wanted =
+        Math.max(Math.min(slots, readBytes / LEAST_REDUCE_BYTES), readBytes / USUAL_REDUCE_BYTES);
+    return Math.clamp(wanted, 1, new Sizing(true, readBytes, 0, slots).reducers());
+  }
+
+  /** About how many bytes of values its maps take from their input. */
+  private static long readBytes(LoggedQuery query, SqlProgram program) {
+    return program.getMapsList().stream()
+        .flatMap(map -> StageSources.shared(map).stream())
+        .mapToLong(source -> readBytes(query, source))
+        .sum();
+  }
+
+  private static long readBytes(LoggedQuery query, SqlSource source) {
+    if (source.hasStage()) {
+      return requireNonNull(query.committed().get(source.getStage())).getBytes();
+    }
+    QueryTable table = query.plan().getTables(source.getTable());
+    return (table.getBytes() - table.getSkippedBytes())
+        / table.getColumnsCount()
+        * source.getColumnsCount();
   }
 }

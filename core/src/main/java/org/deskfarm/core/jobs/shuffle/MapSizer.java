@@ -34,6 +34,9 @@ public final class MapSizer {
   /** What kept state lacks is mapped in a few hundred: their runs are read on many nights. */
   private static final int MOST_SMALL_NEW_MAPS = 150;
 
+  private static final long STAGE_BYTES = 500_000_000;
+  private static final long LEAST_STAGE_BYTES = 2_000_000;
+
   private static final int COLD_SLOWDOWN = 3;
   private static final double LONGEST_SECONDS = 45;
 
@@ -144,6 +147,18 @@ public final class MapSizer {
         backlog.totalWeight() / MOST_SMALL_MAPS, backlog.newWeight() / MOST_SMALL_NEW_MAPS);
   }
 
+  /**
+   * A query reads few of a table's columns, and each of its maps builds the broadcasts' hash tables
+   * anew. So it gets as few whole waves as it can.
+   */
+  private long ofStage(Backlog backlog) {
+    long each = backlog.totalWeight() / Math.max(1, context.slots());
+    double most = (double) Math.max(Math.max(STAGE_BYTES, each / WAVES), leastBytes(backlog));
+    most = millis > 0 ? Math.min(most, LONGEST_SECONDS * 1000 * inputBytes / millis) : most;
+    return (long)
+        Math.min(most, Math.max(LEAST_STAGE_BYTES, each / Math.max(1, Math.ceil(each / most))));
+  }
+
   /** For a map that is wanted within so many seconds, as far as it can be made small. */
   public long promptBytes(Backlog backlog, double seconds) {
     double smallest = Math.max(LEAST_USUAL_BYTES, leastBytes(backlog) / TAPER);
@@ -159,6 +174,9 @@ public final class MapSizer {
       return readings * backlog.totalWeight() / job.spec.getMaps();
     } else if (slow && millis == 0) {
       return 1;
+    }
+    if (job.spec.getProgram().hasStage()) {
+      return ofStage(backlog);
     }
     // A map that keeps one floor's band has a twin on another floor, so only half the slots share.
     int slots = Math.max(1, share < 1 ? context.slots() / 2 : context.slots());

@@ -19,13 +19,20 @@ import org.deskfarm.format.wire.Winner;
 public final class JobDigests {
   private JobDigests() {}
 
-  /** Of the shipped files, and the class or the commands with their environment. */
+  /**
+   * Of the shipped files, and the class or the commands with their environment; or of a statement.
+   */
   public static String code(SubmitJob job) {
     Program program = job.getProgram();
     var code = SubmitJob.newBuilder();
     code.getProgramBuilder()
         .setStreaming(program.getStreaming())
         .putParameters("class", program.getJava().getClassName());
+    if (program.hasQuery()) {
+      code.getProgramBuilder()
+          .getQueryBuilder()
+          .setStatementDigest(program.getQuery().getStatementDigest());
+    }
     for (ShippedFile file : job.getShippedList()) {
       code.addShipped(file.toBuilder().clearPath().clearManifest().clearCopiedFrom());
     }

@@ -19,6 +19,9 @@ import org.deskfarm.query.StoredColumns;
 
 /** The files that a stage's winners make. */
 final class StageOutputs {
+  /** A chunk counts as so much more, since an output in very many is dear for one task to fetch. */
+  private static final long CHUNK_BYTES = 4_000;
+
   private StageOutputs() {}
 
   /** One file of all their blocks, in the order of the parts. */
@@ -32,7 +35,13 @@ final class StageOutputs {
   static StageSize size(Collection<Winner> parts) {
     return StageSize.newBuilder()
         .setRows(parts.stream().mapToLong(part -> part.getOutput().getOutputRecords()).sum())
-        .setBytes(parts.stream().mapToLong(part -> part.getOutput().getUnpackedBytes()).sum())
+        .setBytes(
+            parts.stream()
+                .mapToLong(
+                    part ->
+                        part.getOutput().getUnpackedBytes()
+                            + CHUNK_BYTES * part.getOutput().getChunksCount())
+                .sum())
         .build();
   }
 

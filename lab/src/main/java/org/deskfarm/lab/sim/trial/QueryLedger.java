@@ -33,6 +33,9 @@ final class QueryLedger {
   /** The chunks of the answers that are kept. */
   private final Map<Long, List<Long>> answers = new TreeMap<>();
 
+  /** An answer may be given up while a reply that names it is on its way. */
+  private final Map<Long, List<Long>> everKept = new TreeMap<>();
+
   /** {@code publisher} checks an output's chunks, and gives them their name. */
   QueryLedger(Office office, NamespaceModel names, BiConsumer<String, List<Long>> publisher) {
     this.office = office;
@@ -74,7 +77,10 @@ final class QueryLedger {
         logged != null && logged.getState() == status.getState(), "the log contradicts", status);
     trace.require(
         Books.objects(status.getQuery().getAnswer().getChunksList().stream())
-            .equals(answers.getOrDefault(status.getJob(), List.of())),
+            .equals(
+                status.getQuery().hasAnswer()
+                    ? everKept.get(status.getJob())
+                    : answers.getOrDefault(status.getJob(), List.of())),
         "a client got another answer than the log has:",
         status);
   }
@@ -137,6 +143,7 @@ final class QueryLedger {
         rows);
     if (output.isEmpty()) {
       answers.put(status.getJob(), chunks);
+      everKept.put(status.getJob(), chunks);
     } else {
       publisher.accept(output, chunks);
       outputs.add(chunks);
