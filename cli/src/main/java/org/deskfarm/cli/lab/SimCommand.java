@@ -12,12 +12,14 @@ import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.night.Night;
 import org.deskfarm.lab.night.Nights;
 import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.office.OfficeForecast;
 import org.deskfarm.lab.office.OfficeModel;
+import org.deskfarm.lab.office.Premises;
 import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ import picocli.CommandLine.Option;
     })
 public final class SimCommand extends Subcommand implements Callable<Integer> {
   private static final int MOST_PEERS = 20_000;
+  private static final int MOST_PLACES = 100;
   private static final int MOST_NIGHTS = 10_000;
   private static final int MOST_CHUNKS = 4_000_000;
   private static final int MOST_OTHER_JOBS = 999;
@@ -135,12 +138,40 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
       paramLabel = "KIND",
       description = {
         "same: mostly the same 30%% leave at 17:00 (default). any: any 30%% do.",
-        "busy: as same, and 75%% are in use by day. calm: nobody leaves."
+        "busy: as same, and 75%% are in use by day. calm: nobody leaves.",
+        "company: three sites that empty in turn, with laptops, and 54%% off at night."
       })
   private Scenario.Routine office = Scenario.Routine.SAME;
 
-  @Option(names = "--trunk-gbit", paramLabel = "N", description = "Between floors. Default: 20.")
+  @Option(names = "--trunk-gbit", paramLabel = "N", description = "Each floor's link. Default: 20.")
   private double trunkGigabits = 20;
+
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "Buildings. Default: 1, or 3 for a company.")
+  private @Nullable Integer sites;
+
+  @Option(
+      names = "--floors",
+      paramLabel = "N",
+      description = "In each site. Default: 2, or 16 for a company.")
+  private @Nullable Integer floors;
+
+  @Option(names = "--site-gbit", paramLabel = "N", description = "Each site's link. Default: 40.")
+  private double siteGigabits = 40;
+
+  @Option(
+      names = "--site-ms",
+      paramLabel = "MS",
+      description = "The round trip between sites. Only a night at full size feels it. Default: 1.")
+  private double siteMillis = 1;
+
+  @Option(
+      names = "--dark",
+      paramLabel = "floor|site",
+      description = "One is without power from 16:00 until 08:00, another each night.")
+  private @Nullable Tier dark;
 
   @Option(
       names = "--policy",
@@ -231,6 +262,26 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     long port = (long) (portGigabits * 1e9);
     long trunk = (long) (trunkGigabits * 1e9);
     var processor = new Processor(cores, coreSpeed, networkCpu);
-    return new Hardware(peers, processor, disk.bytes(), diskSpeed.bytes(), port, trunk);
+    return new Hardware(peers, processor, disk.bytes(), diskSpeed.bytes(), port, trunk, premises());
+  }
+
+  private Premises premises() {
+    boolean company = office == Scenario.Routine.COMPANY;
+    int buildings = requireNonNullElse(sites, company ? 3 : 1);
+    require(
+        buildings >= 1 && buildings <= Math.min(peers, MOST_PLACES),
+        "--sites must be from 1 to " + Math.min(peers, MOST_PLACES));
+    int most = Math.min(peers / buildings, MOST_PLACES);
+    int storeys = requireNonNullElse(floors, Math.min(company ? 16 : 2, most));
+    require(storeys >= 1 && storeys <= most, "--floors must be from 1 to " + most);
+    require(siteGigabits >= 0.001 && siteGigabits <= 1e4, "--site-gbit must be 0.001 to 10000");
+    require(siteMillis >= 0 && siteMillis <= 500, "--site-ms must be from 0 to 500");
+    require(
+        dark == null
+            || (dark == Tier.SITE && buildings > 1)
+            || (dark == Tier.FLOOR && buildings * storeys > 1),
+        "--dark is floor or site, and there must be several of those");
+    return new Premises(
+        buildings, storeys, (long) (siteGigabits * 1e9), Math.round(siteMillis), company, dark);
   }
 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Stage;
@@ -19,7 +20,8 @@ final class Gauges {
     this.site = site;
     leaderNanos = site.seat.chargedNanos;
     Stream.concat(
-            Stream.concat(site.trunk.stream(), site.uplinks.stream()),
+            Stream.of(site.backbone.intoFloor, site.backbone.intoSite, site.uplinks)
+                .flatMap(List::stream),
             site.pcs.stream().flatMap(pc -> Stream.of(pc.cores, pc.drive)))
         .forEach(resource -> carried.put(resource, resource.carried));
   }
@@ -35,7 +37,7 @@ final class Gauges {
         Locale.ROOT,
         "%4d s: %d PCs; %.1f%% mapped in %d maps; %d of %d ranges; %s; attempts: %d fetch, %d wait"
             + " for a slot, %d compute, %d store; busy: cores %.0f%%, disks %.0f%%, uplinks %.0f%%,"
-            + " trunk %.0f%% and %.0f%%, leader %.0f%%%s",
+            + " %s, leader %.0f%%%s",
         readAt / 1_000,
         present.size(),
         100.0 * job.getMappedBytes() / job.getInputBytes(),
@@ -50,10 +52,26 @@ final class Gauges {
         percent(present.stream().map(pc -> pc.cores), seconds),
         percent(present.stream().map(pc -> pc.drive), seconds),
         percent(site.uplinks.stream(), seconds),
-        percent(Stream.of(site.trunk.getFirst()), seconds),
-        percent(Stream.of(site.trunk.getLast()), seconds),
+        links(seconds),
         100 * leaderSeconds / seconds,
         job.getStall().getObstacle().isEmpty() ? "" : "; " + job.getStall().getObstacle());
+  }
+
+  private String links(double seconds) {
+    Backbone links = site.backbone;
+    if (site.scenario.hardware().premises().hasOneTrunk()) {
+      return "trunk " + each(links.intoFloor, seconds);
+    }
+    String floors = "floors " + Math.round(percent(links.intoFloor.stream(), seconds)) + "%";
+    return links.intoSite.size() == 1
+        ? floors
+        : floors + ", sites " + each(links.intoSite, seconds);
+  }
+
+  private String each(List<Resource> links, double seconds) {
+    return links.stream()
+        .map(link -> Math.round(percent(Stream.of(link), seconds)) + "%")
+        .collect(Collectors.joining(" and "));
   }
 
   private long attempts(Stage stage) {

@@ -65,6 +65,7 @@ final class Home implements ModelTasks.Gatherer {
     this.station = station;
     pc = NightPc.of(station);
     stream = site.stream(job, band.getNumber());
+    stream.isGatheredBy(pc);
     shares = site.shares(job);
     bandShare = shares.of(band);
     question = ListMapOutputs.newBuilder().setJob(job).setBand(band.getNumber());
@@ -150,6 +151,7 @@ final class Home implements ModelTasks.Gatherer {
     double bytes = Math.min(lacking, LARGEST_BATCH_BYTES);
     var demand = new ResourceDemand().add(pc.drive, bytes);
     site.receive(demand, pc, bytes, site.switched());
+    stream.bring(demand, pc, bytes);
     site.run(
         station,
         demand,

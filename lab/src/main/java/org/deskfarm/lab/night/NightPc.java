@@ -3,6 +3,8 @@ package org.deskfarm.lab.night;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.lab.local.Trace;
@@ -15,21 +17,21 @@ import org.deskfarm.lab.sim.VirtualSeatDisk;
 
 /** A PC of the full-size night: its cores, disk and port are shared by {@link Flows}. */
 final class NightPc extends ModelPc {
-  static final double UNLIMITED = 1e15;
 
   final int number;
   final int floor;
   final int switchNumber;
+  final boolean stores;
   final Copy copy;
   final Resource cores;
   final Resource drive;
   final Resource portIn;
   final Resource portOut;
 
-  /** What it sends to the other floor, at the rate that the leader allows; and gets from there. */
-  final Resource allowance = new Resource(UNLIMITED);
+  /** Its floor's link, and by place the others that the leader has named. */
+  final PacedLink ownLink = new PacedLink();
 
-  final Resource imports = new Resource(UNLIMITED);
+  final Map<String, PacedLink> namedLinks = new TreeMap<>();
 
   private final Site site;
   private Runnable comeBack = this::start;
@@ -39,11 +41,14 @@ final class NightPc extends ModelPc {
         site,
         hardware.describe(number),
         new VirtualSeatDisk(site.timeline, false),
-        new ObjectDisk(0, hardware.diskBytes(), ObjectDisk.Detail.TAGS));
+        new ObjectDisk(
+            0, hardware.stores(number) ? hardware.diskBytes() : 0, ObjectDisk.Detail.TAGS));
     this.site = site;
     this.number = number;
-    floor = Hardware.floorOf(number);
-    switchNumber = Hardware.switchOf(number);
+    floor = hardware.floorOf(number);
+    stores = hardware.stores(number);
+    ownLink.farFloor = floor;
+    switchNumber = hardware.switchOf(number);
     copy = Copy.newBuilder().setPeer(name()).setDisk(disk.id).build();
     cores = new Resource(hardware.processor().cores());
     drive = new Resource((double) hardware.diskBytesPerSecond());

@@ -29,6 +29,7 @@ import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
@@ -91,6 +92,12 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
     var entry = LogRecord.newBuilder().setStore(record).setUser(ANALYST.name());
     return accepted(coordinator.apply(entry.setTimeMillis(wallClock() - age.toMillis()).build()))
         .getStore();
+  }
+
+  void state(PolicyChange policy) {
+    var entry = LogRecord.newBuilder().setUser(ANALYST.name()).setAdmin(true);
+    entry.getAccessBuilder().setChangePolicy(policy);
+    var _ = accepted(coordinator.apply(entry.build()));
   }
 
   StoreRecord.Builder nextParityPlan() {

@@ -1,6 +1,7 @@
 package org.deskfarm.lab.night;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.lab.office.Bottleneck;
 import org.deskfarm.lab.office.Hardware;
+import org.deskfarm.lab.office.Premises;
 
 /**
  * The least time that the cores, disks, ports and trunk of the PCs present at the start allow. Both
@@ -21,34 +23,40 @@ record Roofline(double seconds, Bottleneck bottleneck) {
 
   static Roofline of(Site site, StoredHistory history) {
     List<Roofline> plans = new ArrayList<>();
-    for (int share = 0; share <= STEPS; share++) {
+    Premises premises = site.scenario.hardware().premises();
+    double[] awake = new double[premises.zones()];
+    site.pcs.stream().filter(NightPc::awake).forEach(pc -> awake[premises.zoneOf(pc.floor)]++);
+    int steps = STEPS / 2 * awake.length;
+    for (int share = Arrays.stream(awake).sum() == awake[0] ? steps : 0; share <= steps; share++) {
       for (int twice = 0; twice <= STEPS; twice++) {
-        plans.add(of(site, history, (double) share / STEPS, (double) twice / STEPS));
+        plans.add(of(site, history, awake, (double) share / steps, (double) twice / STEPS));
       }
     }
     return Collections.min(plans, Comparator.comparingDouble(Roofline::seconds));
   }
 
   /**
-   * @param lowerShare the part of the keys that the lower floor reduces
-   * @param twice of the chunks that both floors hold, the part that both map
+   * @param awake how many PCs each zone has
+   * @param firstShare the part of the keys that the first zone reduces. The others share the rest
+   * @param twice of the chunks that several zones hold, the part that each of those maps
    */
-  private static Roofline of(Site site, StoredHistory history, double lowerShare, double twice) {
+  private static Roofline of(
+      Site site, StoredHistory history, double[] awake, double firstShare, double twice) {
     Hardware hardware = site.scenario.hardware();
     RiskCosts costs = site.costs;
     double input = (double) history.chunks * ChunkCutter.DEFAULT_CHUNK_SIZE;
     double shuffle = input * RiskCosts.SHUFFLED;
-    double both = 1 - (double) (history.heldOnlyOn[0] + history.heldOnlyOn[1]) / history.chunks;
+    double both = 1 - (double) Arrays.stream(history.heldOnlyIn).sum() / history.chunks;
+    double others = Math.max(1, Arrays.stream(awake).skip(1).sum());
     double reducing = 0;
     List<Roofline> limits = new ArrayList<>();
-    for (int floor = 0; floor < 2; floor++) {
-      int here = floor;
-      double pcs = (double) site.pcs.stream().filter(pc -> pc.awake() && pc.floor == here).count();
-      pcs = Math.max(pcs, Double.MIN_NORMAL);
-      double share = floor == 0 ? lowerShare : 1 - lowerShare;
+    for (int zone = 0; zone < awake.length; zone++) {
+      double pcs = Math.max(awake[zone], Double.MIN_NORMAL);
+      double share = zone == 0 ? firstShare : (1 - firstShare) * awake[zone] / others;
+      double shared = (double) (history.heldAlsoIn[zone] + history.orphans) / history.chunks;
       double whole =
-          (double) history.heldOnlyOn[floor] / history.chunks + both * (1 - twice) * share;
-      double halved = share == 0 ? 0 : both * twice;
+          (double) history.heldOnlyIn[zone] / history.chunks + both * (1 - twice) * share;
+      double halved = share == 0 ? 0 : shared * twice;
       double band = share * shuffle;
       double arriving = band * (1 - whole - halved);
       double moved = Replication.COPIES * band + arriving;
@@ -58,11 +66,11 @@ record Roofline(double seconds, Bottleneck bottleneck) {
               + costs.mapping(input * halved, share)
               + 2 * costs.moving(moved);
       double disks = input * (whole + halved) * RiskCosts.STORED + Replication.COPIES * band;
-      double trunk = arriving / hardware.trunkBytesPerSecond() / Hardware.PAYLOAD;
+      double trunk = arriving / hardware.zoneBytesPerSecond() / Hardware.PAYLOAD;
       limits.add(new Roofline(cpu / cores, Bottleneck.CORES));
       limits.add(new Roofline(disks / disk(hardware, pcs), Bottleneck.DISKS));
       limits.add(new Roofline(trunk, Bottleneck.TRUNK));
-      double uplinks = hardware.networkBytesPerSecond(hardware.peers()) / 2;
+      double uplinks = hardware.networkBytesPerSecond(hardware.peers()) / awake.length;
       // A run leaves its writer's switch once to be stored, and a holder's once to be gathered.
       limits.add(new Roofline(2 * band / uplinks, Bottleneck.SWITCHES));
       limits.add(new Roofline(moved / pcs / hardware.portBytesPerSecond(), Bottleneck.SWITCHES));

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.Edition;
@@ -21,10 +23,13 @@ import org.deskfarm.format.wire.MapOutputs;
  * homes share it, and each keeps only its place: 100 million pieces are too many to track.
  *
  * <p>A run's holders send it once, to nobody in particular, and a home may have its part of as much
- * as they have sent. A range that is gathered a second time costs only its new home.
+ * as they have sent. A range that is gathered a second time costs only its new home. The links
+ * between the two are charged by a sample of the other end, except on two floors, where a band's
+ * runs lie on its readers' floor.
  */
 final class RunStream {
   private static final long SURVEY_MILLIS = 1_000;
+  private static final int SAMPLE = 24;
 
   /** The stream as of some edition: its length, and the sum and count of the runs that count. */
   record Mark(long bytes, long digest, int runs) {}
@@ -54,6 +59,8 @@ final class RunStream {
   private final Map<Long, Run> runs = new LinkedHashMap<>();
   private final NavigableMap<Long, Run> outOfReach = new TreeMap<>();
   private final List<Mark> marks = new ArrayList<>(List.of(new Mark(0, 0, 0)));
+  private final List<Run> sent = new ArrayList<>();
+  private final List<NightPc> homes = new ArrayList<>();
   private long bytes;
   private long digest;
   private int counted;
@@ -131,8 +138,37 @@ final class RunStream {
     for (NightPc holder : run.holders) {
       site.send(demand, holder, (double) size / run.holders.size(), site.switched());
     }
-    Runnable sent = () -> sentBytes += size;
-    site.flows.start(demand, sent, sent);
+    for (NightPc home : sample(homes)) {
+      nearest(run, home)
+          .ifPresent(
+              holder -> site.backbone.leave(demand, holder, home.floor, (double) size / SAMPLE));
+    }
+    sent.add(run);
+    Runnable done = () -> sentBytes += size;
+    site.flows.start(demand, done, done);
+  }
+
+  void isGatheredBy(NightPc home) {
+    homes.add(home);
+  }
+
+  /** Adds the links that a home's pieces come in by. */
+  void bring(ResourceDemand demand, NightPc home, double bytes) {
+    for (Run run : sample(sent)) {
+      nearest(run, home)
+          .ifPresent(holder -> site.backbone.enter(demand, holder.floor, home, bytes / SAMPLE));
+    }
+  }
+
+  private Optional<NightPc> nearest(Run run, NightPc home) {
+    return run.holders.stream()
+        .min(Comparator.comparingInt(holder -> site.backbone.distance(holder.floor, home.floor)));
+  }
+
+  private <T> List<T> sample(List<T> all) {
+    return all.isEmpty() || site.scenario.hardware().premises().hasOneTrunk()
+        ? List.of()
+        : site.timeline.random().ints(SAMPLE, 0, all.size()).mapToObj(all::get).toList();
   }
 
   private void survey() {

@@ -31,7 +31,6 @@ final class Site implements World {
   private static final long HOP_MILLIS = 1;
 
   private static final long PORT_QUEUE_MILLIS = 20;
-  private static final long TRUNK_QUEUE_MILLIS = 400;
 
   /** A PC that has just woken is dismissed from the session that it slept in. */
   private static final long WAKING_MILLIS = 5_000;
@@ -48,8 +47,7 @@ final class Site implements World {
   final List<NightPc> pcs = new ArrayList<>();
   final Set<TaskRun> attempts = new HashSet<>();
 
-  /** By the floor that they lead to. */
-  final List<Resource> trunk;
+  final Backbone backbone;
 
   final List<Resource> uplinks;
   private final List<Resource> downlinks;
@@ -73,11 +71,12 @@ final class Site implements World {
     network = new VirtualNetwork(timeline);
     network.transit(this::transitMicros);
     seat = new NightSeat(timeline, network, scenario.hardware().peers());
+    seat.state(scenario.hardware().premises().links());
     flows = new Flows(timeline);
     costs = new RiskCosts(scenario);
     keys = new ClaimKeys(timeline.random().split());
     Hardware hardware = scenario.hardware();
-    trunk = links(2, hardware.trunkBytesPerSecond());
+    backbone = new Backbone(hardware);
     uplinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
     downlinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
     IntStream.range(0, hardware.peers())
@@ -143,9 +142,8 @@ final class Site implements World {
     boolean switched = from.switchNumber != to.switchNumber;
     send(demand, from, bytes, switched);
     receive(demand, to, bytes, switched);
-    if (from.floor != to.floor) {
-      demand.add(trunk.get(to.floor), bytes).add(from.allowance, bytes).add(to.imports, bytes);
-    }
+    backbone.enter(demand, from.floor, to, bytes);
+    backbone.leave(demand, from, to.floor, bytes);
   }
 
   void send(ResourceDemand demand, NightPc from, double bytes, boolean switched) {
@@ -167,7 +165,7 @@ final class Site implements World {
   long delayMillis(Resource port, int fromFloor, int toFloor) {
     return HOP_MILLIS
         + (port.full ? PORT_QUEUE_MILLIS : 0)
-        + (fromFloor != toFloor && trunk.get(toFloor).full ? TRUNK_QUEUE_MILLIS : 0);
+        + backbone.delayMillis(fromFloor, toFloor);
   }
 
   /** Every small message goes between a PC and the seat. */
@@ -182,7 +180,7 @@ final class Site implements World {
     return 1_000 * (seat.busyMillis() + delayMillis(pc.portIn, NightSeat.FLOOR, pc.floor));
   }
 
-  private static List<Resource> links(int count, double bytesPerSecond) {
+  static List<Resource> links(int count, double bytesPerSecond) {
     return Stream.generate(() -> new Resource(Hardware.PAYLOAD * bytesPerSecond))
         .limit(count)
         .toList();

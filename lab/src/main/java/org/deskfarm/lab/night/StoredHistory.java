@@ -57,12 +57,16 @@ final class StoredHistory {
   /** The PCs that are taken to be alike agree on who is there after so long. */
   private static final long HORIZON_MILLIS = Duration.ofMinutes(20).toMillis();
 
-  private record Kind(int floor, boolean present, boolean presentLater) {}
+  private record Kind(int floor, boolean stores, boolean present, boolean presentLater) {}
 
   final int chunks;
 
-  /** By floor, how many chunks only its present PCs hold. Then how many none holds. */
-  final int[] heldOnlyOn = new int[2];
+  /**
+   * By zone, how many chunks its present PCs hold alone, and with others. Then how many none does.
+   */
+  final int[] heldOnlyIn;
+
+  final int[] heldAlsoIn;
 
   int orphans;
 
@@ -72,6 +76,7 @@ final class StoredHistory {
   private final Site site;
   private final Evening evening;
   private final BitSet present;
+  private final List<NightPc> desktops;
   private final RandomGenerator random;
   private final List<List<NightPc>> alike = new ArrayList<>();
 
@@ -82,6 +87,9 @@ final class StoredHistory {
   StoredHistory(Site site, Evening evening, long startMillis) {
     this.site = site;
     this.evening = evening;
+    desktops = site.pcs.stream().filter(pc -> pc.stores).toList();
+    heldOnlyIn = new int[site.scenario.hardware().premises().zones()];
+    heldAlsoIn = new int[heldOnlyIn.length];
     chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
     random = site.timeline.random().split();
     present = evening.presentAt(startMillis);
@@ -89,7 +97,7 @@ final class StoredHistory {
     Map<Kind, List<NightPc>> kinds = new HashMap<>();
     for (int number = 0; number < site.pcs.size(); number++) {
       NightPc pc = site.pcs.get(number);
-      var kind = new Kind(pc.floor, present.get(number), later.get(number));
+      var kind = new Kind(pc.floor, pc.stores, present.get(number), later.get(number));
       alike.add(kinds.computeIfAbsent(kind, _ -> new ArrayList<>()));
       alike.getLast().add(pc);
       unwritten.add(new LongArrayList());
@@ -202,7 +210,7 @@ final class StoredHistory {
     long firstParity = ParityGroups.startOfParity(lease + 1, plan.getParityPlan().getGroupsList());
     for (int i = 0; i < count; i++) {
       long id = firstParity + i;
-      NightPc holder = any(site.pcs);
+      NightPc holder = any(desktops);
       write(holder, id, ObjectWriter.paritySize(sizes[i]));
       var built = CopiesChanged.newBuilder().setHolder(holder.copy).addGained(id);
       seat.load(StoreRecord.newBuilder().setCopies(built), age);
@@ -223,7 +231,7 @@ final class StoredHistory {
       }
     }
     while (holders.size() < Replication.COPIES) {
-      NightPc extra = any(site.pcs);
+      NightPc extra = any(desktops);
       if (!holders.contains(extra)) {
         holders.add(extra);
       }
@@ -245,16 +253,18 @@ final class StoredHistory {
   }
 
   private void countReach(long chunk, List<NightPc> holders) {
-    int floors = 0;
+    var zones = new BitSet();
     for (NightPc holder : holders) {
-      floors |= present.get(holder.number) ? 1 << holder.floor : 0;
+      if (present.get(holder.number)) {
+        zones.set(site.scenario.hardware().premises().zoneOf(holder.floor));
+      }
     }
-    if (floors == 0) {
+    if (zones.isEmpty()) {
       orphans++;
       site.orphans.add(chunk);
-    } else if (Integer.bitCount(floors) == 1) {
-      heldOnlyOn[Integer.numberOfTrailingZeros(floors)]++;
     }
+    int[] counts = zones.cardinality() == 1 ? heldOnlyIn : heldAlsoIn;
+    zones.stream().forEach(zone -> counts[zone]++);
   }
 
   private <T> T any(List<T> choices) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.local.Trace.Event;
 import org.deskfarm.lab.office.Scenario.Routine;
@@ -22,6 +23,9 @@ final class Absences {
   private static final double LEAVING_PER_HOUR = 0.15;
   private static final double DISKS_LOST_PER_DAY = 0.001;
   private static final double LEAVING_AT_FIVE = 0.3;
+  private static final double OFF_IN_A_COMPANY = 0.54;
+  private static final int HOURS_OF_LEAVING = 3;
+  private static final long DARK_FROM = 16 * HOUR;
   private static final double TRUE_TO_HABIT = 0.9;
   private static final double IN_USE_BY_DAY = 0.75;
   private static final long REBOOT_MILLIS = 90_000;
@@ -34,22 +38,29 @@ final class Absences {
   private final Timeline timeline;
   private final RandomGenerator random;
   private final Routine routine;
+  private final Premises premises;
+  private final double offAtNight;
   private final List<StoragePc> desks;
   private final Set<StoragePc> usualLeavers;
   private final Set<StoragePc> inUseByDay;
 
-  Absences(Timeline timeline, Routine routine, List<StoragePc> desks) {
+  Absences(Timeline timeline, Scenario scenario, List<StoragePc> desks) {
     this.timeline = timeline;
-    this.routine = routine;
+    routine = scenario.routine();
+    premises = scenario.hardware().premises();
+    offAtNight = routine == Routine.COMPANY ? OFF_IN_A_COMPANY : LEAVING_AT_FIVE;
     this.desks = desks;
     random = timeline.random().split();
-    usualLeavers = draw(LEAVING_AT_FIVE);
-    inUseByDay = draw(routine == Routine.BUSY ? IN_USE_BY_DAY : 0);
+    usualLeavers = draw(offAtNight);
+    inUseByDay = draw(routine == Routine.BUSY || routine == Routine.COMPANY ? IN_USE_BY_DAY : 0);
   }
 
   /** To be called at the first midnight. */
   void start(Trace trace) {
     play(trace);
+    if (premises.dark() != null) {
+      timeline.after(DARK_FROM, this::darken);
+    }
     if (routine == Routine.CALM) {
       return;
     }
@@ -78,14 +89,27 @@ final class Absences {
     }
   }
 
+  private void darken() {
+    long day = timeline.millis() / DAY;
+    for (StoragePc desk : desks) {
+      if (premises.dark() == Tier.SITE
+          ? desk.site == day % premises.sites()
+          : desk.floor == day % premises.floors()) {
+        desk.leaveFor(DAY + Clock.MORNING - DARK_FROM, Event.SLEEP);
+      }
+    }
+    timeline.after(DAY, this::darken);
+  }
+
   private void planDay() {
     boolean reboots = timeline.millis() / DAY % DAYS_BETWEEN_REBOOTS == DAYS_BETWEEN_REBOOTS - 1;
     for (StoragePc desk : desks) {
+      long homeTime = (17 + desk.site % HOURS_OF_LEAVING) * HOUR;
       if (inUseByDay.contains(desk)) {
-        plan(desk, 8 * HOUR + random.nextLong(HOUR), 17 * HOUR + random.nextLong(10 * MINUTE));
+        plan(desk, 8 * HOUR + random.nextLong(HOUR), homeTime + random.nextLong(10 * MINUTE));
       }
       if (random.nextDouble() < chanceOfLeavingAtFive(desk)) {
-        plan(desk, 17 * HOUR + random.nextLong(10 * MINUTE), DAY + morning());
+        plan(desk, homeTime + random.nextLong(10 * MINUTE), DAY + morning());
       }
       if (reboots) {
         long from = Clock.JOB_START + random.nextLong(HOUR);
@@ -97,11 +121,11 @@ final class Absences {
 
   private double chanceOfLeavingAtFive(StoragePc desk) {
     if (routine == Routine.ANY) {
-      return LEAVING_AT_FIVE;
+      return offAtNight;
     }
     return usualLeavers.contains(desk)
         ? TRUE_TO_HABIT
-        : LEAVING_AT_FIVE * (1 - TRUE_TO_HABIT) / (1 - LEAVING_AT_FIVE);
+        : offAtNight * (1 - TRUE_TO_HABIT) / (1 - offAtNight);
   }
 
   private void leaveCasually(StoragePc desk) {

@@ -1,10 +1,14 @@
 package org.deskfarm.lab.office;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.deskfarm.lab.sim.Timeline;
 
-/** The switches' uplinks and the trunk, as queues that the store's own transfers wait in. */
+/**
+ * The switches' uplinks and the floors' and sites' links, as queues that the store's own transfers
+ * wait in.
+ */
 final class Cabling {
   /** One direction of a link. */
   private final class Lane {
@@ -24,7 +28,11 @@ final class Cabling {
   private final Timeline timeline;
   private final Lane[] up;
   private final Lane[] down;
+  private final Premises premises;
+  private final Lane[] outOfFloor;
   private final Lane[] intoFloor;
+  private final Lane[] outOfSite;
+  private final Lane[] intoSite;
 
   /** Totals so far, so that the job can be given what is left. */
   long uplinkBytes;
@@ -35,12 +43,16 @@ final class Cabling {
     this.timeline = timeline;
     up = lanes(hardware.switches(), hardware.uplinkBytesPerSecond());
     down = lanes(hardware.switches(), hardware.uplinkBytesPerSecond());
-    intoFloor = lanes(2, hardware.trunkBytesPerSecond());
+    premises = hardware.premises();
+    outOfFloor = lanes(premises.floors(), hardware.trunkBytesPerSecond());
+    intoFloor = lanes(premises.floors(), hardware.trunkBytesPerSecond());
+    outOfSite = lanes(premises.sites(), premises.siteBytesPerSecond());
+    intoSite = lanes(premises.sites(), premises.siteBytesPerSecond());
   }
 
   /**
    * Returns the milliseconds until this many bytes from each source have arrived. If they are
-   * {@code summed}, the other floor adds up its terms first, and the trunk carries them once.
+   * {@code summed}, each other place adds up its terms first, and its link carries them once.
    */
   long carry(List<StoragePc> sources, StoragePc target, long bytes, boolean summed) {
     double done = (double) timeline.millis();
@@ -51,11 +63,21 @@ final class Cabling {
         uplinkBytes += bytes;
       }
     }
-    long far = sources.stream().filter(source -> source.floor != target.floor).count();
-    if (far > 0) {
-      long crossing = summed ? bytes : far * bytes;
-      done = Math.max(done, intoFloor[target.floor].carry(crossing));
-      trunkBytes += crossing;
+    var floors = new BitSet();
+    var sites = new BitSet();
+    for (StoragePc source : sources) {
+      if (source.floor != target.floor && !floors.get(source.floor)) {
+        done = Math.max(done, outOfFloor[source.floor].carry(bytes));
+        done = Math.max(done, intoFloor[target.floor].carry(bytes));
+        trunkBytes += premises.sites() == 1 ? bytes : 0;
+      }
+      if (source.site != target.site && !sites.get(source.site)) {
+        done = Math.max(done, outOfSite[source.site].carry(bytes));
+        done = Math.max(done, intoSite[target.site].carry(bytes));
+        trunkBytes += bytes;
+      }
+      floors.set(source.floor, summed);
+      sites.set(source.site, summed);
     }
     return (long) done - timeline.millis();
   }

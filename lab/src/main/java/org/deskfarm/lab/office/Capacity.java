@@ -2,7 +2,10 @@ package org.deskfarm.lab.office;
 
 /** What a modelled job may still use in this step. A debt is carried into the next step. */
 final class Capacity {
-  /** In seconds of a core. The others are in bytes, and the trunk's are for each way. */
+  /**
+   * In seconds of a core. The others are in bytes, and the trunk's are for each way of each zone's
+   * link.
+   */
   double cpu;
 
   double disks;
@@ -42,9 +45,9 @@ final class Capacity {
     cpu += seconds * workers * hardware.processor().cores() * Prices.BUSY;
     disks += seconds * workers * hardware.diskBytesPerSecond();
     uplinks += seconds * hardware.networkBytesPerSecond(office.present);
-    trunk += seconds * hardware.trunkBytesPerSecond() * Hardware.PAYLOAD;
+    trunk += seconds * hardware.zoneBytesPerSecond() * Hardware.PAYLOAD;
     send((double) (cabling.uplinkBytes - uplinkBytesSeen));
-    trunk -= (cabling.trunkBytes - trunkBytesSeen) / 2.0;
+    trunk -= (double) (cabling.trunkBytes - trunkBytesSeen) / plan.zones;
     uplinkBytesSeen = cabling.uplinkBytes;
     trunkBytesSeen = cabling.trunkBytes;
   }

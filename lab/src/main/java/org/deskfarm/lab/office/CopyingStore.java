@@ -127,7 +127,7 @@ final class CopyingStore implements ModelledStore {
   }
 
   @Override
-  public boolean rebuildsOn(int floor, ObjectRef chunk) {
+  public boolean rebuildsOn(int zone, ObjectRef chunk) {
     return false;
   }
 

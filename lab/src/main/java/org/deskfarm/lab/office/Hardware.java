@@ -6,9 +6,10 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 
 /**
- * The PCs and their network: two equal floors of 48-port switches.
+ * The PCs and their network: equal floors of 48-port switches.
  *
  * @param diskBytes what each PC has to spare
+ * @param trunkBitsPerSecond the link of each floor
  */
 public record Hardware(
     int peers,
@@ -16,12 +17,31 @@ public record Hardware(
     long diskBytes,
     long diskBytesPerSecond,
     long portBitsPerSecond,
-    long trunkBitsPerSecond) {
+    long trunkBitsPerSecond,
+    Premises premises) {
   /** Measured: the share of a full link that is not headers. */
   public static final double PAYLOAD = 0.95;
 
   static final int PORTS_PER_SWITCH = 48;
   private static final int PORTS_PER_UPLINK = 10;
+
+  /** On two floors. */
+  public Hardware(
+      int peers,
+      Processor processor,
+      long diskBytes,
+      long diskBytesPerSecond,
+      long portBitsPerSecond,
+      long trunkBitsPerSecond) {
+    this(
+        peers,
+        processor,
+        diskBytes,
+        diskBytesPerSecond,
+        portBitsPerSecond,
+        trunkBitsPerSecond,
+        Premises.TWO_FLOORS);
+  }
 
   /** How fast one PC can fetch to its disk. */
   double intakeBytesPerSecond() {
@@ -33,12 +53,21 @@ public record Hardware(
     return PAYLOAD * portBitsPerSecond / Byte.SIZE;
   }
 
-  public static int floorOf(int pc) {
-    return pc % 2;
+  public int floorOf(int pc) {
+    return pc % premises.floors();
   }
 
-  public static int switchOf(int pc) {
-    return pc / 2 / PORTS_PER_SWITCH * 2 + floorOf(pc);
+  public boolean stores(int pc) {
+    return !premises.laptops() || pc / premises.floors() % 3 != 2;
+  }
+
+  /** What all the PCs have for copies. */
+  double roomBytes() {
+    return (double) IntStream.range(0, peers).filter(this::stores).count() * diskBytes;
+  }
+
+  public int switchOf(int pc) {
+    return pc / premises.floors() / PORTS_PER_SWITCH * premises.floors() + floorOf(pc);
   }
 
   /** What the PC with this number says of itself. */
@@ -49,8 +78,9 @@ public record Hardware(
             Contact.newBuilder()
                 .setName(name)
                 .setHost(name)
-                .setFloor(StoragePc.floorName(floorOf(pc))))
+                .setFloor(premises.floorPath(floorOf(pc))))
         .setMachine(name)
+        .setStoresNothing(!stores(pc))
         .setSwitchName(Integer.toString(switchOf(pc)))
         .setSlots(processor.slots())
         .setPortBitsPerSecond(portBitsPerSecond)
@@ -61,14 +91,14 @@ public record Hardware(
   /** Each PC's floor as a trace names it, in the order in which a trace numbers them. */
   public List<String> floorsInOrder() {
     return IntStream.range(0, peers)
-        .map(Hardware::floorOf)
+        .map(this::floorOf)
         .sorted()
-        .mapToObj(floor -> "" + (1 + floor))
+        .mapToObj(premises::numbered)
         .toList();
   }
 
   public int switches() {
-    return 2 * Math.ceilDiv(peers, 2 * PORTS_PER_SWITCH);
+    return premises.floors() * Math.ceilDiv(peers, premises.floors() * PORTS_PER_SWITCH);
   }
 
   public double uplinkBytesPerSecond() {
@@ -79,10 +109,19 @@ public record Hardware(
     return (double) trunkBitsPerSecond / Byte.SIZE;
   }
 
-  /** What this many PCs can send to each other, the trunk aside. */
+  /** What can leave one zone, or enter it. */
+  public double zoneBytesPerSecond() {
+    return premises.sites() == 1
+        ? trunkBytesPerSecond()
+        : Math.min(premises.siteBytesPerSecond(), premises.floorsPerSite() * trunkBytesPerSecond());
+  }
+
+  /** What this many PCs can send to each other within their zones. */
   public double networkBytesPerSecond(int present) {
     double ports = (double) present * portBitsPerSecond / Byte.SIZE;
-    return PAYLOAD
-        * (switches() == 2 ? ports : Math.min(ports, switches() * uplinkBytesPerSecond()));
+    double uplinks = switches() == premises.floors() ? ports : switches() * uplinkBytesPerSecond();
+    double trunks =
+        premises.floors() == premises.zones() ? ports : premises.floors() * trunkBytesPerSecond();
+    return PAYLOAD * Math.min(ports, Math.min(uplinks, trunks));
   }
 }

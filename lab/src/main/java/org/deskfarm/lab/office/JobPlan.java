@@ -1,9 +1,10 @@
 package org.deskfarm.lab.office;
 
 import org.deskfarm.core.jobs.schedule.Sizing;
+import org.deskfarm.format.Replication;
 import org.deskfarm.lab.office.Scenario.Start;
 
-/** One night's job on the PCs that are present as it starts: its shape, its floors and its CPU. */
+/** One night's job on the PCs that are present as it starts: its shape, its zones and its CPU. */
 final class JobPlan {
   /** Measured as stored, for each byte of raw input. */
   static final double SHUFFLE = 0.13;
@@ -15,11 +16,8 @@ final class JobPlan {
 
   static final double SHUFFLE_SENT = 3 * SHUFFLE;
 
-  /** A job on both floors sends this much of its shuffle each way. */
-  static final double CROSSING = 0.25;
-
-  /** Mapping a chunk for each of two bands, over mapping it once. Measured. */
-  private static final double MAPPING_TWICE = 2 * 3.3 / 4.3;
+  /** What mapping a chunk for a second band adds to mapping it once. Measured. */
+  private static final double MAPPING_AGAIN = 2 * 3.3 / 4.3 - 1;
 
   /** As with the store's depots, a reducer reads from a tenth of the PCs, or one for each GB. */
   private static final double SOURCES_PER_PC = 0.1;
@@ -31,7 +29,10 @@ final class JobPlan {
   final double mapBytes;
   final int ranges;
 
-  /** Whether each floor maps all the input for its own half of the keys, so that little crosses. */
+  /** Those that have a PC present. */
+  final int zones;
+
+  /** Whether each zone maps what it holds for its own part of the keys, so that little crosses. */
   final boolean banded;
 
   /** In seconds of these PCs' cores, for each byte of input. */
@@ -49,7 +50,8 @@ final class JobPlan {
   private final Scenario.Job job;
   private final Hardware hardware;
 
-  JobPlan(Scenario scenario, double inputBytes, int present) {
+  JobPlan(Scenario scenario, double inputBytes, int present, int zones) {
+    this.zones = zones;
     this.inputBytes = inputBytes;
     job = scenario.job();
     hardware = scenario.hardware();
@@ -59,8 +61,9 @@ final class JobPlan {
     mapBytes = Math.max(1, sizing.mapBytes());
     ranges = Math.max(1, Math.max(job.reducers(), sizing.ranges()));
     int workers = Math.max(1, present);
-    banded = outrunsTrunk(workers / 2.0, workers);
-    mapCpu = mapCpu(workers, banded ? MAPPING_TWICE : 1);
+    banded = outrunsTrunk((double) workers / zones, workers);
+    int holding = Math.min(zones, hardware.premises().sites() > 1 ? Replication.COPIES : 2);
+    mapCpu = mapCpu(workers, banded ? 1 + (holding - 1) * MAPPING_AGAIN : 1);
     double standard = (1 - Prices.BEFORE_REDUCES) * sharedCpu(workers) + ranges * Prices.RANGE;
     reduceCpu = perByte(standard, 2 * OUTPUT);
     movingCpu = Prices.BYTE_MOVED / processor.speed() + processor.networkSecondsPerGigabyte() / 1e9;
@@ -72,12 +75,17 @@ final class JobPlan {
     return inputBytes * (4 * SHUFFLE + 3 * OUTPUT);
   }
 
-  /** Bands pay if half the PCs, mapping once, could fill the trunk. */
-  private boolean outrunsTrunk(double half, int workers) {
+  /** The part of a chunk's shuffle that each link carries each way, if so many zones map it. */
+  double crossing(long mappers) {
+    return (double) Math.max(0, zones - mappers) / zones / zones;
+  }
+
+  /** Bands pay if one zone's PCs, mapping once, could fill its link. */
+  private boolean outrunsTrunk(double inAZone, int workers) {
     double byCores = hardware.processor().cores() * Prices.BUSY / mapCpu(workers, 1);
     double byDisks = hardware.diskBytesPerSecond() / (1 / Scenario.COMPRESSION + SHUFFLE_ON_DISKS);
-    double shuffled = half * Math.min(byCores, byDisks) * SHUFFLE;
-    return shuffled * CROSSING > hardware.trunkBytesPerSecond();
+    double shuffled = inAZone * Math.min(byCores, byDisks) * SHUFFLE;
+    return shuffled * crossing(1) > hardware.zoneBytesPerSecond();
   }
 
   private double mapCpu(int workers, double times) {

@@ -12,6 +12,7 @@ import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.StoreLeader;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreReply;
@@ -37,6 +38,11 @@ final class ModelCoordinator implements SessionManager.Listener {
     log = new ModelLog(loop, catalogue);
     var stillLoop = new StillLoop();
     roster = new SessionManager(stillLoop, log, this);
+    roster.announce(
+        Policy.newBuilder()
+            .setVersion(1)
+            .addAllLinks(scenario.hardware().premises().links().getLinksList())
+            .build());
     while (!roster.settled()) {
       stillLoop.now += 100;
       roster.tick();

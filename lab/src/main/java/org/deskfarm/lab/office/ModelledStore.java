@@ -15,7 +15,7 @@ interface ModelledStore {
   /**
    * Replaces last night's output. Throws {@link Refused} if there is no room.
    *
-   * @param byBand whether each floor writes its half of it to its own PCs
+   * @param byBand whether each floor writes its part of it to its own PCs
    */
   void publish(long storedBytes, boolean byBand);
 
@@ -29,8 +29,8 @@ interface ModelledStore {
 
   List<StoragePc> presentHolders(ObjectRef chunk);
 
-  /** Whether a floor with no copy of a chunk would rather rebuild it than have it cross. */
-  boolean rebuildsOn(int floor, ObjectRef chunk);
+  /** Whether a zone with no copy of a chunk would rather rebuild it than have it cross. */
+  boolean rebuildsOn(int zone, ObjectRef chunk);
 
   /** Rebuilds a chunk on the reader, and returns the PCs that were read: none if it can't. */
   List<StoragePc> rebuild(ObjectRef chunk, StoragePc reader);

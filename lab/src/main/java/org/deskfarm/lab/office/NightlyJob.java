@@ -1,7 +1,6 @@
 package org.deskfarm.lab.office;
 
 import static org.deskfarm.format.Replication.COPIES;
-import static org.deskfarm.lab.office.JobPlan.CROSSING;
 import static org.deskfarm.lab.office.JobPlan.OUTPUT;
 import static org.deskfarm.lab.office.JobPlan.SHUFFLE;
 import static org.deskfarm.lab.office.Scenario.COMPRESSION;
@@ -79,9 +78,10 @@ final class NightlyJob {
     double inputBytes = fresh + reuse.inputBytes();
     mappedShare = fresh / inputBytes;
 
-    plan = new JobPlan(scenario, inputBytes, office.present);
-    capacity = new Capacity(office, hardware, plan);
     workers = presentWorkers();
+    long zones = workers.stream().map(pc -> pc.zone).distinct().count();
+    plan = new JobPlan(scenario, inputBytes, office.present, (int) Math.max(1, zones));
+    capacity = new Capacity(office, hardware, plan);
     reduces = new Reduces(plan, hardware, this::anyWorker);
   }
 
@@ -129,7 +129,7 @@ final class NightlyJob {
     capacity.cpu -= unmapped.isEmpty() ? 0 : lostInput * plan.mapCpu;
     capacity.cpu -= (workers.size() - before.size() + left) * plan.newcomerCpu;
     double refetched = reduces.followDepartures(step, mappedBytes / plan.inputBytes);
-    capacity.trunk -= plan.banded ? 0 : refetched * CROSSING;
+    capacity.trunk -= plan.banded ? 0 : refetched * plan.crossing(1);
     capacity.send(refetched);
   }
 
@@ -145,9 +145,9 @@ final class NightlyJob {
       }
     }
     reducing = unmapped.isEmpty() && capacity.canMap() && capacity.trunk >= 0;
-    if (reducing && !plan.banded) {
-      // While the reducers run, one copy of their output crosses: half of it each way.
-      capacity.trunk -= plan.inputBytes * OUTPUT / 2;
+    if (reducing && !plan.banded && plan.zones > 1) {
+      // While the reducers run, one copy of their output crosses.
+      capacity.trunk -= plan.inputBytes * OUTPUT / plan.zones;
     }
     return mapsWaitFor();
   }
@@ -185,26 +185,28 @@ final class NightlyJob {
     capacity.cpu -= raw * plan.mapCpu;
     capacity.disks -= raw * JobPlan.SHUFFLE_ON_DISKS;
     capacity.uplinks -= raw * JobPlan.SHUFFLE_SENT;
-    boolean crosses = !plan.banded || !bothFloorsHave(chunk);
-    // One band's half crosses one way, which is the same as a quarter each way.
-    capacity.trunk -= crosses ? raw * SHUFFLE * CROSSING : 0;
+    capacity.trunk -= raw * SHUFFLE * plan.crossing(plan.banded ? zonesThatMap(chunk) : 1);
     return true;
   }
 
-  /** Charges for the second floor's reading, or for its rebuilding if it would rather do that. */
-  private boolean bothFloorsHave(ObjectRef chunk) {
+  /** Charges for the other zones' reading, or for the next one's rebuilding if it prefers that. */
+  private long zonesThatMap(ObjectRef chunk) {
     List<StoragePc> holders = store.presentHolders(chunk);
-    if (holders.stream().map(holder -> holder.floor).distinct().count() > 1) {
-      capacity.disks -= chunk.getSize();
-      return true;
+    long holding = holders.stream().map(holder -> holder.zone).distinct().count();
+    if (holding > 1) {
+      capacity.disks -= (holding - 1) * chunk.getSize();
+      return holding;
     }
-    int lacking = holders.isEmpty() ? 0 : 1 - holders.getFirst().floor;
+    int lacking =
+        holders.isEmpty() ? 0 : (holders.getFirst().zone + 1) % hardware.premises().zones();
     if (!store.rebuildsOn(lacking, chunk)) {
-      return false;
+      return 1;
     }
-    List<StoragePc> there = workers.stream().filter(pc -> pc.floor == lacking).toList();
+    List<StoragePc> there = workers.stream().filter(pc -> pc.zone == lacking).toList();
     return !there.isEmpty()
-        && rebuild(chunk, there.get(office.timeline.random().nextInt(there.size())));
+            && rebuild(chunk, there.get(office.timeline.random().nextInt(there.size())))
+        ? 2
+        : 1;
   }
 
   /** From the least busy holder, so that crowded disks cost time. */
@@ -221,19 +223,20 @@ final class NightlyJob {
     return true;
   }
 
-  /** The other floor sums its own sources first, so one chunk's worth crosses. */
+  /** Each other zone sums its own sources first, so one chunk's worth crosses from it. */
   private boolean rebuild(ObjectRef chunk, StoragePc reader) {
     List<StoragePc> sources = store.rebuild(chunk, reader);
     office.rebuildBytes += sources.size() * chunk.getSize();
     capacity.send((double) sources.size() * chunk.getSize());
-    if (sources.stream().anyMatch(source -> source.floor != reader.floor)) {
-      capacity.trunk -= chunk.getSize() / 2.0;
-    }
+    long others =
+        sources.stream().map(pc -> pc.zone).filter(zone -> zone != reader.zone).distinct().count();
+    capacity.trunk -= (double) others * chunk.getSize() / plan.zones;
     return !sources.isEmpty();
   }
 
   private double spareBytes() {
     return workers.stream()
+        .filter(pc -> hardware.stores(pc.number))
         .mapToDouble(pc -> (double) hardware.diskBytes() - store.usedBytes(pc))
         .sum();
   }

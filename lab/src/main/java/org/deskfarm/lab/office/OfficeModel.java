@@ -57,7 +57,7 @@ public final class OfficeModel {
 
   private OfficeForecast run(BiConsumer<OfficeForecast.Day, Supplier<Evening>> progress) {
     office.desks.forEach(StoragePc::arrive);
-    new Absences(timeline, scenario.routine(), office.desks).start(scenario.trace());
+    new Absences(timeline, scenario, office.desks).start(scenario.trace());
     runUntil(Clock.NOON);
     store.put("/claims/history", scenario.storedHistoryBytes());
     measureHourly();

@@ -40,6 +40,7 @@ final class ProductStore implements ModelledStore {
   private final List<ObjectRef> bareOutput = new ArrayList<>();
 
   private List<ObjectRef> output = List.of();
+  private int published;
 
   ProductStore(StorageOffice office, Scenario scenario) {
     this.office = office;
@@ -79,7 +80,7 @@ final class ProductStore implements ModelledStore {
     List<ObjectRef> chunks = writeBare(storedBytes, byBand);
     output = chunks;
     if (scenario.policy() == Scenario.Policy.DESKFARM) {
-      commit(OUTPUT, chunks);
+      commit(OUTPUT + published++ % scenario.outputsKept(), chunks);
     } else {
       bareOutput.forEach(object -> catalogue.release(object.getId()));
       bareOutput.clear();
@@ -132,10 +133,10 @@ final class ProductStore implements ModelledStore {
   }
 
   @Override
-  public boolean rebuildsOn(int floor, ObjectRef chunk) {
+  public boolean rebuildsOn(int zone, ObjectRef chunk) {
     // The scheduler reads a wide group only with slots that would idle, which is not modelled.
     Locations found =
-        office.coordinator.store.recipesOn(List.of(chunk.getId()), StoragePc.floorName(floor));
+        office.coordinator.store.recipesOn(List.of(chunk.getId()), premises().zonePath(zone));
     return found.getLocationsCount() > 0
         && found.getLocations(0).getRecipe().getTermsCount() <= NARROW_GROUP;
   }
@@ -147,11 +148,10 @@ final class ProductStore implements ModelledStore {
       return List.of();
     }
     List<Long> wanted = List.of(chunk.getId());
-    String floor = StoragePc.floorName(reader.floor);
     Locations found =
-        rebuildsOn(reader.floor, chunk)
-            ? leader.recipesOn(wanted, floor)
-            : leader.locate(wanted, floor);
+        rebuildsOn(reader.zone, chunk)
+            ? leader.recipesOn(wanted, premises().zonePath(reader.zone))
+            : leader.locate(wanted, premises().floorPath(reader.floor));
     reader.keep(chunk);
     return office.sources(found.getLocations(0).getRecipe());
   }
@@ -192,7 +192,7 @@ final class ProductStore implements ModelledStore {
     for (int i = 0; i < scenario.chunksIn(storedBytes); i++) {
       var place = Place.newBuilder();
       if (byBand) {
-        place.setFloor(StoragePc.floorName(i % 2));
+        place.setFloor(premises().floorPath(i % premises().floors()));
       }
       var object = ObjectRef.newBuilder().setId(ObjectIds.first(lease) + i);
       written.add(write(object.setSize(scenario.chunkBytesIn(storedBytes)).build(), place));
@@ -212,6 +212,10 @@ final class ProductStore implements ModelledStore {
       }
     }
     return stored.build();
+  }
+
+  private Premises premises() {
+    return scenario.hardware().premises();
   }
 
   private StoreReply ask(StoreRequest.Builder request) {

@@ -28,6 +28,8 @@ public record Scenario(
     ANY,
     /** As {@link #SAME}, and three quarters of the PCs are in use through the working day. */
     BUSY,
+    /** As {@link #BUSY}, but 54% are off at night, and the sites empty an hour apart. */
+    COMPANY,
     /** Nobody ever leaves, as on a benchmark's bed. */
     CALM
   }
@@ -86,7 +88,12 @@ public record Scenario(
 
   /** Three copies of the compressed history must fit on the disks. */
   public boolean fits() {
-    return 3.0 * storedHistoryBytes() < (double) hardware.peers() * hardware.diskBytes();
+    return 3.0 * storedHistoryBytes() < hardware.roomBytes();
+  }
+
+  /** The nightly recipe keeps a week's outputs, and the trash has three more. */
+  int outputsKept() {
+    return routine == Routine.COMPANY ? 7 : 1;
   }
 
   long storedHistoryBytes() {

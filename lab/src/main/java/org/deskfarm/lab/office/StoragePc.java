@@ -23,7 +23,9 @@ import org.deskfarm.lab.pc.ObjectDisk;
  */
 final class StoragePc extends DiskOrders implements Link {
   final int number;
+  final int site;
   final int floor;
+  final int zone;
   final int switchNumber;
 
   private final StorageOffice office;
@@ -34,17 +36,17 @@ final class StoragePc extends DiskOrders implements Link {
   private long reports;
 
   StoragePc(StorageOffice office, Hardware hardware, int number) {
-    super(new ObjectDisk(0, hardware.diskBytes(), ObjectDisk.Detail.SIZES));
+    super(
+        new ObjectDisk(
+            0, hardware.stores(number) ? hardware.diskBytes() : 0, ObjectDisk.Detail.SIZES));
     this.office = office;
     this.number = number;
-    floor = Hardware.floorOf(number);
-    switchNumber = Hardware.switchOf(number);
+    floor = hardware.floorOf(number);
+    site = hardware.premises().siteOf(floor);
+    zone = hardware.premises().zoneOf(floor);
+    switchNumber = hardware.switchOf(number);
     identity = new Identity(Identity.Role.PEER, Integer.toString(number));
     info = hardware.describe(number);
-  }
-
-  static String floorName(int floor) {
-    return floor == 0 ? "lower" : "upper";
   }
 
   boolean present() {

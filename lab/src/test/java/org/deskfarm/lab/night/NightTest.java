@@ -12,6 +12,7 @@ import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Evening;
 import org.deskfarm.lab.office.Hardware;
+import org.deskfarm.lab.office.Premises;
 import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
 import org.junit.jupiter.api.Tag;
@@ -119,6 +120,28 @@ class NightTest {
         Night.play(scenario(hardware, job, PEERS), evening(64, -60_000, 0), null, 0, _ -> {});
 
     assertThat(night.seconds()).isBetween(0.75 * 110, 1.25 * 110);
+  }
+
+  @Test
+  void inTwoSitesTheirLinkIsPacedAndNobodyIsTakenForGone() {
+    var premises = new Premises(2, 1, 100_000_000, 5, false, null);
+    var hardware =
+        new Hardware(
+            32,
+            new Processor(2, 1, 0),
+            100_000_000_000L,
+            100_000_000,
+            1_000_000_000,
+            20_000_000_000L,
+            premises);
+    var job = new Scenario.Job(64_000_000_000L, 9, Scenario.Start.COLD, 0, 0);
+
+    NightReport night =
+        Night.play(scenario(hardware, job, PEERS), evening(32, -60_000, 0), null, 0, _ -> {});
+
+    assertThat(night.committed()).isTrue();
+    assertThat(night.seconds()).isGreaterThan(night.rooflineSeconds());
+    assertThat(night.falseDepartures()).isZero();
   }
 
   private static Scenario scenario(int gigabytesPerPc, int reducers) {

@@ -3,10 +3,12 @@ package org.deskfarm.lab.office;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.OfficeForecast.Day;
 import org.deskfarm.lab.office.Scenario.Policy;
 import org.deskfarm.lab.office.Scenario.Routine;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,12 +21,46 @@ class OfficeModelTest {
   private static final long TRUNK = 500_000_000;
 
   @ParameterizedTest
-  @EnumSource(Routine.class)
+  @EnumSource(names = {"SAME", "ANY", "BUSY", "CALM"})
   void dataPutAtNoonIsReadEachNightWithinSixCopies(Routine routine) {
     OfficeForecast forecast = run(routine, 2, DATA, TRUNK);
     assertThat(forecast.nightsOnTime()).isEqualTo(2);
     assertThat(forecast.violations()).isZero();
     assertThat(forecast.copies()).isBetween(4.0, 6.0);
+  }
+
+  @Test
+  void eachOfThreeSitesMayBeDarkForANight() {
+    OfficeForecast forecast = inThreeSites(Routine.SAME, Tier.SITE);
+
+    assertThat(forecast.nightsOnTime()).isEqualTo(3);
+    assertThat(forecast.violations()).isZero();
+  }
+
+  @Test
+  void aCompanyHasAQuarterOfItsPcsByDayAndLosesNothing() {
+    OfficeForecast forecast = inThreeSites(Routine.COMPANY, null);
+
+    assertThat(forecast.days().getLast().noon().present()).isBetween(PEERS / 6, PEERS / 4);
+    assertThat(forecast.violations()).isZero();
+  }
+
+  private static OfficeForecast inThreeSites(Routine routine, @Nullable Tier dark) {
+    var premises = new Premises(3, 4, TRUNK, 1, true, dark);
+    var hardware =
+        new Hardware(
+            PEERS,
+            new Processor(2, 1, 0),
+            100_000_000_000L,
+            100_000_000,
+            1_000_000_000,
+            4 * TRUNK,
+            premises);
+    var job = new Scenario.Job(DATA, 11, Scenario.Start.COLD, 0, 0);
+    return OfficeModel.run(
+        new Scenario(
+            hardware, routine, new Trace(List.of()), Policy.DESKFARM, DATA, 4 * PEERS, job, 3, 1),
+        _ -> {});
   }
 
   @Test

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Zones;
 import org.deskfarm.format.topology.LinkGauge;
 import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.topology.Topology;
@@ -44,12 +44,12 @@ public final class Budget {
   }
 
   private final Map<Lane, Double> bookedUntil = new HashMap<>();
-  private final Supplier<Topology> topology;
+  private final Zones zones;
 
   LinkGauge gauge = (_, _) -> Double.POSITIVE_INFINITY;
 
-  Budget(Supplier<Topology> topology) {
-    this.topology = topology;
+  Budget(Zones zones) {
+    this.zones = zones;
   }
 
   /** The bytes a second at which a transfer takes the time that was booked for it. */
@@ -102,13 +102,16 @@ public final class Budget {
 
   private boolean free(Lane lane, double readMillis, long now) {
     double senderMillis = SENDER_LOOKAHEAD_READS * readMillis;
+    double uplinkMillis =
+        Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis / Topology.PORTS_PER_UPLINK);
     double lookahead =
         switch (lane.tier) {
           case MACHINE ->
               lane.outward ? Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis) : LOOKAHEAD_MILLIS;
-          case SWITCH ->
-              Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis / Topology.PORTS_PER_UPLINK);
-          case SITE, FLOOR -> LOOKAHEAD_MILLIS;
+          case SWITCH -> uplinkMillis;
+          // Within a site, a rebuild reads from many floors at once.
+          case FLOOR -> zones.areSites() ? uplinkMillis : LOOKAHEAD_MILLIS;
+          case SITE -> LOOKAHEAD_MILLIS;
         };
     return bookedUntil.getOrDefault(lane, (double) now) <= now + lookahead;
   }
@@ -145,7 +148,7 @@ public final class Budget {
 
   /** How many times its floor's stated link is of what is shared out, which leaves out headers. */
   double statedOverBooked(Member member) {
-    return (double) topology.get().bitsPerSecond(Tier.FLOOR, member.session.info())
+    return (double) zones.topology().bitsPerSecond(Tier.FLOOR, member.session.info())
         / bitsPerSecond(Tier.FLOOR, member);
   }
 
@@ -153,7 +156,7 @@ public final class Budget {
     PeerInfo peer = member.session.info();
     return (long)
         Math.min(
-            (double) topology.get().bitsPerSecond(tier, peer),
+            (double) zones.topology().bitsPerSecond(tier, peer),
             Byte.SIZE * gauge.bytesPerSecond(tier, peer));
   }
 }

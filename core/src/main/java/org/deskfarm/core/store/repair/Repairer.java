@@ -119,8 +119,8 @@ public final class Repairer {
     this.reconcilers = reconcilers;
     table = catalogue.objects;
     zones = members.zones;
-    urgentBudget = new Budget(zones::topology);
-    routineBudget = new Budget(zones::topology);
+    urgentBudget = new Budget(zones);
+    routineBudget = new Budget(zones);
     targets = new RepairTargets(table, members, locator, placer);
     monitor = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
     underway = new PendingRepairs(loop, table, monitor);
