@@ -26,6 +26,7 @@ import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.CopiesChanged;
+import org.deskfarm.format.wire.GroupFact;
 import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PutChunk;
@@ -204,14 +205,16 @@ final class StoredHistory {
         StoreRecord.newBuilder()
             .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)),
         age);
-    // The plan has an object of parity for each chunk, under the next lease.
+    // The plan's parity is under the next lease.
     StoreRecord.Builder plan = seat.nextParityPlan();
     seat.load(plan, age);
     long firstParity = ParityGroups.startOfParity(lease + 1, plan.getParityPlan().getGroupsList());
-    for (int i = 0; i < count; i++) {
+    int parity =
+        plan.getParityPlan().getGroupsList().stream().mapToInt(GroupFact::getParityCount).sum();
+    for (int i = 0; i < parity; i++) {
       long id = firstParity + i;
       NightPc holder = any(desktops);
-      write(holder, id, ObjectWriter.paritySize(sizes[i]));
+      write(holder, id, ObjectWriter.paritySize(sizes[i % count]));
       var built = CopiesChanged.newBuilder().setHolder(holder.copy).addGained(id);
       seat.load(StoreRecord.newBuilder().setCopies(built), age);
     }
