@@ -27,6 +27,7 @@ import org.deskfarm.cli.files.ListCommand;
 import org.deskfarm.cli.files.MoveCommand;
 import org.deskfarm.cli.files.PutCommand;
 import org.deskfarm.cli.files.RemoveCommand;
+import org.deskfarm.cli.files.SnapshotCommand;
 import org.deskfarm.cli.files.TrashCommand;
 import org.deskfarm.cli.gateway.GatewayCommand;
 import org.deskfarm.cli.jobs.JobCommand;
@@ -81,6 +82,7 @@ public final class Main {
           MoveCommand.class,
           RemoveCommand.class,
           TrashCommand.class,
+          SnapshotCommand.class,
           FsckCommand.class,
           SqlCommand.class,
           ShareCommand.class,

@@ -7,6 +7,7 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.FolderSnapshot;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.FsckReport;
 import org.deskfarm.format.wire.KeepSchemas;
@@ -19,6 +20,7 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Restore;
+import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 
@@ -56,6 +58,24 @@ public final class Names {
       throws Unreachable, InterruptedException {
     var remove = Remove.newBuilder().setPath(path).setRecursive(recursive).setPurge(purge);
     pages(StoreRequest.newBuilder().setRemove(remove));
+  }
+
+  public void createSnapshot(String path, String name) throws Unreachable, InterruptedException {
+    ask(
+        StoreRequest.newBuilder()
+            .setChangeSnapshot(SnapshotChange.newBuilder().setPath(path).setName(name)));
+  }
+
+  public void removeSnapshot(String path, String name) throws Unreachable, InterruptedException {
+    ask(
+        StoreRequest.newBuilder()
+            .setChangeSnapshot(
+                SnapshotChange.newBuilder().setPath(path).setName(name).setRemove(true)));
+  }
+
+  /** Those of this path, and of all below it. */
+  public List<FolderSnapshot> snapshots(String path) throws Unreachable, InterruptedException {
+    return ask(StoreRequest.newBuilder().setListSnapshots(path)).getSnapshots().getSnapshotsList();
   }
 
   public List<Entry> trash() throws Unreachable, InterruptedException {

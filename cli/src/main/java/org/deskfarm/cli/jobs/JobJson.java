@@ -4,6 +4,7 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.TreeMap;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.format.wire.AttemptLog;
@@ -13,6 +14,7 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Stall;
 import org.deskfarm.format.wire.TaskTimes;
+import org.deskfarm.format.wire.VersionRead;
 import org.jspecify.annotations.Nullable;
 
 /** Jobs, described for scripts, which depend on these names. */
@@ -93,12 +95,23 @@ public final class JobJson {
     return json;
   }
 
+  private static JsonObject version(VersionRead read) {
+    var json = new JsonObject();
+    json.addProperty("path", read.getPath());
+    json.addProperty("version", HexFormat.of().toHexDigits(read.getVersion()));
+    json.add("snapshots", JsonOption.strings(read.getSnapshotsList()));
+    return json;
+  }
+
   /** What went in and what came out. The recipe is null in another user's job. */
   private static void addProvenance(JsonObject json, JobStatus job) {
     JobRecipe recipe = job.getRecipe();
     var parameters = new JsonObject();
     new TreeMap<>(recipe.getParametersMap()).forEach(parameters::addProperty);
     json.add("inputs", job.hasRecipe() ? JsonOption.strings(recipe.getInputsList()) : null);
+    json.add(
+        "input_versions",
+        job.hasRecipe() ? JsonOption.array(recipe.getVersionsList(), JobJson::version) : null);
     json.add("parameters", job.hasRecipe() ? parameters : null);
     json.addProperty("token", recipe.getToken().isEmpty() ? null : recipe.getToken());
     json.addProperty("code_digest", job.getCodeDigest().isEmpty() ? null : job.getCodeDigest());

@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Stall;
+import org.deskfarm.format.wire.VersionRead;
 
 /** Jobs, described for people. */
 final class JobText {
@@ -157,6 +158,15 @@ final class JobText {
       table.row("after", earlierJobs(job));
     }
     table.row("input", bytes(job.getMappedBytes()) + " of " + bytes(job.getInputBytes()) + " read");
+    for (VersionRead read : job.getRecipe().getVersionsList()) {
+      String kept =
+          read.getSnapshotsCount() == 0
+              ? ""
+              : ", kept as " + String.join(" and ", read.getSnapshotsList());
+      table.row(
+          "read",
+          read.getPath() + " in version " + HexFormat.of().toHexDigits(read.getVersion()) + kept);
+    }
     if (!job.getKeptState().isEmpty()) {
       table.row("kept state", reuse(job));
     }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.core.access.leader.Authorizer;
 import org.deskfarm.core.access.state.Changes;
 import org.deskfarm.core.access.state.LoggedPolicy;
@@ -32,6 +33,7 @@ import org.deskfarm.format.wire.RecordedReads;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SnapshotHead;
 import org.deskfarm.format.wire.Submission;
+import org.deskfarm.format.wire.VersionRead;
 
 /** The state machine on every seat: the catalogue, the jobs, and the answers already given. */
 public final class Coordinator implements Replica {
@@ -227,12 +229,14 @@ public final class Coordinator implements Replica {
   /** A job is given its input's keys when it starts, and again when it is retried. */
   private void noteReads(JobRecord applied, long job) {
     Submission submit = applied.getSubmit();
-    List<String> paths = new ArrayList<>();
-    if (submit.hasAdmitted() || applied.hasStart() || applied.hasResume()) {
-      paths.addAll(jobs.history(job).recipe().getInputsList());
-    }
-    paths.addAll(
-        (submit.hasDeferred() ? submit.getDeferred() : submit.getAdmitted()).getReadByClientList());
+    List<String> paths =
+        applied.hasResume()
+            ? jobs.history(job).recipe().getInputsList()
+            : Stream.of(
+                    submit.getAdmitted(), submit.getDeferred(), applied.getStart().getAdmitted())
+                .flatMap(admitted -> admitted.getVersionsList().stream())
+                .map(VersionRead::getPath)
+                .toList();
     if (!paths.isEmpty()) {
       reads.note(jobs.history(job).user(), paths.stream().distinct().toList(), job, time);
     }

@@ -96,7 +96,7 @@ final class PendingRequest implements Call {
   private void store(StoreRequest asked) {
     boolean mayAlterInput =
         switch (asked.getKindCase()) {
-          case COMMIT_PUT, MOVE, REMOVE, RESTORE, SALVAGE -> true;
+          case COMMIT_PUT, MOVE, REMOVE, RESTORE, SALVAGE, CHANGE_SNAPSHOT -> true;
           default -> false;
         };
     if (asked.hasChangeRights()) {

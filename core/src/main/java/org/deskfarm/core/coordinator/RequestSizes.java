@@ -18,7 +18,14 @@ final class RequestSizes {
   static void check(Request request) {
     int most =
         switch (request.getStore().getKindCase()) {
-          case BEGIN_PUT, ABORT_PUT, MOVE, REMOVE, RESTORE, EMPTY_TRASH, CHANGE_RIGHTS ->
+          case BEGIN_PUT,
+              ABORT_PUT,
+              MOVE,
+              REMOVE,
+              RESTORE,
+              EMPTY_TRASH,
+              CHANGE_RIGHTS,
+              CHANGE_SNAPSHOT ->
               NAMES_BYTES;
           case KEEP_SCHEMAS -> SCHEMAS_BYTES;
           default -> request.hasAccess() ? ACCESS_BYTES : Integer.MAX_VALUE;

@@ -32,6 +32,7 @@ import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.RightsChange;
 import org.deskfarm.format.wire.ShippedFile;
+import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.UserGroup;
 import org.deskfarm.format.wire.WatchJob;
@@ -255,7 +256,7 @@ final class RightsTest {
       String name = List.of("ann", "bob", "eve", "team", "everyone").get(random.nextInt(5));
       seat.ask(
           user,
-          switch (random.nextInt(12)) {
+          switch (random.nextInt(15)) {
             case 0, 1, 2 -> {
               Reply begun =
                   seat.ask(user, Asks.begin(BeginPut.newBuilder().setPath(path).setReplace(true)));
@@ -272,6 +273,8 @@ final class RightsTest {
             case 9 ->
                 Asks.store(
                     StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath(path)));
+            case 12, 13 -> snapshot(path, random.nextInt(3) == 0);
+            case 14 -> open(path + "@q" + paths.get());
             case 10 -> list(path + "/*");
             default ->
                 Asks.store(
@@ -298,6 +301,67 @@ final class RightsTest {
     return new Rights(seat.coordinator.catalogue().names)
         .report(path, ADMIN).getRightsList().stream()
             .anyMatch(right -> own.contains(right.getGrant().getPrincipal()));
+  }
+
+  @Test
+  void aSnapshotIsReadByWhoeverMayReadAllOfItsFolder() {
+    seat.have(ANN, snapshot("/claims", false));
+    assertThat(refusal(BOB, open("/claims@q/motor/a")))
+        .isEqualTo(refusal(BOB, list("/claims@q/none")))
+        .contains("not shared with bob");
+    assertThat(refusal(BOB, Asks.submit(Asks.job("/out").addInputs("/claims@q"))))
+        .contains("not shared with bob");
+    assertThat(
+            seat.have(BOB, Asks.store(StoreRequest.newBuilder().setListSnapshots("/")))
+                .getStore()
+                .getSnapshots()
+                .getSnapshotsList())
+        .isEmpty();
+    seat.have(ANN, share("/claims", "bob", true));
+    seat.have(BOB, open("/claims@q"));
+    assertThat(refusal(BOB, snapshot("/claims", true))).contains("only its owner");
+    seat.have(ANN, unshare("/claims/medical", "bob"));
+    assertThat(refusal(BOB, open("/claims@q/medical"))).contains("not shared");
+    seat.have(ANN, Asks.remove("/claims/medical"));
+    assertThat(refusal(BOB, open("/claims@q/medical"))).contains("not shared");
+  }
+
+  @Test
+  void whoeverTakesAFoldersNameGetsNoneOfItsSnapshots() {
+    seat.have(ANN, snapshot("/claims", false));
+    for (Identity next : List.of(BOB, ANN)) {
+      seat.have(ADMIN, Asks.remove("/claims"));
+      putClaims(next);
+      seat.have(next, share("/claims", "everyone", false));
+      assertThat(refusal(BOB, open("/claims@q"))).contains("not shared");
+      seat.have(ANN, open("/claims@q"));
+    }
+  }
+
+  @Test
+  void nothingChangesOrHidesASnapshot() {
+    seat.have(ANN, snapshot("/claims", false));
+    for (String path : List.of("/claims@q", "/claims@q/motor/a")) {
+      for (var change :
+          List.of(
+              Asks.remove(path),
+              Asks.move(path, "/x"),
+              Asks.move("/claims/motor", path),
+              share(path, "bob", false),
+              Asks.begin(BeginPut.newBuilder().setPath(path).setReplace(true)),
+              Asks.submit(Asks.job(path)),
+              snapshot(path, false),
+              Asks.remove("/claims@q/*"))) {
+        assertThat(refusal(ANN, change)).as("%s", change).contains("is a snapshot");
+      }
+    }
+  }
+
+  private static Request.Builder snapshot(String path, boolean remove) {
+    return Asks.store(
+        StoreRequest.newBuilder()
+            .setChangeSnapshot(
+                SnapshotChange.newBuilder().setPath(path).setName("q").setRemove(remove)));
   }
 
   private void putClaims(Identity user) {

@@ -16,6 +16,7 @@ import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.RecordedChange;
 import org.deskfarm.format.wire.ReplyOrBuilder;
 import org.deskfarm.format.wire.RightsChange;
+import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.SubmitJob;
 
@@ -88,6 +89,7 @@ public final class Changes {
       case RESTORE -> "restore " + change.getRestore().getPath();
       case EMPTY_TRASH -> "empty trash " + change.getEmptyTrash().getPath();
       case CHANGE_RIGHTS -> describe(change.getChangeRights());
+      case CHANGE_SNAPSHOT -> describe(change.getChangeSnapshot());
       case SALVAGE -> "bring back files from their tags";
       case DISCARD_UNNAMED -> "discard unnamed objects";
       default -> "";
@@ -103,6 +105,13 @@ public final class Changes {
       case CHOWN -> "give " + change.getPath() + " to " + name;
       case UNRECOGNIZED -> "";
     };
+  }
+
+  private static String describe(SnapshotChange change) {
+    return (change.getRemove() ? "remove snapshot " : "make snapshot ")
+        + change.getPath()
+        + "@"
+        + change.getName();
   }
 
   private static String describe(GroupChange change) {

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -103,7 +102,7 @@ public final class Admission {
                 ? submission.getDeferredBuilder()
                 : submission.getAdmittedBuilder())
             .addAllInputReaders(fetched.readers())
-            .addAllReadByClient(new TreeSet<>(typed.getReadMap().keySet()));
+            .addAllVersions(fetched.versions());
       }
       return submission;
     } catch (Refused refused) {
@@ -258,6 +257,7 @@ public final class Admission {
     return Admitted.newBuilder()
         .setInput(ids)
         .addAllInputReaders(input.readers())
+        .addAllVersions(input.versions())
         .setFingerprint(
             job.getToken().isEmpty() ? ByteString.EMPTY : SubmitTokens.fingerprint(job, ids))
         .addAllLeftOut(input.leftOut())

@@ -11,6 +11,7 @@ import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.JobList;
+import org.deskfarm.format.wire.JobRecipe;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ListJobs;
@@ -131,6 +132,13 @@ final class JobQueries {
   /** Parameters may hold what others shouldn't see. */
   private JobStatus withRecipe(JobHistory job, Identity caller) {
     JobStatus status = shown(job, caller);
-    return job.belongsTo(caller) ? status.toBuilder().setRecipe(job.recipe()).build() : status;
+    if (!job.belongsTo(caller)) {
+      return status;
+    }
+    JobRecipe.Builder recipe = job.recipe().toBuilder();
+    recipe
+        .getVersionsBuilderList()
+        .forEach(read -> read.addAllSnapshots(storage.snapshotsWith(read.getVersion(), caller)));
+    return status.toBuilder().setRecipe(recipe).build();
   }
 }

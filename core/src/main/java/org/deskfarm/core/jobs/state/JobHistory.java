@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.FileMarks;
@@ -40,7 +41,7 @@ public final class JobHistory {
 
   private final JobStatus.Builder status;
   private final String token;
-  private final JobRecipe recipe;
+  private JobRecipe recipe;
   private final boolean byAdmin;
   private final List<AttemptLog> logs;
   private ByteString fingerprint;
@@ -199,6 +200,11 @@ public final class JobHistory {
   void started(Admitted admitted, FileList input, long time) {
 
     fingerprint = admitted.getFingerprint();
+    var versions =
+        Stream.concat(admitted.getVersionsList().stream(), recipe.getVersionsList().stream())
+            .distinct()
+            .toList();
+    recipe = recipe.toBuilder().clearVersions().addAllVersions(versions).build();
     if (status.getWaiting()) {
       status.getFiguresBuilder().setAfterMillis(time - status.getSubmittedMillis());
     }

@@ -467,6 +467,7 @@ public final class JobTable {
     var recipe =
         JobRecipe.newBuilder()
             .addAllInputs(spec.getInputsList())
+            .addAllVersions(submission.getDeferred().getVersionsList())
             .putAllParameters(spec.getProgram().getParametersMap());
     return histories.add(
         JobImage.newBuilder()

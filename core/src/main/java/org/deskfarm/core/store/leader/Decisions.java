@@ -10,7 +10,9 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.FolderSnapshots;
 import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.core.store.state.Inode;
 import org.deskfarm.core.store.state.NamePattern;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Put;
@@ -24,6 +26,7 @@ import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.RightsChange;
+import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreRecord;
 
 /**
@@ -67,7 +70,7 @@ final class Decisions {
       case MOVE -> !Spellings.isPlain(asked.getMove().getFrom() + asked.getMove().getTo());
       case RESTORE -> !Spellings.isPlain(asked.getRestore().getPath() + asked.getRestore().getTo());
       case EMPTY_TRASH -> !Spellings.isPlain(asked.getEmptyTrash().getPath());
-      case SALVAGE -> true;
+      case SALVAGE, CHANGE_SNAPSHOT -> true;
       case REMOVE -> !meansItself(asked.getRemove().getPath());
       default -> false;
     };
@@ -87,6 +90,7 @@ final class Decisions {
                 "these schemas", Footprint.ofMessage(asked.getKeepSchemas().getSerializedSize()));
         case REMOVE -> resolve(asked.getRemoveBuilder(), user);
         case CHANGE_RIGHTS -> respell(asked.getChangeRightsBuilder());
+        case CHANGE_SNAPSHOT -> checkSnapshot(asked.getChangeSnapshotBuilder());
         case MOVE -> respell(asked.getMoveBuilder());
         case RESTORE -> respell(asked.getRestoreBuilder());
         case EMPTY_TRASH -> respell(asked.getEmptyTrashBuilder());
@@ -135,6 +139,13 @@ final class Decisions {
             + Footprint.ofLog(put.getCommitBytes());
     put.clearCommitBytes();
     memory.check("this put", whole - arrived * Footprint.ARRIVED_CHUNK);
+  }
+
+  private void checkSnapshot(SnapshotChange.Builder change) {
+    Inode node = catalogue.names.find(change.setPath(spelling(change.getPath())).getPath());
+    if (node != null && !change.getRemove()) {
+      memory.check("this snapshot", FolderSnapshots.weigh(node));
+    }
   }
 
   private void checkCommit(CommitPut commit) {

@@ -145,6 +145,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case KEEP_SCHEMAS -> change(call, record.setKeepSchemas(request.getKeepSchemas()));
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
       case CHANGE_RIGHTS -> change(call, record.setChangeRights(request.getChangeRights()));
+      case CHANGE_SNAPSHOT -> change(call, record.setChangeSnapshot(request.getChangeSnapshot()));
       case SALVAGE -> change(call, record.setSalvage(request.getSalvage()));
       case DISCARD_UNNAMED -> {
         replicaReports.tagger.unnamed.requireSearched(Set.copyOf(request.getSearchedList()));
@@ -155,6 +156,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case LIST -> queries.list(request.getList(), call);
       case OPEN -> queries.open(request.getOpen(), call);
       case SHOW_RIGHTS -> queries.showRights(request.getShowRights(), call);
+      case LIST_SNAPSHOTS -> queries.snapshots(request.getListSnapshots(), call);
       case NEXT_PAGE -> queries.nextPage(request.getNextPage(), call);
       case PLACE -> queries.place(request.getPlace(), call);
       case LOCATE -> {

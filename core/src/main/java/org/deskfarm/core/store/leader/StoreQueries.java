@@ -28,6 +28,7 @@ import org.deskfarm.format.wire.NextPage;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.SnapshotList;
 import org.deskfarm.format.wire.StoreReply;
 
 /**
@@ -88,6 +89,18 @@ final class StoreQueries {
                     .setRights(
                         new Rights(catalogue.names)
                             .report(catalogue.spelling(Paths.tidy(typed)), call.caller()))));
+  }
+
+  void snapshots(String typed, Call call) {
+    call.read(
+        () ->
+            reply(
+                StoreReply.newBuilder()
+                    .setSnapshots(
+                        SnapshotList.newBuilder()
+                            .addAllSnapshots(
+                                catalogue.names.snapshots.list(
+                                    catalogue.spelling(Paths.tidy(typed)), call.caller())))));
   }
 
   void arrived(ListArrived request, Call call) {

@@ -41,7 +41,7 @@ public final class SealChecks {
 
   /** Passes over what isn't the file's: the name may have gone to another since it was opened. */
   public void order(DoubtCopies request) {
-    Inode file = catalogue.names.find(Paths.tidy(request.getPath()));
+    Inode file = catalogue.names.findReadable(Paths.tidy(request.getPath()));
     if (file == null || file.isFolder()) {
       return;
     }
@@ -59,6 +59,7 @@ public final class SealChecks {
     if (sought.isEmpty() && !soughtNext.isEmpty()) {
       sought = soughtNext;
       soughtNext = new LongOpenHashSet();
+      catalogue.names.snapshots.forEach((_, node) -> unsearched.add(node));
       unsearched.add(catalogue.names.get(Paths.ROOT));
       catalogue.names.trash.items().forEach(item -> unsearched.add(item.node()));
     }

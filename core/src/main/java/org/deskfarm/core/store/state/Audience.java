@@ -18,19 +18,30 @@ import org.deskfarm.format.wire.Sharing;
  *
  * @param owner that of the nearest folder that has one, if it has none itself
  * @param readers a user must be in each of these sets of principals
+ * @param frozen it is a snapshot's, and so that of all in it, whatever has become of the files
  */
-record Audience(String owner, List<Set<String>> readers, Set<String> writers) {
-  static final Audience TOP = new Audience(Inode.SHARED, List.of(Set.of()), Set.of());
+record Audience(String owner, List<Set<String>> readers, Set<String> writers, boolean frozen) {
+  static final Audience TOP = new Audience(Inode.SHARED, List.of(Set.of()), Set.of(), false);
 
   /** An output's sets are in its tags, and in those of outputs that are made from it. */
   private static final int MOST_SETS = 16;
 
   private static final int MOST_IN_A_SET = 1_000;
 
+  static Audience ofSnapshot(String owner, List<PrincipalSet> readers) {
+    return new Audience(
+        owner,
+        readers.stream()
+            .map(set -> amended(set.getPrincipalsList(), List.of(), Set.of(owner)))
+            .toList(),
+        Set.of(),
+        true);
+  }
+
   /** That of a child. Most have the same one, and get this very instance. */
   Audience below(Inode child) {
     String childOwner = child.owner.equals(Inode.SHARED) ? owner : child.owner;
-    if (!child.hasSharing() && childOwner.equals(owner)) {
+    if (frozen || (!child.hasSharing() && childOwner.equals(owner))) {
       return this;
     }
     Sharing sharing = child.sharing();
@@ -47,7 +58,8 @@ record Audience(String owner, List<Set<String>> readers, Set<String> writers) {
     sharing
         .getInputReadersList()
         .forEach(set -> sets.add(amended(set.getPrincipalsList(), List.of(), reading)));
-    return new Audience(childOwner, sets, amended(writers, sharing.getWithheldList(), writing));
+    return new Audience(
+        childOwner, sets, amended(writers, sharing.getWithheldList(), writing), false);
   }
 
   /** Whether it is the top, or a folder there that is nobody's. Anyone may add to those. */
@@ -61,9 +73,12 @@ record Audience(String owner, List<Set<String>> readers, Set<String> writers) {
 
   /** Whether it gives nobody a right that the other doesn't, whoever may be in the groups. */
   boolean isWithin(Audience other) {
-    return covers(other.writers, writers)
-        && other.readers.stream()
-            .allMatch(wide -> readers.stream().anyMatch(set -> covers(wide, set)));
+    return covers(other.writers, writers) && readsNoMoreThan(other);
+  }
+
+  boolean readsNoMoreThan(Audience other) {
+    return other.readers.stream()
+        .allMatch(wide -> readers.stream().anyMatch(set -> covers(wide, set)));
   }
 
   /** Those who are in all these audiences, as {@code Sharing.input_readers} has them. */

@@ -132,6 +132,11 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
+  public List<String> snapshotsWith(long version, Identity user) {
+    return names.snapshots.withVersion(version, user);
+  }
+
+  @Override
   public boolean exists(String path) {
     return names.find(path) != null;
   }
@@ -181,6 +186,7 @@ public final class Catalogue implements JobStorage {
           reply
               .getStoreBuilder()
               .setNotice(new Rights(names).apply(record.getChangeRights(), user));
+      case CHANGE_SNAPSHOT -> names.snapshots.apply(record.getChangeSnapshot(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
       case DISCARD_UNNAMED -> {
         leases.discardUnknown();

@@ -4,6 +4,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +62,10 @@ final class Clearance {
 
   /** From the top to what is at a tidy path, or as far as that exists. */
   List<Spot> wayTo(String path) {
+    return wayTo(path, top);
+  }
+
+  static List<Spot> wayTo(String path, Spot top) {
     List<Spot> way = new ArrayList<>(List.of(top));
     for (String name : Paths.names(path)) {
       if (!way.getLast().node.children().containsKey(name)) {
@@ -134,13 +139,26 @@ final class Clearance {
     if (!test.test(spot.audience)) {
       return spot;
     }
-    for (String name : spot.node.childrenWithOtherRights()) {
+    for (String name :
+        spot.audience.frozen() ? List.<String>of() : spot.node.childrenWithOtherRights()) {
       Spot found = firstFailing(spot.child(name), test);
       if (found != null) {
         return found;
       }
     }
     return null;
+  }
+
+  static Set<Audience> audiencesIn(Spot spot) {
+    Set<Audience> audiences = new HashSet<>();
+    var _ =
+        firstFailing(
+            spot,
+            audience -> {
+              audiences.add(audience);
+              return true;
+            });
+    return audiences;
   }
 
   /** Adds the largest trees at or under a spot that the user may read whole. */

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
@@ -129,14 +131,12 @@ public final class FileList {
   }
 
   /** The files with these ids, or null unless each still has its path. */
-  static @Nullable FileList find(ChosenFiles chosen, Inode root) {
+  static @Nullable FileList find(
+      ChosenFiles chosen, Function<String, NavigableMap<String, Inode>> folders) {
     var files = new Builder();
     for (FolderFiles run : chosen.getFoldersList()) {
-      Inode folder = root.find(Paths.names(run.getFolder()));
-      if (folder == null) {
-        return null;
-      }
-      var children = folder.children().tailMap(run.getFirst(), true).entrySet().iterator();
+      var children =
+          folders.apply(run.getFolder()).tailMap(run.getFirst(), true).entrySet().iterator();
       for (int found = 0; found < run.getIdsCount(); ) {
         if (!children.hasNext()) {
           return null;

@@ -23,6 +23,9 @@ public final class Footprint {
   /** What a put, a move or a job has named carries this too. */
   static final int NAMING = 100;
 
+  /** A name in a folder's snapshot, whose file is counted elsewhere. */
+  static final int SHARED_FILE = 120;
+
   private static final int NODE = 260;
   private static final int USUAL_MANIFEST_HEAD = 40;
   private static final int USUAL_CHUNK = 40;

@@ -52,6 +52,12 @@ public final class Inode {
   /** How many jobs have pinned this file. */
   int readers;
 
+  /** In how many {@link FolderSnapshots} this file is. */
+  int snapshots;
+
+  /** It has left the tree and the trash. */
+  public boolean onlyInSnapshots;
+
   /** Only means something while a snapshot is written. */
   int numberInSnapshot;
 
@@ -66,6 +72,9 @@ public final class Inode {
   private final NavigableMap<String, Inode> children;
   private long size;
   private long footprint;
+
+  /** What {@link #version} last found, or 0. */
+  private long version;
 
   private Inode(String owner, long createdMillis, @Nullable PackedManifest manifest) {
     this.owner = owner;
@@ -150,6 +159,42 @@ public final class Inode {
     Sharing built = changed.build();
     sharing = built.getSerializedSize() == 0 ? null : built;
     footprint += Footprint.ofSharing(sharing());
+  }
+
+  /**
+   * Equal for equal contents under equal names, wherever they lie. Reports hold it, so the rule may
+   * not change.
+   */
+  long version() {
+    if (version == 0) {
+      long hash = isFolder() ? 1 : ObjectIds.hash(packed().start()) + size;
+      for (var child : children.entrySet()) {
+        if (!child.getValue().isKeptState()) {
+          hash = ObjectIds.hash(hashed(hash, child.getKey()) + child.getValue().version());
+        }
+      }
+      version = hash;
+    }
+    return version;
+  }
+
+  /**
+   * A copy with the same files, in new folders that are all this owner's. Kept states are left out.
+   */
+  Inode sharingFiles(String folderOwner) {
+    if (!isFolder()) {
+      return this;
+    }
+    Inode copy = folder(folderOwner, createdMillis);
+    children.forEach(
+        (name, child) -> {
+          if (!child.isKeptState()) {
+            Inode copied = child.sharingFiles(folderOwner);
+            copy.children.put(name, copied);
+            copy.size += copied.size;
+          }
+        });
+    return copy;
   }
 
   /** Whether all under it has just its rights. Checks stop at such a folder, however large. */
@@ -255,6 +300,11 @@ public final class Inode {
       return birth;
     }
     long id = ObjectIds.hash(parentId + createdMillis) + (naming == null ? 0 : naming.getSerial());
+    return hashed(id, name);
+  }
+
+  private static long hashed(long seed, String name) {
+    long id = seed;
     for (int i = 0; i < name.length(); i++) {
       id = ObjectIds.hash(id) + name.charAt(i);
     }
@@ -348,6 +398,7 @@ public final class Inode {
   }
 
   private void alter() {
+    version = 0;
     uniform = null;
     if (origin != null) {
       origin = new Origin(origin.job, true);
@@ -402,6 +453,10 @@ public final class Inode {
   }
 
   void save(String name, @Nullable Naming given, Snapshot.Writer out) {
+    if (!isFolder() && out.has(this)) {
+      out.addNode(NodeFact.newBuilder().setName(name).setSameAs(numberInSnapshot));
+      return;
+    }
     out.addNode(given == null ? fact(name, out) : fact(name, out).setNaming(given));
     children.forEach((childName, child) -> child.save(childName, out));
   }
@@ -443,6 +498,9 @@ public final class Inode {
   }
 
   static Inode load(NodeFact fact, Snapshot.Reader in) {
+    if (fact.hasSameAs()) {
+      return in.file(fact.getSameAs());
+    }
     var node =
         new Inode(
             fact.getOwner().intern(),

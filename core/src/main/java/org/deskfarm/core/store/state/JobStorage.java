@@ -34,6 +34,9 @@ public interface JobStorage {
   /** For the leader: whether a name or pattern still has this {@link OpenedVersion}. */
   boolean stillOpensAs(String typed, long version, Identity user);
 
+  /** For the leader: the snapshots that have this version, and that the user may read. */
+  List<String> snapshotsWith(long version, Identity user);
+
   boolean exists(String path);
 
   /** Whether a job has reserved just this name. */

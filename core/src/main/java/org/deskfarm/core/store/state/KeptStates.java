@@ -104,7 +104,7 @@ public final class KeptStates {
 
   /** Whether one of a job's input files still has the path that it was read under. */
   public boolean inPlace(FileList files, int file) {
-    return files.node(file).equals(names.find(files.path(file)));
+    return files.node(file).equals(names.findReadable(files.path(file)));
   }
 
   /**

@@ -7,9 +7,12 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -33,6 +36,7 @@ public final class Namespace {
 
   private final StoreClock clock;
   public final Trash trash;
+  public final FolderSnapshots snapshots;
   public final UserGroups groups = new UserGroups();
   final Reservations reservations = new Reservations();
   private Inode root = Inode.folder(Inode.SHARED, 0);
@@ -41,6 +45,8 @@ public final class Namespace {
   Namespace(StoreClock clock, Trash trash) {
     this.clock = clock;
     this.trash = trash;
+    snapshots = new FolderSnapshots(clock, this);
+    trash.offerFilesTo(snapshots::keeps);
   }
 
   /** What is at a tidy path. */
@@ -61,7 +67,12 @@ public final class Namespace {
   }
 
   public Selection selection(Identity user) {
-    return new Selection(clearance(user));
+    return new Selection(clearance(user), snapshots);
+  }
+
+  /** What is at a tidy path, or the nearest folder above it. */
+  Clearance.Spot spot(String path) {
+    return Clearance.wayTo(path, new Clearance.Spot(Paths.ROOT, root, Audience.TOP)).getLast();
   }
 
   Clearance clearance(Identity user) {
@@ -77,7 +88,25 @@ public final class Namespace {
   }
 
   @Nullable FileList find(ChosenFiles chosen) {
-    return FileList.find(chosen, root);
+    return FileList.find(chosen, this::readableIn);
+  }
+
+  /** In the tree, or else in a snapshot. */
+  public @Nullable Inode findReadable(String path) {
+    Inode live = find(path);
+    return live != null ? live : snapshots.find(path);
+  }
+
+  private NavigableMap<String, Inode> readableIn(String path) {
+    Inode folder = findReadable(path);
+    NavigableMap<String, Inode> children =
+        folder == null ? Collections.emptyNavigableMap() : folder.children();
+    var withSnapshots = new TreeMap<>(snapshots.filesIn(path));
+    if (withSnapshots.isEmpty()) {
+      return children;
+    }
+    withSnapshots.putAll(children);
+    return withSnapshots;
   }
 
   /** Every file in the tree and in the trash. */
@@ -137,13 +166,18 @@ public final class Namespace {
    */
   public void attach(String path, Inode node, String parentOwner, boolean output) {
     if (find(path) != null) {
-      trash.add(path, detach(path), output);
+      trash.add(path, detach(path, node), output);
     }
     Naming naming = namings.give(clock.date);
     root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
   }
 
   Inode detach(String path) {
+    return detach(path, null);
+  }
+
+  private Inode detach(String path, @Nullable Inode successor) {
+    snapshots.beforeDetaching(path, successor);
     if (get(path).isFolder()) {
       get(path).birth = folderId(path);
     }
@@ -205,6 +239,7 @@ public final class Namespace {
   /** Removes all that was matched, or nothing. */
   void remove(Remove remove, Identity user) {
     for (Match match : remove.getMatchesList()) {
+      snapshots.requireOutside(match.getPath());
       Inode node = find(match.getPath());
       if (node == null || node.createdMillis != match.getCreatedMillis()) {
         throw new Refused(CHANGED, match.getPath() + " changed while it was being removed");
@@ -270,9 +305,9 @@ public final class Namespace {
     return NamePattern.isPattern(path) ? "; give a name or a folder, not a pattern" : "";
   }
 
-  /** About how much of a seat's memory the tree and the trash take. */
+  /** About how much of a seat's memory the tree, the trash and the snapshots take. */
   public long footprint() {
-    return root.footprint() + trash.footprint();
+    return root.footprint() + trash.footprint() + snapshots.footprint();
   }
 
   void save(Snapshot.Writer out) {
@@ -280,6 +315,7 @@ public final class Namespace {
     reservations.save(out);
     trash.save(out);
     groups.save(out);
+    snapshots.save(out);
   }
 
   void load(Snapshot.Reader in) {
@@ -289,6 +325,7 @@ public final class Namespace {
     reservations.load(in);
     trash.load(in);
     groups.load(in);
+    snapshots.enter(FolderSnapshots.read(in));
     if (!in.hasRights()) {
       new Rights(this).openToEveryone();
     }
@@ -321,6 +358,7 @@ public final class Namespace {
     if (Paths.within(path, CodeShelf.FOLDER)) {
       throw new Refused(INVALID, CodeShelf.FOLDER + " is kept for job code");
     }
+    snapshots.requireOutside(path);
     reservations.checkFree(path);
     for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
       Inode parent = find(Paths.parent(at));
@@ -401,6 +439,7 @@ public final class Namespace {
     }
     Clearance clearance = clearance(user);
     clearance.requireSight(path);
+    snapshots.requireOutside(path);
     Inode node = get(path);
     Clearance.Spot foreign = firstForeign(clearance.wayTo(path).getLast(), clearance);
     if (foreign != null) {

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,7 +42,7 @@ public final class Reads {
       selection.tableLogs().stream().limit(1).forEach(opened::addTableLogs);
       matches.forEach(walk::add);
       String base = matches.isEmpty() ? Paths.ROOT : Selection.base(each, matches.firstKey());
-      opened.setBase(base).setFolder(names.get(base).isFolder());
+      opened.setBase(base).setFolder(requireNonNull(names.findReadable(base)).isFolder());
     }
     return new FilePages(files.build()) {
       @Override
@@ -88,7 +90,7 @@ public final class Reads {
       return listing(trash.size(), trash::get);
     }
     Clearance clearance = names.clearance(user);
-    Collection<Clearance.Spot> spots = new Selection(clearance).browse(request.getPath());
+    Collection<Clearance.Spot> spots = names.selection(user).browse(request.getPath());
     if (request.getItself()) {
       List<Entry> named = new ArrayList<>();
       for (Clearance.Spot spot : spots) {

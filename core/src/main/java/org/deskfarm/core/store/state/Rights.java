@@ -37,6 +37,7 @@ public final class Rights {
     String path = Paths.tidy(change.getPath());
     Clearance clearance = names.clearance(user);
     clearance.requireSight(path);
+    names.snapshots.requireOutside(path);
     Inode node = names.get(path);
     String owner = clearance.audienceAt(path).owner();
     if (!clearance.governs(owner)) {
@@ -221,6 +222,7 @@ public final class Rights {
   private void chown(String path, String from, String to) {
     names.reservations.checkFree(path);
     names.edit(path, node -> node.changeOwner(from, to));
+    names.snapshots.changeOwner(path, from, to);
   }
 
   private static void requireRoom(String path, int principals) {

@@ -8,6 +8,7 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,6 +22,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.PrincipalSet;
+import org.deskfarm.format.wire.VersionRead;
 
 /**
  * Works out which files some typed names and patterns mean to a user, all from one state of the
@@ -41,17 +43,21 @@ public final class Selection {
       List<String> named,
       List<String> leftOut,
       int leftOutTotal,
-      List<PrincipalSet> readers) {}
+      List<PrincipalSet> readers,
+      List<VersionRead> versions) {}
 
   private static final int LEFT_OUT_SHOWN = 5;
 
   private final Clearance clearance;
+  private final FolderSnapshots snapshots;
   private final Set<Audience> audiences = new HashSet<>();
+  private final Map<String, NavigableMap<String, Inode>> matched = new LinkedHashMap<>();
   private final NavigableSet<String> leftOut = new TreeSet<>();
 
   private final NavigableSet<String> tableLogs = new TreeSet<>();
 
-  Selection(Clearance clearance) {
+  Selection(Clearance clearance, FolderSnapshots snapshots) {
+    this.snapshots = snapshots;
     this.clearance = clearance;
   }
 
@@ -70,7 +76,8 @@ public final class Selection {
       throw new Refused(NOT_FOUND, "no files to read: " + whyLeftOut());
     }
     List<String> shown = leftOut.stream().limit(LEFT_OUT_SHOWN).toList();
-    return new Input(files, List.copyOf(named.keySet()), shown, leftOut.size(), readers());
+    return new Input(
+        files, List.copyOf(named.keySet()), shown, leftOut.size(), readers(), versions());
   }
 
   private boolean taken(String folder, String name) {
@@ -106,13 +113,20 @@ public final class Selection {
       }
       nodes.put(spot.path(), spot.node());
     }
+    matched.put(typed, nodes);
     return nodes;
   }
 
-  /** As much of it as the user may read, for an answer that has no keys. */
+  /**
+   * As much of it as the user may read, for an answer that has no keys. The top stands for the
+   * snapshots too.
+   */
   public NavigableMap<String, Inode> readableParts(String typed) {
     var parts = new TreeMap<String, Inode>();
     browse(typed).forEach(spot -> clearance.addReadableParts(spot, parts));
+    if (Paths.names(typed).isEmpty()) {
+      snapshots.addOwnFiles(clearance.user, parts);
+    }
     return parts;
   }
 
@@ -132,6 +146,24 @@ public final class Selection {
     }
   }
 
+  /** Of each name and pattern that has been matched so far. */
+  public List<VersionRead> versions() {
+    List<VersionRead> versions = new ArrayList<>();
+    matched.forEach(
+        (typed, nodes) -> {
+          int base = base(typed, nodes.firstKey()).length();
+          long version =
+              nodes.entrySet().stream()
+                  .mapToLong(
+                      match ->
+                          match.getValue().version()
+                              * (2L * match.getKey().substring(base).hashCode() + 1))
+                  .sum();
+          versions.add(VersionRead.newBuilder().setPath(typed).setVersion(version).build());
+        });
+    return versions;
+  }
+
   /** Who may read all that has been matched so far. */
   public List<PrincipalSet> readers() {
     return Audience.commonReaders(audiences);
@@ -139,9 +171,11 @@ public final class Selection {
 
   private NavigableMap<String, Spot> find(String typed, boolean whole) {
     String path = Paths.tidyPattern(typed);
-    var found = new TreeMap<>(Map.of(Paths.ROOT, clearance.top));
+    Spot start = startOf(path);
+    var found = new TreeMap<>(Map.of(start.path(), start));
+    List<String> parts = Paths.names(path);
     var logsPassed = new ArrayList<String>();
-    for (String part : Paths.names(path)) {
+    for (String part : parts.subList(Paths.names(start.path()).size(), parts.size())) {
       var below = new TreeMap<String, Spot>();
       for (Spot folder : found.values()) {
         if (InputNames.isInput(part)) {
@@ -168,6 +202,16 @@ public final class Selection {
     }
     noteLogsAbove(path, found, logsPassed);
     return found;
+  }
+
+  /** The top of the tree, or of the snapshot that a path lies in. */
+  private Spot startOf(String path) {
+    Spot snapshot = snapshots.topOf(path, clearance);
+    if (snapshot != null && !clearance.reads(snapshot.audience())) {
+      clearance.requireRead(path);
+      throw clearance.denied(snapshot.path(), snapshot);
+    }
+    return snapshot == null ? clearance.top : snapshot;
   }
 
   private List<Spot> children(Spot folder, String part, boolean whole) {

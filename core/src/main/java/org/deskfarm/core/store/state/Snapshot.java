@@ -37,6 +37,10 @@ final class Snapshot {
       files.add(file);
     }
 
+    int count() {
+      return files.size();
+    }
+
     boolean has(Inode file) {
       return file.numberInSnapshot < files.size() && files.get(file.numberInSnapshot).equals(file);
     }

@@ -31,6 +31,7 @@ public final class Trash {
   private final ObjectLifecycle holdings;
   private final FrozenInputs inputs;
   private Consumer<List<Inode>> destroyed = _ -> {};
+  private Predicate<Inode> keptElsewhere = _ -> false;
 
   /** During a sweep, what it has destroyed. */
   private @Nullable List<Inode> swept;
@@ -102,7 +103,7 @@ public final class Trash {
     if (!node.isKeptState()) {
       inputs.finishPinning();
     }
-    node.files().forEach(holdings::release);
+    node.files().filter(keptElsewhere.negate()).forEach(holdings::release);
     if (swept == null) {
       destroyed.accept(List.of(node));
     } else {
@@ -117,6 +118,13 @@ public final class Trash {
     things.forEach(step);
     swept = null;
     destroyed.accept(gone);
+  }
+
+  /**
+   * The keeper is offered each file that is destroyed, and says whether it takes its holds over.
+   */
+  void offerFilesTo(Predicate<Inode> keeper) {
+    keptElsewhere = keeper;
   }
 
   /** Adds one who is to hear of what is gone for good. */

@@ -3,7 +3,9 @@ package org.deskfarm.core.store.tags;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.Inode;
@@ -113,13 +115,20 @@ final class NamedFiles {
     return all(names, file -> dates.contains(file.createdMillis));
   }
 
-  /** In the tree and in the trash. */
+  /**
+   * In the tree and in the trash. What only snapshots have counts as trash, under the first of
+   * them.
+   */
   static Deque<Named> all(Namespace names, Predicate<Inode> wanted) {
     var found = new NamedFiles(wanted);
     found.addChildren(new Folder(null, "", names.get(Paths.ROOT)));
     var trash = new Folder(null, "", Inode.folder(Inode.SHARED, 0));
     trash.id = TaggedTree.TRASH;
     names.trash.items().forEach(item -> found.add(trash, item.path(), item.node()));
+    Set<Inode> seen = new HashSet<>();
+    var kept = new NamedFiles(file -> file.onlyInSnapshots && wanted.test(file) && seen.add(file));
+    names.snapshots.forEach((path, node) -> kept.add(trash, path, node));
+    found.files.addAll(kept.files);
     return found.files;
   }
 

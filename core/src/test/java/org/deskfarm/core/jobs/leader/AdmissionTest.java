@@ -38,12 +38,19 @@ class AdmissionTest extends OnAJobLog {
   @Test
   void aJobAddsAFewBytesForEachFileToASnapshotAndNoneForChunks() {
     IntStream.range(0, 50).forEach(day -> put(ANN, "/claims/" + day, 200));
-    shareWithEveryone("/claims");
-    submit(ANN, job("/claims", "/first"));
-    long before = snapshotBytes();
-    IntStream.range(0, 100).forEach(each -> submit(ANN, job("/claims", "/out/" + each)));
-    assertThat((snapshotBytes() - before) / 100).isLessThan(300);
+    put(ANN, "/single/0", 1);
+    long bytes = bytesOfAJobOn("/claims");
+    assertThat(bytes).isLessThan(350);
+    assertThat(bytes - bytesOfAJobOn("/single")).isLessThan(2 * 50);
     assertThat(input(101).count()).isEqualTo(10_000);
+  }
+
+  private long bytesOfAJobOn(String input) {
+    String output = input.substring(0, 4) + "/";
+    submit(ANN, job(input, output + "first"));
+    long before = snapshotBytes();
+    IntStream.range(0, 100).forEach(each -> submit(ANN, job(input, output + each)));
+    return (snapshotBytes() - before) / 100;
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.RequestId;
+import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +67,18 @@ final class Ledger {
     return jobs.outcome(job);
   }
 
-  /** The chunks that must stay readable: of files, the trash, code and running jobs' input. */
+  /**
+   * The chunks that must stay readable: of files, the trash, snapshots, code and running jobs'
+   * input.
+   */
   Stream<Long> promised() {
     return Stream.concat(
-        Stream.concat(names.kept(), code.stream()), Stream.concat(jobs.pinned(), queries.pinned()));
+        Stream.of(
+                names.kept(),
+                code.stream(),
+                names.snapshots().stream().flatMap(name -> names.chunks(name).stream()))
+            .flatMap(chunks -> chunks),
+        Stream.concat(jobs.pinned(), queries.pinned()));
   }
 
   void committed(LogRecord record, Reply reply) {
@@ -155,8 +164,20 @@ final class Ledger {
           names.restore(name);
         }
       }
+      case CHANGE_SNAPSHOT -> snapshot(record.getChangeSnapshot(), reply);
       case EMPTY_TRASH -> names.emptyTrash();
       default -> {}
+    }
+  }
+
+  private void snapshot(SnapshotChange change, Reply reply) {
+    String name = change.getPath() + "@" + change.getName();
+    if (change.getRemove()) {
+      if (granted(reply, names.exists(name))) {
+        names.remove(name, true);
+      }
+    } else if (granted(reply, names.exists(change.getPath()) && !names.exists(name))) {
+      names.create(name, names.chunks(change.getPath()));
     }
   }
 

@@ -30,7 +30,16 @@ final class NamespaceModel {
   }
 
   List<String> all() {
-    return versions.keySet().stream().filter(this::exists).toList();
+    return versions.keySet().stream().filter(name -> exists(name) && !isSnapshot(name)).toList();
+  }
+
+  /** As they are read. */
+  List<String> snapshots() {
+    return versions.keySet().stream().filter(name -> exists(name) && isSnapshot(name)).toList();
+  }
+
+  private static boolean isSnapshot(String name) {
+    return name.contains("@");
   }
 
   boolean exists(String name) {

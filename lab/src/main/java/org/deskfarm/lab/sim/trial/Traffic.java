@@ -25,6 +25,7 @@ final class Traffic implements Users {
   private final RandomGenerator random;
   private final boolean banded;
   private final Colleague colleague;
+  private final SnapshotTraffic snapshots;
   private int busy;
   private boolean stopped;
 
@@ -39,6 +40,7 @@ final class Traffic implements Users {
     poll(new User(office));
     var _ = new Administrator(office, () -> stopped);
     colleague = new Colleague(office, () -> stopped);
+    snapshots = new SnapshotTraffic(office, () -> stopped);
   }
 
   /** Adds two users who ask queries. */
@@ -57,7 +59,7 @@ final class Traffic implements Users {
 
   @Override
   public boolean finished() {
-    return busy == 0 && colleague.finished();
+    return busy == 0 && colleague.finished() && snapshots.finished();
   }
 
   /** Keeps asking for the name that changed last, which a deposed leader would get wrong. */

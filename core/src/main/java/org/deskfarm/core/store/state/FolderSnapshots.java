@@ -1,0 +1,391 @@
+package org.deskfarm.core.store.state;
+
+import static org.deskfarm.core.store.state.Spellings.composed;
+import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.Clearance.Spot;
+import org.deskfarm.format.wire.FolderSnapshot;
+import org.deskfarm.format.wire.PrincipalSet;
+import org.deskfarm.format.wire.Sharing;
+import org.deskfarm.format.wire.SnapshotChange;
+import org.deskfarm.format.wire.SnapshotFact;
+import org.deskfarm.format.wire.StoreFact;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files and folders as they once were, each read as PATH@NAME. A snapshot has folders of its own,
+ * and shares its files with the tree. It takes no hold on an object: a file that is destroyed keeps
+ * its holds until its last snapshot goes.
+ */
+public final class FolderSnapshots {
+  private static final int MOST = 10_000;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  private record Kept(SnapshotFact fact, Inode node) {
+    String path() {
+      return fact.getEntry().getPath();
+    }
+
+    String owner() {
+      return fact.getEntry().getOwner();
+    }
+
+    String readAs() {
+      return path() + "@" + fact.getEntry().getName();
+    }
+  }
+
+  private final StoreClock clock;
+  private final Namespace names;
+
+  /** By the paths that they are read as, with accents composed. */
+  private final NavigableMap<String, Kept> kept = new TreeMap<>();
+
+  private long footprint;
+
+  FolderSnapshots(StoreClock clock, Namespace names) {
+    this.clock = clock;
+    this.names = names;
+  }
+
+  void apply(SnapshotChange change, Identity user) {
+    String path = Paths.tidy(change.getPath());
+    if (!NAME.matcher(change.getName()).matches()) {
+      throw new Refused(
+          INVALID, "a snapshot's name is 1 to 64 letters from A to Z, digits and . _ -");
+    }
+    Clearance clearance = names.clearance(user);
+    if (change.getRemove()) {
+      remove(path, change.getName(), clearance);
+    } else {
+      create(path, change.getName(), clearance);
+    }
+  }
+
+  /** Those of a tidy path and of all below it, as far as the user may read them. */
+  public List<FolderSnapshot> list(String path, Identity user) {
+    return readable(atOrBelow(path), user).map(each -> each.fact.getEntry()).toList();
+  }
+
+  /** The names under which the user can read this version. */
+  public List<String> withVersion(long version, Identity user) {
+    return readable(
+            kept.values().stream().filter(each -> each.fact.getEntry().getVersion() == version),
+            user)
+        .map(Kept::readAs)
+        .toList();
+  }
+
+  /** About how much of a seat's memory a snapshot of this would take. */
+  public static long weigh(Inode node) {
+    long bytes = node.isFolder() ? Footprint.ofNode(null) : 0;
+    for (var child : node.children().entrySet()) {
+      bytes +=
+          Footprint.SHARED_FILE
+              + Footprint.ofName(child.getKey().length())
+              + weigh(child.getValue());
+    }
+    return bytes;
+  }
+
+  /** Each, with the path that it is read as. */
+  public void forEach(BiConsumer<String, Inode> action) {
+    kept.values().forEach(each -> action.accept(each.readAs(), each.node));
+  }
+
+  /**
+   * The snapshot that a tidy path names or lies in, with who may read it. A name that exists means
+   * itself.
+   */
+  @Nullable Spot topOf(String path, Clearance clearance) {
+    Kept found = holding(path);
+    return found == null ? null : new Spot(found.readAs(), found.node, audience(found, clearance));
+  }
+
+  /** Adds the files that only snapshots have, each once, as far as the user may read them. */
+  void addOwnFiles(Identity user, Map<String, Inode> files) {
+    Set<Inode> seen = new HashSet<>();
+    readable(kept.values().stream(), user)
+        .forEachOrdered(each -> addOwnFiles(each.readAs(), each.node, seen, files));
+  }
+
+  /** What a snapshot has at a tidy path. */
+  @Nullable Inode find(String path) {
+    Kept found = holding(path);
+    List<String> parts = Paths.names(path);
+    return found == null
+        ? null
+        : found.node.find(parts.subList(Paths.names(found.path()).size(), parts.size()));
+  }
+
+  /** The snapshots of single files in this folder, by the names that they are read as. */
+  Map<String, Inode> filesIn(String folder) {
+    return atOrBelow(folder)
+        .filter(each -> !each.node.isFolder() && Paths.parent(each.path()).equals(folder))
+        .collect(Collectors.toMap(each -> Paths.name(each.readAs()), Kept::node));
+  }
+
+  /** A new name there would hide the snapshot. */
+  void requireOutside(String path) {
+    Kept found = holding(path);
+    if (found != null) {
+      throw new Refused(
+          INVALID,
+          found.readAs()
+              + " is a snapshot, which can't be changed; `deskfarm snapshot remove` ends it");
+    }
+  }
+
+  /**
+   * To be called before a name is taken away: the snapshots that have it must not become more open
+   * by that.
+   */
+  void beforeDetaching(String path, @Nullable Inode successor) {
+    if (kept.isEmpty()) {
+      return;
+    }
+    for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
+      for (Kept above : of(Paths.parent(at)).toList()) {
+        if (above.node.find(Paths.names(path.substring(above.path().length()))) != null) {
+          limit(above, narrower(path, above.path()));
+        }
+      }
+    }
+    for (Kept below :
+        atOrBelow(path)
+            .filter(each -> Paths.within(each.path(), path) && names.find(each.path()) != null)
+            .toList()) {
+      boolean goesOn =
+          successor != null
+              && successor.find(Paths.names(below.path().substring(path.length()))) != null;
+      limit(
+          below,
+          goesOn
+              ? narrower(below.path(), below.path())
+              : Clearance.audiencesIn(names.spot(below.path())));
+    }
+  }
+
+  /** For a file that is destroyed. If this is true, it keeps its holds. */
+  boolean keeps(Inode file) {
+    if (file.snapshots > 0) {
+      file.onlyInSnapshots = true;
+      file.setSharing(Sharing.newBuilder());
+      footprint += file.footprint();
+    }
+    return file.snapshots > 0;
+  }
+
+  void changeOwner(String path, String from, String to) {
+    for (Kept each : atOrBelow(path).filter(snapshot -> snapshot.owner().equals(from)).toList()) {
+      each.node.forEachNode(
+          node -> node.owner = node.isFolder() || node.onlyInSnapshots ? to : node.owner);
+      put(each.fact.toBuilder().setEntry(each.fact.getEntry().toBuilder().setOwner(to)), each.node);
+    }
+  }
+
+  boolean isEmpty() {
+    return kept.isEmpty();
+  }
+
+  long footprint() {
+    return footprint;
+  }
+
+  /** Follows the tree and the trash, and names their files by number. */
+  void save(Snapshot.Writer out) {
+    for (Kept each : kept.values()) {
+      out.add(StoreFact.newBuilder().setFolderSnapshot(each.fact));
+      each.node.save("", out);
+    }
+  }
+
+  /** Enters what {@link #read} gave. */
+  void enter(Map<SnapshotFact, Inode> read) {
+    read.forEach((fact, node) -> enter(fact.toBuilder(), node));
+    read.values().stream()
+        .flatMap(Inode::files)
+        .filter(file -> file.onlyInSnapshots)
+        .distinct()
+        .forEach(this::keeps);
+  }
+
+  static Map<SnapshotFact, Inode> read(Snapshot.Reader in) {
+    Map<SnapshotFact, Inode> read = new LinkedHashMap<>();
+    int named = in.count();
+    while (in.at(StoreFact.KindCase.FOLDER_SNAPSHOT)) {
+      read.put(in.next().getFolderSnapshot(), Inode.load(in));
+    }
+    IntStream.range(named, in.count()).forEach(file -> in.file(file).onlyInSnapshots = true);
+    return read;
+  }
+
+  private static void addOwnFiles(
+      String path, Inode node, Set<Inode> seen, Map<String, Inode> files) {
+    if (node.onlyInSnapshots && seen.add(node)) {
+      files.put(path, node);
+    }
+    node.children()
+        .forEach(
+            (name, child) -> {
+              if (child.isFolder() || child.onlyInSnapshots) {
+                addOwnFiles(Paths.join(path, name), child, seen, files);
+              }
+            });
+  }
+
+  private void create(String path, String name, Clearance clearance) {
+    clearance.requireRead(path);
+    requireOutside(path);
+    Inode node = names.get(path);
+    Spot spot = names.spot(path);
+    String owner = spot.audience().owner();
+    if (spot.audience().isCommon() || node.isKeptState()) {
+      throw new Refused(
+          INVALID,
+          path
+              + (node.isKeptState() ? " is a kept state" : " is common to all")
+              + ", and can have no snapshot");
+    } else if (!clearance.governs(owner)) {
+      throw notOwn(path, owner);
+    } else if (kept.containsKey(composed(path + "@" + name))
+        || names.find(path + "@" + name) != null) {
+      throw new Refused(EXISTS, path + "@" + name + " exists already");
+    } else if (kept.size() >= MOST) {
+      throw new Refused(INVALID, "there are " + MOST + " snapshots already; remove some");
+    }
+    Spot closed = Clearance.firstFailing(spot, clearance::reads);
+    if (closed != null) {
+      throw clearance.denied(closed.path(), closed);
+    }
+    names.reservations.checkFree(Paths.tidy(path + "@" + name));
+    var fact =
+        SnapshotFact.newBuilder().addAllReaders(Audience.commonReaders(narrower(path, path)));
+    Inode copy = node.sharingFiles(owner);
+    fact.getEntryBuilder()
+        .setPath(path)
+        .setName(name)
+        .setOwner(owner)
+        .setCreatedMillis(clock.date)
+        .setSize(copy.toEntry(path).getSize())
+        .setVersion(node.version());
+    enter(fact, copy);
+  }
+
+  private void remove(String path, String name, Clearance clearance) {
+    Kept gone = kept.get(composed(path + "@" + name));
+    if (gone == null || !clearance.governs(gone.owner())) {
+      clearance.requireRead(path);
+      throw gone == null
+          ? new Refused(NOT_FOUND, path + " has no snapshot named " + name)
+          : notOwn(path, gone.owner());
+    }
+    kept.remove(composed(gone.readAs()));
+    footprint -= weigh(gone.node);
+    List<Inode> unkept = new ArrayList<>();
+    gone.node.forEachNode(
+        node -> {
+          if (!node.isFolder() && --node.snapshots == 0 && node.onlyInSnapshots) {
+            footprint -= node.footprint();
+            unkept.add(node);
+          }
+        });
+    names.trash.inOneSweep(unkept, names.trash::destroy);
+  }
+
+  private static Refused notOwn(String path, String owner) {
+    return new Refused(
+        FORBIDDEN,
+        "%s belongs to %s; only its owner or an administrator may make or remove its snapshots"
+            .formatted(path, owner));
+  }
+
+  private void enter(SnapshotFact.Builder fact, Inode copy) {
+    put(fact, copy);
+    copy.forEachNode(node -> node.snapshots++);
+    footprint += weigh(copy);
+  }
+
+  private void put(SnapshotFact.Builder fact, Inode node) {
+    var snapshot = new Kept(fact.build(), node);
+    kept.put(composed(snapshot.readAs()), snapshot);
+  }
+
+  private @Nullable Kept holding(String path) {
+    for (String at = path; at.indexOf('@') >= 0; at = Paths.parent(at)) {
+      Kept found = kept.get(composed(at));
+      if (found != null && names.find(at) == null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  private Stream<Kept> of(String path) {
+    return startingWith(composed(path) + "@").filter(each -> each.path().equals(path));
+  }
+
+  private Stream<Kept> atOrBelow(String path) {
+    return Stream.concat(of(path), startingWith(Paths.prefix(composed(path))));
+  }
+
+  private Stream<Kept> startingWith(String prefix) {
+    return kept.subMap(prefix, prefix + Character.MAX_VALUE).values().stream();
+  }
+
+  private Stream<Kept> readable(Stream<Kept> snapshots, Identity user) {
+    Clearance clearance = names.clearance(user);
+    return snapshots.filter(each -> clearance.reads(audience(each, clearance)));
+  }
+
+  /** Its owner, and whoever may read all that its owner has at its path now. */
+  private Audience audience(Kept snapshot, Clearance clearance) {
+    Spot live = clearance.wayTo(snapshot.path()).getLast();
+    boolean inPlace =
+        live.path().equals(snapshot.path()) && live.audience().owner().equals(snapshot.owner());
+    List<PrincipalSet> sets = new ArrayList<>(snapshot.fact.getReadersList());
+    sets.addAll(
+        inPlace
+            ? Audience.commonReaders(Clearance.audiencesIn(live))
+            : List.of(PrincipalSet.getDefaultInstance()));
+    return Audience.ofSnapshot(snapshot.owner(), sets);
+  }
+
+  /** The audiences at or under a path that leave out someone who reads this folder above it. */
+  private List<Audience> narrower(String path, String folder) {
+    Audience above = names.spot(folder).audience();
+    return Clearance.audiencesIn(names.spot(path)).stream()
+        .filter(inner -> !above.readsNoMoreThan(inner))
+        .toList();
+  }
+
+  private void limit(Kept snapshot, Collection<Audience> audiences) {
+    if (!audiences.isEmpty()
+        && names.spot(snapshot.path()).audience().owner().equals(snapshot.owner())) {
+      List<Audience> all = new ArrayList<>(audiences);
+      all.add(Audience.ofSnapshot(snapshot.owner(), snapshot.fact.getReadersList()));
+      put(
+          snapshot.fact.toBuilder().clearReaders().addAllReaders(Audience.commonReaders(all)),
+          snapshot.node);
+    }
+  }
+}
