@@ -57,4 +57,5 @@ The record has no request id. With one it would count as a client's change, and 
 - `fsck` by a user who could read nothing threw in the leader, and the retried request ended every seat in turn. `SecurityIT`'s random requests found it.
 - The right that old data gets at the upgrade lasted through `--replace`, as a share does. Closing `/claims` would have left each night's `/risk` open. That right is now marked, and an output drops it.
 - Two ways in were not reads at all: `fsck` was given every key, and a job could ship another user's stored code by its path.
+- A restore from the trash undid an `unshare`, and made a closed parent again as an open one. `unshare` now reaches the trash, and an item remembers what closed it.
 - A group of 4,000 in every tag would be 40 kB for each file. Eight tags of each sweep list it.

@@ -270,9 +270,7 @@ final class RightsTest {
             case 6 -> chown(path, name);
             case 7 -> Asks.move(path, paths.get());
             case 8 -> Asks.remove(path);
-            case 9 ->
-                Asks.store(
-                    StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath(path)));
+            case 9 -> restore(path);
             case 12, 13 -> snapshot(path, random.nextInt(3) == 0);
             case 14 -> open(path + "@q" + paths.get());
             case 10 -> list(path + "/*");
@@ -362,6 +360,37 @@ final class RightsTest {
         StoreRequest.newBuilder()
             .setChangeSnapshot(
                 SnapshotChange.newBuilder().setPath(path).setName("q").setRemove(remove)));
+  }
+
+  @Test
+  void aRestoreOpensNothingThatWasClosed() {
+    seat.have(ANN, share("/claims", "bob", false));
+    seat.have(ANN, unshare("/claims/medical", "bob"));
+    seat.have(ANN, Asks.remove("/claims/medical/a"));
+    seat.have(ANN, Asks.remove("/claims/medical"));
+    seat.have(ANN, restore("/claims/medical/a"));
+    assertThat(refusal(BOB, open("/claims/medical/a"))).contains("not shared");
+  }
+
+  @Test
+  void unsharingReachesTheTrash() {
+    seat.have(ANN, share("/claims", "bob", false));
+    putClaims(ANN);
+    seat.have(ANN, share("/claims/motor", "eve", false));
+    seat.have(ANN, Asks.remove("/claims/motor"));
+    seat.have(ANN, unshare("/claims", "eve"));
+    seat.have(ANN, unshare("/claims/medical", "bob"));
+    seat.have(ANN, restore("/claims/motor"));
+    assertThat(refusal(EVE, open("/claims/motor"))).contains("not shared");
+
+    seat.have(ANN, Asks.move("/claims", "/newer"));
+    seat.have(ANN, restore("/claims"));
+    seat.have(BOB, open("/claims/motor"));
+    assertThat(refusal(BOB, open("/claims/medical"))).contains("not shared");
+  }
+
+  private static Request.Builder restore(String path) {
+    return Asks.store(StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath(path)));
   }
 
   private void putClaims(Identity user) {

@@ -166,7 +166,7 @@ public final class Namespace {
    */
   public void attach(String path, Inode node, String parentOwner, boolean output) {
     if (find(path) != null) {
-      trash.add(path, detach(path, node), output);
+      trash.add(path, detach(path, node), output, new Rights(this).closuresAbove(path));
     }
     Naming naming = namings.give(clock.date);
     root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
@@ -261,7 +261,7 @@ public final class Namespace {
           if (remove.getPurge()) {
             trash.destroy(node);
           } else {
-            trash.add(path, node, false);
+            trash.add(path, node, false, new Rights(this).closuresAbove(path));
           }
         });
   }
@@ -278,6 +278,10 @@ public final class Namespace {
     String parentOwner = parentOwner(to, item.node(), user);
     checkFits(to, item.node(), user, parentOwner);
     trash.take(item);
+    if (to.equals(path) && find(Paths.parent(path)) == null) {
+      // The folders that are made again on the way don't close it as the old ones did.
+      item.node().setSharing(item.node().sharing().toBuilder().mergeFrom(item.closures()));
+    }
     Inode node = to.equals(path) ? item.node() : renamed(item.node());
     attach(to, node, parentOwner, false);
   }

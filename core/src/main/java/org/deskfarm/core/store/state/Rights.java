@@ -113,6 +113,25 @@ public final class Rights {
     return report;
   }
 
+  /** How the folders above a path keep rights from further up away from it. */
+  Sharing closuresAbove(String path) {
+    List<Spot> way = Clearance.wayTo(Paths.parent(path), names.spot(Paths.ROOT));
+    List<Set<String>> readers = way.getLast().audience().readers();
+    var closures = Sharing.newBuilder();
+    way.stream()
+        .flatMap(spot -> spot.node().sharing().getWithheldList().stream())
+        .filter(principal -> !readers.getFirst().contains(principal))
+        .distinct()
+        .forEachOrdered(closures::addWithheld);
+    readers.stream()
+        .skip(1)
+        .forEachOrdered(
+            set -> closures.addInputReadersBuilder().addAllPrincipals(new TreeSet<>(set)));
+    return closures.getWithheldCount() + closures.getInputReadersCount() == 0
+        ? Sharing.getDefaultInstance()
+        : closures.build();
+  }
+
   /** For a catalogue from before 0.4.0, in which everyone read everything. */
   void openToEveryone() {
     names.edit(Paths.ROOT, Rights::openToEveryone);
@@ -193,6 +212,7 @@ public final class Rights {
             kept.add(node.owner);
           }
         });
+    names.trash.rewrite(item -> unshareInTrash(item, path, principal, clearance));
     String ways = otherWays(path, principal, clearance);
     if (!ways.isEmpty()) {
       return "%s can still read %s, which is shared with %s."
@@ -202,6 +222,34 @@ public final class Rights {
         ? ""
         : "%s can still read some of what belongs to %s in %s."
             .formatted(Principals.name(principal), String.join(" and ", kept), path);
+  }
+
+  /** Or a restore would bring the right back. */
+  private static void unshareInTrash(
+      Trash.Item item, String path, String principal, Clearance clearance) {
+    Consumer<Inode> revoke =
+        node -> {
+          if (clearance.governs(node.owner)) {
+            node.setSharing(without(node.sharing(), principal));
+          }
+        };
+    if (Paths.within(item.path(), path)) {
+      item.node().rewriteRights(revoke);
+    } else if (Paths.within(path, item.path())) {
+      List<String> inside = Paths.names(path.substring(item.path().length()));
+      Inode part = item.node().find(inside);
+      if (part != null && clearance.governs(part.owner)) {
+        item.node()
+            .edit(
+                inside,
+                node -> {
+                  node.rewriteRights(revoke);
+                  if (!node.sharing().getWithheldList().contains(principal)) {
+                    node.setSharing(node.sharing().toBuilder().addWithheld(principal));
+                  }
+                });
+      }
+    }
   }
 
   /** For people: the other principals through which this one reads a path. */

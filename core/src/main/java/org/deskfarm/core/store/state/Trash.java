@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.deskfarm.format.wire.Listing;
+import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.TrashFact;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class Trash {
   /** In place of a time, for an item that a lost history may have restored. Those come first. */
   private static final long HELD = Long.MAX_VALUE;
 
-  public record Item(String path, Inode node, long expires, boolean replaced) {}
+  public record Item(String path, Inode node, long expires, boolean replaced, Sharing closures) {}
 
   private final StoreClock clock;
   private final ObjectLifecycle holdings;
@@ -49,8 +50,8 @@ public final class Trash {
     this.inputs = inputs;
   }
 
-  void add(String path, Inode node, boolean replaced) {
-    enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced));
+  void add(String path, Inode node, boolean replaced, Sharing closures) {
+    enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced, closures));
     if (replaced) {
       var versions =
           items.stream()
@@ -154,14 +155,17 @@ public final class Trash {
   /** A lost history may have restored any of this, so only a user may discard it. */
   void hold() {
     if (items.stream().anyMatch(item -> item.expires != HELD)) {
-      renew(item -> new Item(item.path, item.node, HELD, false));
+      renew(item -> new Item(item.path, item.node, HELD, false, item.closures));
     }
   }
 
   /** Ends a {@link #hold}. Items expire in their order, so all have the full time again. */
   void release() {
     if (items.stream().anyMatch(item -> item.expires == HELD)) {
-      renew(item -> new Item(item.path, item.node, clock.elapsed + KEPT_MILLIS, item.replaced));
+      renew(
+          item ->
+              new Item(
+                  item.path, item.node, clock.elapsed + KEPT_MILLIS, item.replaced, item.closures));
     }
   }
 
@@ -183,6 +187,9 @@ public final class Trash {
   void save(Snapshot.Writer out) {
     for (Item item : items) {
       var fact = TrashFact.newBuilder().setPath(item.path).setExpires(item.expires);
+      if (item.closures.getSerializedSize() > 0) {
+        fact.setClosures(item.closures);
+      }
       out.add(StoreFact.newBuilder().setTrash(fact.setReplaced(item.replaced)));
       item.node.save("", out);
     }
@@ -191,7 +198,13 @@ public final class Trash {
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.TRASH)) {
       TrashFact fact = in.next().getTrash();
-      enter(new Item(fact.getPath(), Inode.load(in), fact.getExpires(), fact.getReplaced()));
+      enter(
+          new Item(
+              fact.getPath(),
+              Inode.load(in),
+              fact.getExpires(),
+              fact.getReplaced(),
+              fact.getClosures()));
     }
   }
 
