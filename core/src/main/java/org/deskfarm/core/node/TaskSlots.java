@@ -147,7 +147,7 @@ public final class TaskSlots {
     while (freeSlots > 0) {
       Ticket next =
           tickets.values().stream()
-              .filter(ticket -> ticket.progress.getStage() == Stage.QUEUED && ticket.result == null)
+              .filter(Ticket::queued)
               .max(Comparator.comparingInt(ticket -> ticket.priority))
               .orElse(null);
       // A smaller task doesn't overtake, or a large one might never start.
@@ -231,7 +231,16 @@ public final class TaskSlots {
               .build();
       changed();
       yieldSlot();
-      news.run();
+      // Only short tasks are queued, so a success can go with the news of the next free slot.
+      if (progress.getStage() != Stage.STORING
+          || !done.getResult().hasOutput()
+          || tickets.values().stream().noneMatch(Ticket::queued)) {
+        news.run();
+      }
+    }
+
+    private boolean queued() {
+      return progress.getStage() == Stage.QUEUED && result == null;
     }
 
     private AttemptProgress describe() {
