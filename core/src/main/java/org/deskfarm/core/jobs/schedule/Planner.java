@@ -50,6 +50,11 @@ final class Planner {
 
   private static final int SHORT_ATTEMPTS_PER_SLOT = 5;
 
+  /** Very short maps go on through a pause this long in their holders' syncs. */
+  private static final long BRIDGED_MILLIS = 1_200;
+
+  private static final long LEAST_MAP_MILLIS = 100;
+
   /** A peer that is fetching this much takes no other task that it must fetch. */
   private static final long BUSY_PORT_BYTES = 100_000_000;
 
@@ -261,8 +266,6 @@ final class Planner {
         return urgent;
       }
     }
-    int perSlot =
-        speculator.mapsAreShort() || reducing() ? SHORT_ATTEMPTS_PER_SLOT : ATTEMPTS_PER_SLOT;
     // Reduces may be waiting for the very maps that are pending or late, so they keep neither out.
     if (search == Search.ANYWHERE && reducing() && trusted(worker.name(), now)) {
       TaskName map = backup(worker, late -> !late.task.hasRange());
@@ -271,7 +274,7 @@ final class Planner {
       }
     }
     long attempts = worker.attempts.stream().filter(this::keepsOut).count();
-    if (attempts >= (long) perSlot * worker.slots() || !trusted(worker.name(), now)) {
+    if (attempts >= attemptsPerSlot() * worker.slots() || !trusted(worker.name(), now)) {
       return null;
     }
     if (search == Search.ANYWHERE && fetchingBytes(worker) > BUSY_PORT_BYTES) {
@@ -280,6 +283,16 @@ final class Planner {
     TaskName task =
         reducing() ? reduces.next(worker, search, now - progressedAt) : map(worker, search, now);
     return task == null && search == Search.ANYWHERE ? backup(worker, _ -> true) : task;
+  }
+
+  private long attemptsPerSlot() {
+    if (reducing()) {
+      return SHORT_ATTEMPTS_PER_SLOT;
+    }
+    long bridging = BRIDGED_MILLIS / Math.max(LEAST_MAP_MILLIS, speculator.maps.meanMillis());
+    return speculator.mapsAreShort()
+        ? Math.max(SHORT_ATTEMPTS_PER_SLOT, bridging)
+        : ATTEMPTS_PER_SLOT;
   }
 
   /** False for a peer whose cores are filled by others that can work for this job. */
