@@ -268,7 +268,7 @@ public final class Peer implements Closeable {
     return PeerInfo.newBuilder()
         .setContact(config.contact())
         .setDisk(storage.diskId())
-.setObjectsFolder(storage.objectsFolder().toString())
+        .setObjectsFolder(storage.objectsFolder().toString())
         .setRelease(Releases.own())
         .addAllInstalledReleases(ReleaseFollower.installed())
         .setSwitchName(config.switchName())

@@ -1,12 +1,8 @@
 package org.deskfarm.transfer;
 
-import org.deskfarm.format.object.ByteSource;
-import org.deskfarm.format.object.ObjectIndex;
-import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.wire.Location;
-import java.nio.channels.FileChannel;
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -17,9 +13,13 @@ import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.ReadPlan;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.ObjectIndex;
 import org.deskfarm.format.object.ObjectVerifier;
 import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Recipe;

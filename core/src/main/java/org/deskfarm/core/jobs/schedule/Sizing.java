@@ -47,10 +47,11 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
   /**
    * Whether so many hashed partitions need no sample. Long reduces repay one anyway, since it parts
    * the busiest keys from each other and from the rest. So does a job that could split a busy key,
-   * unless it is small.
+   * unless it is small. A small input's sample would take as long as its maps, so its own number of
+   * reducers will do.
    */
   public boolean evenEnough(int partitions, boolean divisibleGroups) {
-    return partitions >= ranges()
+    return partitions >= (hasInput ? Math.min(ranges(), reducers()) : ranges())
         && inputBytes <= (divisibleGroups ? 1 : partitions) * LONG_REDUCE_INPUT;
   }
 
