@@ -42,3 +42,7 @@ At 60 TB a look-up would still make some 600,000 small reads from its client (ex
 A profile showed the search for totals decoding every column of every table, to keep one row that it never used. Without that, the put took 25.6 to 26.4 CPU seconds instead of 29.4 to 29.8, and 5.3 s instead of 6.2 to 6.9, in three alternating runs.
 That is still 13 a gigabyte, and 7 of the 26 are the JIT compilers. One put of 8 GB took 73, or 9.2 a gigabyte, so each further gigabyte costs about 8.
 Making tables is over a quarter of the rest, reading them back against bad memory nearly a quarter, and SHA-256 a tenth.
+
+## A wrong guess
+
+That a client is given a pattern's files in a job's order. With `a.csv` beside a folder `a`, it isn't. The leader's check of the files' hash turned what would have been a wrong answer into a refusal, and the client now sorts them.

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -115,19 +116,24 @@ final class ChunkSkipper {
     conditions = new ScanConditions(plan, place, readable);
     this.fetcher = fetcher;
     this.contents = contents;
-    for (NamedFile each : all) {
+    // A job takes files in the order of their paths, and a pattern opens them in that of its
+    // matches.
+    var ordered = new TreeMap<String, NamedFile>();
+    all.forEach(each -> ordered.put(each.getPath(), each));
+    Map<String, TableSchema.TableFile> members = new HashMap<>();
+    table.files().forEach(each -> members.put(each.file().getPath(), each));
+    for (NamedFile each : ordered.values()) {
       Manifest own = each.getManifest();
       List<Chunk> read = (own.hasUnpacked() ? own.getUnpacked() : own).getChunksList();
-      if (files.size() < table.files().size()
-          && table.files().get(files.size()).file().getPath().equals(each.getPath())) {
-        files.add(
-            new ChunkedFile(table.files().get(files.size()), read, chunks.size(), new HashMap<>()));
+      TableSchema.TableFile member = members.get(each.getPath());
+      if (member != null) {
+        files.add(new ChunkedFile(member, read, chunks.size(), new HashMap<>()));
       }
       chunks.addAll(read);
     }
     filesHash =
         ChunkRuns.hash(
-            all.stream()
+            ordered.values().stream()
                 .map(NamedFile::getManifest)
                 .filter(each -> each.getChunksCount() > 0)
                 .mapToLong(PackedManifest::startOf));
