@@ -18,8 +18,7 @@ choose_compiler() {
       compiler_options+=(-XX:-UseSerialGC -XX:+UseParallelGC)
       if [[ $OSTYPE == linux* ]]; then compiler_options+=(-XX:+UseTransparentHugePages); fi
       ;;
-    sql) compiler_options=(-XX:TieredStopAtLevel=1) ;;
-    run | stream | job | ls | mv | rm | trash | fsck | status | df)
+    sql | run | stream | job | ls | mv | rm | trash | fsck | status | df)
       compiler_options=(-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=10)
       ;;
   esac

@@ -58,6 +58,7 @@ public final class Rehearsal {
       command(profile, "get", "/out", folder.resolve("out").toString());
       command(profile, "ls");
       command(profile, "describe", "/in");
+      command(profile, "sql", "SELECT count(DISTINCT word), max(date) FROM '/in' WHERE number > 0");
       command(profile, "status", "--json");
     }
     return 0;

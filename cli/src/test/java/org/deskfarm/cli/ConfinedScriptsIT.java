@@ -35,6 +35,18 @@ final class ConfinedScriptsIT {
   }
 
   @Test
+  void aConfinedWorkerRunsAQuery() throws Exception {
+    assertThat(
+            office
+                .ok(
+                    "sql",
+                    "SELECT count(DISTINCT i % 9) AS n FROM range(9999) t(i)",
+                    "--one-task=20kB")
+                .out())
+        .isEqualTo("n\n9\n");
+  }
+
+  @Test
   void aScriptCanMakeASocketInItsTemporaryFolder() throws Exception {
     Samples.text(
         folder.resolve("map.py"),

@@ -76,6 +76,16 @@ class PackageIT {
       office.awaitPresent(5);
       assertThat(office.ok("df", "--json").number("used_bytes")).isPositive();
 
+      assertThat(
+              office
+                  .ok(
+                      ann,
+                      "sql",
+                      "SELECT count(DISTINCT (policy_id, year(loss_date))) AS n FROM '/claims'",
+                      "--maps=3")
+                  .out())
+          .isEqualTo("n\n" + expected.size() + "\n");
+
       Path jar = outsideJob();
       office.ok(
           ann,

@@ -34,7 +34,8 @@ final class AggregateCutter {
     groupings = node.getMadeList().subList(callsEnd, node.getMadeCount());
   }
 
-  Relation cut(Relation input) throws UncommittedException {
+  /** {@code nextKeys} are those by which a node above will group the result, if one will. */
+  Relation cut(Relation input, List<PlanColumn> nextKeys) throws UncommittedException {
     Relation rows =
         input.compute(keys, aggregate.getKeysList().stream().map(ExpressionPrinter::name).toList());
     // A key that some set leaves out becomes NULL there, and says nothing of where a group lies.
@@ -50,15 +51,23 @@ final class AggregateCutter {
             .toList();
     boolean repeatsASet =
         aggregate.getSetsList().stream().distinct().count() < aggregate.getSetsCount();
+    List<PlanColumn> together = common;
     if (!rows.partitioning().groups(common) && parts.size() == totals.size() && !repeatsASet) {
-      return inTwoSteps(rows, parts);
+      List<PlanColumn> coarse = keys.stream().filter(nextKeys::contains).toList();
+      together =
+          aggregate.getSetsCount() > 0
+              ? List.of()
+              : GroupTrial.shuffleKeys(chain, rows, keys, coarse.isEmpty() ? keys : coarse);
+      if (together.isEmpty()) {
+        return inTwoSteps(rows, parts);
+      }
     }
     List<String> values =
         Stream.concat(
                 aggregate.getCallsList().stream().map(ExpressionPrinter::print), groupingCalls())
             .toList();
     return chain
-        .group(rows, common)
+        .group(rows, together)
         .select(keys, PlanColumns.both(totals, groupings), values, groupBySets());
   }
 

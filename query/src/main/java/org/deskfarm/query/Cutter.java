@@ -74,7 +74,7 @@ public final class Cutter {
   private void visit(int node) {
     chain.enter(node);
     try {
-      Relation rows = cut(plan.getNodes(node), needed.above(node)).keep(needed.above(node));
+      Relation rows = cut(node, needed.above(node)).keep(needed.above(node));
       // A second run might break ties or round sums otherwise, and two readers must agree.
       relations.put(
           node, needed.readers(node) > 1 && !rows.isRepeatable() ? chain.store(rows) : rows);
@@ -86,7 +86,8 @@ public final class Cutter {
     }
   }
 
-  private Relation cut(PlanNode node, Predicate<PlanColumn> wanted) throws UncommittedException {
+  private Relation cut(int place, Predicate<PlanColumn> wanted) throws UncommittedException {
+    PlanNode node = plan.getNodes(place);
     return switch (node.getKindCase()) {
       case SCAN -> LeafRelations.scan(plan, node, wanted);
       case VALUES -> LeafRelations.values(node.getMadeList(), print(node.getValues()));
@@ -101,7 +102,7 @@ public final class Cutter {
                   input(node, 0), node.getWindow().getItems(0).getOver().getPartitionList()),
               node,
               node.getWindow());
-      case AGGREGATE -> new AggregateCutter(chain, node).cut(input(node, 0));
+      case AGGREGATE -> new AggregateCutter(chain, node).cut(input(node, 0), nextKeys(place));
       case DISTINCT -> distinct(node.getDistinct(), input(node, 0));
       case JOIN ->
           new JoinCutter(chain, node.getJoin(), node.getMadeList())
@@ -110,6 +111,23 @@ public final class Cutter {
       case LIMIT -> SortCutter.limit(chain, node.getLimit(), input(node, 0));
       case KIND_NOT_SET -> throw new IllegalArgumentException("a plan's node is of no known kind");
     };
+  }
+
+  /** The keys of the next node to group this one's rows, if only rows' own values come between. */
+  private List<PlanColumn> nextKeys(int place) {
+    for (int above = place + 1; above < plan.getNodesCount(); above++) {
+      PlanNode reader = plan.getNodes(above);
+      if (reader.getInputsList().contains(place)) {
+        return switch (reader.getKindCase()) {
+          case COMPUTE, FILTER -> nextKeys(above);
+          case AGGREGATE -> reader.getAggregate().getKeysList();
+          case DISTINCT -> reader.getDistinct().getKeysList();
+          case WINDOW -> reader.getWindow().getItems(0).getOver().getPartitionList();
+          default -> List.of();
+        };
+      }
+    }
+    return List.of();
   }
 
   private Relation compute(PlanNode node, Expressions values, Predicate<PlanColumn> wanted)

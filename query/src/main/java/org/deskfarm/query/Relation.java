@@ -103,6 +103,15 @@ record Relation(
         : select(kept, List.of(), List.of(), "").within(ceiling);
   }
 
+  /** What each run gives if it stops after so many rows of its source. */
+  Relation ofFirstRows(int rows) {
+    return new Relation(
+        branches.stream().map(each -> each.ofFirstRows(rows)).toList(),
+        columns,
+        partitioning,
+        null);
+  }
+
   Relation lying(Partitioning how) {
     return new Relation(branches, columns, how, ceiling);
   }

@@ -52,6 +52,16 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
             .toList());
   }
 
+  /** With no more than so many rows from each source. */
+  SelectText ofFirstRows(int rows) {
+    List<String> limited = new ArrayList<>(texts);
+    for (int source = 0; source < inputs.size(); source++) {
+      limited.set(source, limited.get(source) + "(FROM ");
+      limited.set(source + 1, " LIMIT " + rows + ")" + limited.get(source + 1));
+    }
+    return new SelectText(limited, inputs);
+  }
+
   String print() {
     var text = new StringBuilder(texts.getFirst());
     for (int source = 0; source < inputs.size(); source++) {

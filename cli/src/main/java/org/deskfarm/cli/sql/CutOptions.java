@@ -47,7 +47,7 @@ final class CutOptions {
     if (oneTask != null) {
       limits.setTaskBytes(Math.max(1, oneTask.bytes()));
     }
-    long least = Math.min(limits.getBroadcastBytes(), limits.getTaskBytes());
+    long least = maps > 0 ? 0 : Math.min(limits.getBroadcastBytes(), limits.getTaskBytes());
     return limits.setSmallTableBytes(Math.min(limits.getSmallTableBytes(), least)).build();
   }
 }

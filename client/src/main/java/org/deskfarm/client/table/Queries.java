@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ public final class Queries {
 
   private static final int READ_BYTES = 1 << 20;
 
+  /** A query runs in one task if it reads no more than so many small tables' worth. */
+  private static final int TINY_QUERY_TABLES = 8;
+
   private final Tables tables;
   private final Store store;
   private final Jobs jobs;
@@ -78,7 +82,7 @@ public final class Queries {
             statement.text(),
             statement.parameters(),
             path -> requireNonNull(found.get(path)),
-            statement.limits());
+            limits(statement.limits(), found.values()));
     if (!job.getOutput().isEmpty()) {
       try {
         var _ = StoredColumns.of(plan);
@@ -103,6 +107,18 @@ public final class Queries {
       }
     }
     return query.build();
+  }
+
+  /**
+   * One task is done with a few chunks sooner than several could share them and hand their rows on.
+   */
+  private static CutLimits limits(CutLimits asked, Collection<QueryTable> tables) {
+    boolean tiny =
+        tables.stream().mapToLong(QueryTable::getBytes).sum() / TINY_QUERY_TABLES
+                < asked.getSmallTableBytes()
+            && tables.stream().mapToLong(QueryTable::getRows).sum()
+                < asked.getSmallTableBytes() / Integer.BYTES;
+    return tiny ? asked.toBuilder().setSmallTableBytes(Long.MAX_VALUE).build() : asked;
   }
 
   private record DescribedTable(List<NamedFile> files, TableSchema schema) {}

@@ -12,7 +12,6 @@ final class SplitChain implements BlockSource, Closeable {
   private final int end;
   private int next;
   private BlockSource open = _ -> false;
-  private long rows;
 
   /** {@code opener} is asked for each number from one up to the other. */
   SplitChain(int from, int to, IntFunction<BlockSource> opener) {
@@ -30,13 +29,8 @@ final class SplitChain implements BlockSource, Closeable {
       }
       open = opener.apply(next++);
     }
-    rows += into.rows();
-    return true;
-  }
 
-  /** So far. */
-  long rows() {
-    return rows;
+    return true;
   }
 
   @Override

@@ -23,7 +23,6 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.deskfarm.query.Fragments;
-import org.deskfarm.query.StageSources;
 import org.deskfarm.sql.block.RowBlock;
 import org.deskfarm.sql.run.BlockSource;
 import org.deskfarm.sql.run.DuckDbException;
@@ -46,7 +45,7 @@ final class StageTask {
   private final StoredSources stored;
   private final @Nullable ExchangeReader exchange;
   private BlockSink sink;
-  private long rowsIn;
+
   private long rowsOut;
 
   StageTask(Workload workload, FragmentRunner runner, ExtentFiles files, TaskContext context)
@@ -87,7 +86,7 @@ final class StageTask {
         throw TaskException.of(requireNonNull(e.getCause()));
       }
     }
-    TaskOutput.Builder output = sink.finish().setInputRecords(rowsIn).setOutputRecords(rowsOut);
+    TaskOutput.Builder output = sink.finish().setOutputRecords(rowsOut);
     return (exchange == null ? output : exchange.report(output)).build();
   }
 
@@ -108,10 +107,10 @@ final class StageTask {
   private void run(Pass pass) throws IOException {
     int map = exchange == null ? splits.get(pass.from).getFragment() : 0;
     SqlFragment fragment = exchange == null ? program.getMaps(map) : program.getReduce();
-    boolean runsOnce = exchange == null && StageSources.shared(fragment).isEmpty();
+
     List<BlockSource> sources = new ArrayList<>();
     List<SplitChain> chains = new ArrayList<>();
-    List<SplitChain> counted = new ArrayList<>();
+
     for (SqlSource source : fragment.getSourcesList()) {
       if (source.hasExchange()) {
         sources.add(requireNonNull(exchange).open(source.getExchange(), pass.from, pass.to));
@@ -121,9 +120,6 @@ final class StageTask {
           source.getBroadcast() ? stored.whole(source) : stored.share(source, pass.from, pass.to);
       sources.add(rows);
       chains.add(rows);
-      if (source.hasTable() && (runsOnce || !source.getBroadcast())) {
-        counted.add(rows);
-      }
     }
     try {
       boolean answers = program.getAnswer() && !routes();
@@ -137,7 +133,6 @@ final class StageTask {
         rows.close();
       }
     }
-    rowsIn += counted.stream().mapToLong(SplitChain::rows).sum();
   }
 
   private void give(int map, RowBlock block) {
@@ -165,7 +160,7 @@ final class StageTask {
       next = Math.max(next, object.getId() + 1);
     }
     sink = newSink(next);
-    rowsIn = 0;
+
     rowsOut = 0;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.deskfarm.format.scan.Words;
 import org.deskfarm.format.wire.SqlType;
 
 /** Values of one type, in arrays that grow. Readers and writers loop over those directly. */
@@ -128,20 +129,19 @@ public final class BlockColumn {
   void append(BlockColumn source, int[] places) {
     int first = count;
     resize(first + places.length);
-    for (int at = 0; at < places.length; at++) {
-      nulls[first + at] = source.nulls[places[at]];
-      low[first + at] = source.low[places[at]];
-      high[first + at] = source.high[places[at]];
+    gather(source.nulls, places, nulls, first);
+    gather(source.low, places, low, first);
+    if (layout == Layout.WIDE) {
+      gather(source.high, places, high, first);
     }
     if (layout == Layout.TEXT || layout == Layout.LIST) {
       layOut(first);
     }
     if (layout == Layout.TEXT) {
       for (int at = 0; at < places.length; at++) {
-        System.arraycopy(
+        copyText(
             source.text,
             (int) source.high[places[at]],
-            text,
             (int) high[first + at],
             (int) low[first + at]);
       }
@@ -151,6 +151,22 @@ public final class BlockColumn {
           .get(member)
           .append(
               source.members.get(member), layout == Layout.LIST ? source.elements(places) : places);
+    }
+  }
+
+  private static void gather(long[] source, int[] places, long[] into, int first) {
+    for (int at = 0; at < places.length; at++) {
+      into[first + at] = source[places[at]];
+    }
+  }
+
+  /** Two words are quicker than a call. What they take too much is overwritten by the next text. */
+  private void copyText(byte[] source, int from, int to, int length) {
+    if (length <= TEXT_SLACK && from <= source.length - TEXT_SLACK) {
+      Words.put(text, to, Words.at(source, from));
+      Words.put(text, to + Long.BYTES, Words.at(source, from + Long.BYTES));
+    } else {
+      System.arraycopy(source, from, text, to, length);
     }
   }
 

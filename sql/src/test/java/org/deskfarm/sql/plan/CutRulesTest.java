@@ -134,6 +134,29 @@ class CutRulesTest {
         .isEqualTo(TWINS.plain().run("SELECT count(m) FROM '/c'"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # The inner keys, of which the first is the outer one's; the jobs; and whether rows are sent whole.
+          id // 4 AS x, id     | 2 | true
+          k AS x, id           | 3 | true
+          id % 200 AS x, id % 400 | 3 | false
+          if(id % 20 = 0, 0, id) AS x | 2 | false
+          """)
+  void aTrialDecidesHowALargeGroupByIsShuffled(String keys, int jobs, boolean whole) {
+    LocalChain chain =
+        TWINS.assertEqual(
+            "SELECT x, max(n), sum(s) FROM (SELECT "
+                + keys
+                + ", count(*) n, sum(k) s FROM '/hot' GROUP BY ALL) GROUP BY x",
+            Twins.Limits.SHUFFLED);
+
+    assertThat(chain.jobs).hasSize(jobs);
+    assertThat(chain.jobs.get(1).getMaps(0).getSelect().contains("GROUP BY")).isNotEqualTo(whole);
+  }
+
   @Test
   void aLargeInIsNotBroadcast() {
     LocalChain chain =

@@ -102,7 +102,7 @@ public final class SchedulerContext {
 
   public void join(Session session) {
     if (session.info().getSlots() > 0) {
-      var worker = new WorkerState(session);
+      var worker = new WorkerState(session, now());
       workers.put(session, worker);
       if (!store.spared(session)) {
         working.add(worker);

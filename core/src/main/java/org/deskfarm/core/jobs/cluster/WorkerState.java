@@ -1,7 +1,9 @@
 package org.deskfarm.core.jobs.cluster;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.CorePool;
@@ -9,6 +11,9 @@ import org.deskfarm.format.wire.JobOrder;
 
 /** A present peer and the attempts that it has been given. */
 public final class WorkerState {
+
+  /** A little less than a peer keeps an idle worker. */
+  private static final long WARM_MILLIS = 110_000;
 
   public final Session session;
   public final List<Attempt> attempts = new ArrayList<>();
@@ -21,7 +26,16 @@ public final class WorkerState {
 
   long firstWorkedAt = Long.MAX_VALUE;
 
-  WorkerState(Session session) {
+  private final long joinedAt;
+
+  /** The jobs that it has had work for, and has yet to be told to forget. */
+  private final Set<Long> jobs = new HashSet<>();
+
+  private String queryUser = "";
+  private long queriedAt;
+
+  WorkerState(Session session, long now) {
+    joinedAt = now;
     this.session = session;
   }
 
@@ -82,7 +96,30 @@ public final class WorkerState {
   }
 
   public void order(JobOrder.Builder order) {
+    if (order.hasStart() || order.hasGather()) {
+      jobs.add(order.hasStart() ? order.getStart().getTask().getJob() : order.getGather().getJob());
+    }
     session.order(order.build());
+  }
+
+  /**
+   * Spares the thousands of peers that had no part in a small job. One that has joined since the
+   * job began may have had a part in an earlier session.
+   */
+  public void forget(long job, long begunAt) {
+    if (jobs.remove(job) || joinedAt >= begunAt) {
+      order(JobOrder.newBuilder().setForget(job));
+    }
+  }
+
+  public void noteQueryOf(String user, long now) {
+    queryUser = user;
+    queriedAt = now;
+  }
+
+  /** Whether it should still have a worker with DuckDB loaded, for one of these users. */
+  public boolean isWarmFor(Set<String> users, long now) {
+    return users.contains(queryUser) && now - queriedAt < WARM_MILLIS;
   }
 
   public void retire(long attempt) {

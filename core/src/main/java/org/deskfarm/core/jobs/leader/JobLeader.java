@@ -152,7 +152,9 @@ public final class JobLeader implements SessionManager.Listener {
   }
 
   public void describe(ClusterStatus.Builder status) {
-    status.setRunningJobs(jobs.running().size()).setKeptStateBytes(jobs.storage().states().bytes());
+    status
+        .setRunningJobs(jobs.unfinished().size() - jobs.waiting().size())
+        .setKeptStateBytes(jobs.storage().states().bytes());
     for (PeerStatus.Builder peer : status.getPeersBuilderList()) {
       Session session = context.sessionManager.session(peer.getInfo().getContact().getName());
       WorkerState worker = session == null ? null : context.worker(session);

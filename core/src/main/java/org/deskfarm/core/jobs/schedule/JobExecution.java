@@ -85,6 +85,7 @@ public final class JobExecution implements Winners.Listener {
   private final Set<Long> rerun = new LinkedHashSet<>();
   private final Counters counters = new Counters();
   private final Tally.Builder tally = Tally.newBuilder();
+  private final long begunAt;
   private boolean awaitingLog;
   private boolean layingOut;
   private boolean judging;
@@ -122,6 +123,7 @@ public final class JobExecution implements Winners.Listener {
     openFeeds();
     job.winners.watch(this);
     tickedAt = context.now();
+    begunAt = tickedAt;
     loggedAt = tickedAt;
     appliedAsOf = tickedAt;
   }
@@ -224,6 +226,9 @@ public final class JobExecution implements Winners.Listener {
     Winner old = task.getSample() ? null : job.winners.of(task);
     Attempt attempt = enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt());
     unheard.add(attempt.id);
+    if (job.spec.getProgram().hasStage()) {
+      worker.noteQueryOf(job.history.user(), servedAt);
+    }
     if (planner.contested(task)) {
       tally.setBackupAttempts(tally.getBackupAttempts() + 1);
     }
@@ -409,9 +414,7 @@ public final class JobExecution implements Winners.Listener {
     commit.close();
     liveCopies.close();
     List.copyOf(attempts.values()).forEach(this::remove);
-    context
-        .everyWorker()
-        .forEach(worker -> worker.order(JobOrder.newBuilder().setForget(job.id())));
+    context.everyWorker().forEach(worker -> worker.forget(job.id(), begunAt));
   }
 
   private void reviewKeptRuns() {

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
@@ -299,7 +300,19 @@ public final class Scheduler {
   private void stirAll() {
     List<WorkerState> workers = new ArrayList<>(context.workers());
     Collections.shuffle(workers, context.loop.random());
+    workers.sort(warmFirst());
     workers.forEach(this::stir);
+  }
+
+  /** A new worker takes ten times as long over a small query as one that has run another. */
+  private Comparator<WorkerState> warmFirst() {
+    Set<String> users =
+        runs.values().stream()
+            .filter(run -> run.job.spec.getProgram().hasStage())
+            .map(run -> run.job.history.user())
+            .collect(Collectors.toSet());
+    long now = context.now();
+    return Comparator.comparing(worker -> !worker.isWarmFor(users, now));
   }
 
   /** However many events arrive together, they cause one pass. */
@@ -330,7 +343,7 @@ public final class Scheduler {
     }
     workers.removeIf(
         worker -> worker.session.quiet(now) || !context.store.reconciled(worker.session));
-    workers.sort(Comparator.comparingInt(worker -> worker.load(now)));
+    workers.sort(warmFirst().thenComparingInt(worker -> worker.load(now)));
     hungry.sort(FAIR);
     boolean shared = hungry.size() > 1;
     // A job on its own gives every peer its local work before any peer fetches. Among several, the

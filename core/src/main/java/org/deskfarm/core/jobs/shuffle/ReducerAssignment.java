@@ -159,12 +159,15 @@ public final class ReducerAssignment {
       double load = at(worker).stream().mapToDouble(this::weight).sum();
       candidates.add(new Candidate(worker, requireNonNull(turns.get(worker)), load));
     }
+    Set<String> queryUser =
+        job.spec.getProgram().hasStage() ? Set.of(job.history.user()) : Set.of();
     var queue =
         new PriorityQueue<>(
             Comparator.comparing(
                     (Candidate each) ->
                         (each.load + 1) * meanBytes > each.worker.session.disk().getFreeBytes())
                 .thenComparingDouble(each -> (each.load + 1) / each.worker.slots())
+                .thenComparing(each -> !each.worker.isWarmFor(queryUser, context.now()))
                 .thenComparingInt(each -> each.turn)
                 .thenComparing(each -> each.worker.name()));
     queue.addAll(candidates);

@@ -84,8 +84,8 @@ public final class JobHistories {
 
   /** To be called once for each new job. */
   void forgetOldest(LongPredicate inUse, JobStorage storage) {
-    archivedFootprint = -1;
     boolean writes = hasOutput(recent.lastEntry().getValue());
+    archivedFootprint = writes ? -1 : archivedFootprint;
     List<JobHistory> alike =
         recent.values().stream().filter(job -> hasOutput(job) == writes).toList();
     List<JobHistory> ended = alike.stream().filter(job -> !inUse.test(job.id())).toList();

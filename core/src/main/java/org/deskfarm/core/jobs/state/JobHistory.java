@@ -252,6 +252,11 @@ public final class JobHistory {
     status.setSplits(splits);
   }
 
+  /** A query's are its tables' rows, however many of its stages read or sample them. */
+  void setInputRecords(long rows) {
+    status.getFiguresBuilder().setInputRecords(rows);
+  }
+
   /** Of a query. */
   QueryStatus.Builder query() {
     return status.getQueryBuilder();

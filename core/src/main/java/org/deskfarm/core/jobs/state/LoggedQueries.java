@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.QueryImage;
 import org.deskfarm.format.wire.QueryStatus;
+import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.StageStarts;
 import org.deskfarm.format.wire.SubmitJob;
@@ -86,6 +87,8 @@ public final class LoggedQueries {
     FileList all = FileList.concat(tables);
     history.started(admitted, all.asReadBy(spec.getProgram()), time);
     history.remember(all);
+    history.setInputRecords(
+        spec.getProgram().getQuery().getTablesList().stream().mapToLong(QueryTable::getRows).sum());
     if (admitted.hasOutput()) {
       storage.limitOutput(spec.getOutput(), history.submitter(), admitted.getInputReadersList());
     }

@@ -18,6 +18,7 @@ public final class StageFigures {
     long began = stage.getSubmittedMillis() - query.getSubmittedMillis();
     all.setMapTimes(sum(before.getMapTimes(), more.getMapTimes()))
         .setReduceTimes(sum(before.getReduceTimes(), more.getReduceTimes()))
+        .setInputRecords(before.getInputRecords())
         // The answer's stage is the last.
         .setOutputRecords(more.getOutputRecords())
         .setOutputBytes(more.getOutputBytes())

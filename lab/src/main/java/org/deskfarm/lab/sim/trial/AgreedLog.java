@@ -87,6 +87,14 @@ final class AgreedLog {
     return books;
   }
 
+  /** What a recovery from a copy of the state would make of it. */
+  Books recovered() {
+    var copy = new Coordinator(idle);
+    copy.restore(spare.snapshot());
+    copy.recovered();
+    return new Books(copy.snapshot());
+  }
+
   /** Of a committed query with no output. */
   Manifest answer(long query) {
     return spare.jobs().queries().answers.of(query).orElseThrow();

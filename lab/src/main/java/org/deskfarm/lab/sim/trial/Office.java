@@ -46,6 +46,8 @@ final class Office implements World {
   /** Every attempt that a peer has begun, oldest first. */
   final List<ModelAttempt> attempts = new ArrayList<>();
 
+  int forgetOrders;
+
   /** Starts the PCs, four to a switch. */
   Office(long seed, Plan plan, @Nullable Consumer<String> reader) {
     timeline = new Timeline(seed);

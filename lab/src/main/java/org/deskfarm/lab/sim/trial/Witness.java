@@ -113,6 +113,7 @@ final class Witness implements Replica {
   /** A leader that is behind has been deposed without knowing it, and what it orders can't win. */
   private void sends(Orders orders) {
     for (JobOrder order : orders.getJobsList()) {
+      office.forgetOrders += order.hasForget() ? 1 : 0;
       if (order.hasStart() && applied == office.history.length()) {
         office.fences.ordered(order.getStart());
       }

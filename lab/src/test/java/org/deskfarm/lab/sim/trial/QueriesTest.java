@@ -37,6 +37,28 @@ class QueriesTest {
   }
 
   @EverySeed
+  void aCommittedReaderOfALostIntermediateRunsAgainToo(long seed) {
+    long query = submit(seed, 24, "", 0);
+    List<Long> chunks = awaitFirstIntermediate(query);
+    long secondReader = StageIds.of(query, 6);
+    scene.office.await(
+        "the first reader commits",
+        60_000,
+        () -> {
+          scene
+              .running()
+              .filter(each -> each.task.getJob() == secondReader)
+              .forEach(each -> each.slowness = 100);
+          return stagesDone(query) == 2;
+        });
+    chunks.forEach(scene.office.contents::destroyEverywhere);
+    scene.office.pcs.forEach(Pc::crash);
+    scene.office.pcs.forEach(Pc::start);
+
+    assertThat(finish(query).getQuery().getStagesRedone()).isEqualTo(1);
+  }
+
+  @EverySeed
   void aNewLeaderStartsTheStagesThatTheOldOneDidNot(long seed) {
     long query = submit(seed, 8, "", 0);
     awaitFirstIntermediate(query);
@@ -71,6 +93,32 @@ class QueriesTest {
     scene.quarantine(wrong.pc.name());
 
     assertThat(finish(query).getState()).isEqualTo(JobState.COMMITTED);
+  }
+
+  @Test
+  void aRecoveryFailsAQueryAndLetsGoOfItsRows() {
+    long query = submit(1, 8, "/answer", 0);
+    List<Long> chunks = awaitFirstIntermediate(query);
+    scene.awaitAttempt(attempt -> attempt.task.hasMap());
+
+    Books recovered = scene.office.history.recovered();
+
+    assertThat(recovered.jobs).containsOnlyKeys(query);
+    assertThat(recovered.jobs.get(query).getStatus().getState()).isEqualTo(JobState.FAILED);
+    assertThat(recovered.holders.keySet()).doesNotContainAnyElementsOf(chunks);
+  }
+
+  @Test
+  void smallQueriesKeepToAFewPcsAndTroubleNoOthers() {
+    scene = new Scene(1, new Office.Plan(100, 1, 1, 0), 2);
+    asker = new QueryUser(scene.office, scene.user);
+    for (int asked = 0; asked < 20; asked++) {
+      finish(submit("", 1_000));
+    }
+
+    assertThat(scene.office.attempts.stream().map(attempt -> attempt.pc).distinct().count())
+        .isLessThan(15);
+    assertThat(scene.office.forgetOrders).isBetween(20, 2 * scene.office.attempts.size());
   }
 
   @Test
