@@ -9,4 +9,7 @@
 **Fix.** The log has the date of each departure, and a new leader counts the time for which the holders have been away already. It also logs the peers that left while there was no leader.
 A wrong date can only shorten the wait for a copy that can't be fetched, or leave it as it was.
 
+**Its second half.** The same test then took 5 to 27 of the 30 departures that it allows, in 24 runs. The log of the worst showed one map ordered again under four leaders.
+A new leader adopted only attempts at tasks with no winner, so it stopped every rerun, and none could end that took longer than a reign. Orders and reports now name the winner that an attempt replaces.
+
 **Test.** `ShortReignsTest`.

@@ -180,6 +180,7 @@ public final class TaskSlots {
           AttemptProgress.newBuilder()
               .setAttempt(order.getTask().getAttempt())
               .setJob(order.getTask().getJob())
+              .setReplaces(order.getReplaces())
               .setTask(order.getName());
     }
 
@@ -228,6 +229,7 @@ public final class TaskSlots {
           done.setAttempt(progress.getAttempt())
               .setJob(progress.getJob())
               .setTask(progress.getTask())
+              .setReplaces(progress.getReplaces())
               .build();
       changed();
       yieldSlot();

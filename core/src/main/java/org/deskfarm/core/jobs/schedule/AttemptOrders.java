@@ -38,6 +38,7 @@ final class AttemptOrders {
         StartAttempt.newBuilder()
             .setTask(job.task(attempt.id, task))
             .setName(task)
+            .setReplaces(attempt.replaces)
             .setPriority(job.spec.getPriority())
             .setOutputStays(planner.outputStays());
     if (task.hasRange()) {

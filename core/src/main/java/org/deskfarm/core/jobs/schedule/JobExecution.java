@@ -263,7 +263,8 @@ public final class JobExecution implements Winners.Listener {
   }
 
   void progress(WorkerState worker, AttemptProgress progress, boolean joining) {
-    Attempt attempt = find(progress.getAttempt(), progress.getTask(), worker, joining);
+    Attempt attempt =
+        find(progress.getAttempt(), progress.getTask(), progress.getReplaces(), worker, joining);
     if (attempt != null) {
       attempt.update(progress, context.now());
       if (attempt.stage == Stage.STORING) {
@@ -274,7 +275,8 @@ public final class JobExecution implements Winners.Listener {
   }
 
   void done(WorkerState worker, AttemptDone report, boolean joining) {
-    Attempt attempt = find(report.getAttempt(), report.getTask(), worker, joining);
+    Attempt attempt =
+        find(report.getAttempt(), report.getTask(), report.getReplaces(), worker, joining);
     if (attempt == null) {
       return;
     }
@@ -453,7 +455,8 @@ public final class JobExecution implements Winners.Listener {
   }
 
   /** The attempt that a report speaks of. A joining peer's attempts are adopted if still of use. */
-  private @Nullable Attempt find(long id, TaskName task, WorkerState worker, boolean joining) {
+  private @Nullable Attempt find(
+      long id, TaskName task, long replaces, WorkerState worker, boolean joining) {
     Attempt attempt = attempts.get(id);
     if (attempt != null) {
       unheard.remove(id);
@@ -461,9 +464,13 @@ public final class JobExecution implements Winners.Listener {
       attempt.worker = worker;
       return attempt.reported ? null : attempt;
     }
-    if (joining && job.winners.open(task) && job.mayWin(id)) {
-      lease.voidWork.adopted(id);
-      return enter(id, task, worker, 0);
+    if (joining && job.mayWin(id)) {
+      boolean open = job.winners.open(task);
+      if (open || (replaces != 0 && losses.stillLost(task, replaces, context.now()))) {
+        lease.voidWork.adopted(id);
+        rerun.add(replaces);
+        return enter(id, task, worker, open ? 0 : replaces);
+      }
     }
     worker.retire(id);
     return null;

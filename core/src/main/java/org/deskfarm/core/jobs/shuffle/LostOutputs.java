@@ -140,6 +140,16 @@ public final class LostOutputs {
     return readable;
   }
 
+  /** Whether this attempt is the task's winner, and its output is out of reach. */
+  public boolean stillLost(TaskName task, long attempt, long now) {
+    Winner winner = job.winners.of(task);
+    if (winner == null || winner.getAttempt() != attempt || readable(winner, now)) {
+      return false;
+    }
+    lose(winner, now);
+    return true;
+  }
+
   /** The commit needs every part. */
   public boolean partsInReach(long now) {
     boolean all = true;

@@ -27,6 +27,9 @@ class ShortReignsTest {
     }
 
     assertThat(scene.status(job).getFigures().getFinishedMapsRerun()).isPositive();
+    assertThat(scene.winners(job, false))
+        .as("the winners, once the new attempt has outlasted some leaders too")
+        .noneMatch(map -> Books.objects(map).contains(run));
     scene.awaitCommit(job);
   }
 }
