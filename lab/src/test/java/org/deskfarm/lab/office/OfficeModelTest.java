@@ -2,6 +2,9 @@ package org.deskfarm.lab.office;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.deskfarm.format.topology.Tier;
 import org.deskfarm.lab.local.Trace;
@@ -27,6 +30,37 @@ class OfficeModelTest {
     assertThat(forecast.nightsOnTime()).isEqualTo(2);
     assertThat(forecast.violations()).isZero();
     assertThat(forecast.copies()).isBetween(4.0, 6.0);
+  }
+
+  @Test
+  void lastCopiesThatAreRescuedBeforeTheJobGoToTheFloorThatLacksThem() {
+    int peers = 300;
+    var hardware =
+        new Hardware(
+            peers,
+            new Processor(2, 1, 0),
+            100_000_000_000L,
+            100_000_000,
+            1_000_000_000,
+            10 * TRUNK);
+    var job = new Scenario.Job(DATA, 11, Scenario.Start.COLD, 0, 0);
+    List<Evening> evenings = new ArrayList<>();
+
+    OfficeModel.run(
+        new Scenario(
+            hardware, Routine.ANY, new Trace(List.of()), Policy.DESKFARM, DATA, 800, job, 3, 1),
+        (_, evening) -> evenings.add(evening.get()));
+
+    BitSet present = evenings.getLast().presentAt(Evening.JOB_START);
+    List<IntList> chunks = evenings.getLast().holders();
+    long onOneFloor =
+        chunks.stream()
+            .filter(
+                pcs ->
+                    pcs.intStream().filter(present::get).map(hardware::floorOf).distinct().count()
+                        < 2)
+            .count();
+    assertThat((double) onOneFloor / chunks.size()).as("0.37 if none crosses").isLessThan(0.34);
   }
 
   @Test

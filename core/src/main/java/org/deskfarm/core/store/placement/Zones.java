@@ -92,7 +92,7 @@ public final class Zones {
   }
 
   /** Whether a writer on one floor would be held up by a site's link, if it wrote to the other. */
-  boolean slowBetween(String floor, String other) {
+  public boolean slowBetween(String floor, String other) {
     return !narrow.isEmpty()
         && !Floors.sameSite(floor, other)
         && (isNarrow(floor) || isNarrow(other));

@@ -67,6 +67,11 @@ public final class Budget {
         && free(Lane.of(Tier.FLOOR, false, target), 0, now);
   }
 
+  /** The same for the link out of its zone. */
+  boolean canLeave(Member source, long now) {
+    return free(Lane.of(zones.areSites() ? Tier.SITE : Tier.FLOOR, true, source), 0, now);
+  }
+
   boolean allows(List<Flow> flows, long now) {
     double oneRead =
         flows.getFirst().bytes * 8_000.0 / bitsPerSecond(Tier.MACHINE, flows.getFirst().from);

@@ -290,8 +290,11 @@ public final class Repairer {
         || (rationed && !mayRescueUnwanted())) {
       return Outcome.NOT_POSSIBLE;
     }
-    // The trash needs no second floor, and its third copies would take the trunk from what does.
-    Member target = target(id, need, rescue || demand == Demand.TRASH);
+    Member target = need == Need.COVERED_LAST_COPY ? readyInAnotherZone(id, need) : null;
+    if (target == null) {
+      // The trash needs no second floor, and its third copies would take the trunk from what does.
+      target = target(id, need, rescue || demand == Demand.TRASH);
+    }
     if (target == null) {
       monitor.trials.end(id, TrialCopies.Finding.NOT_COPIED, loop.now());
       underway.forgetFailures(id);
@@ -349,6 +352,34 @@ public final class Repairer {
     }
     ParityGroup group = requireNonNull(table.group(id));
     return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
+  }
+
+  /**
+   * A rescue that crosses now, while the link is idle, saves the job that is due from sending its
+   * output across. It never waits for the link, since the last holder may go meanwhile.
+   */
+  private @Nullable Member readyInAnotherZone(long id, Need need) {
+    List<Member> sources = locator.present(id);
+    if (shuffling || sources.size() != 1) {
+      return null;
+    }
+    Member source = sources.getFirst();
+    if (!members.confined(List.of(source.peer)) || !routineBudget.canLeave(source, loop.now())) {
+      return null;
+    }
+    Member target =
+        targets.forCopy(
+            id,
+            false,
+            member -> !zones.same(member, source) && mayTake(member, id, need),
+            member -> ready(member, need));
+    return target != null
+            && !zones.slowBetween(source.floor(), target.floor())
+            && ready(target, need)
+            && routineBudget.allows(
+                List.of(new Budget.Flow(source, target, table.size(id))), loop.now())
+        ? target
+        : null;
   }
 
   private boolean linkIsFree(Member member) {
