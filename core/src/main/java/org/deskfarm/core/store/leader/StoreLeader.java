@@ -369,6 +369,9 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   @Override
   public void keepLive(long object, int copies) {
     demands.keepLive(object, copies);
+    if (copies > 0 && catalogue.objects.contains(object)) {
+      placer.depots.won(object);
+    }
     replicaReports.repairer.monitor.suspect(object);
   }
 

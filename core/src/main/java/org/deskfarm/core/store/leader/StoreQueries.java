@@ -158,7 +158,9 @@ final class StoreQueries {
     }
     try {
       call.answer(
-          reply(StoreReply.newBuilder().setPlacements(placer.place(request, floorOf(call)))));
+          reply(
+              StoreReply.newBuilder()
+                  .setPlacements(placer.place(request, call.caller().name(), floorOf(call)))));
     } catch (Refused refused) {
       if (!last && refused.reason() == UNAVAILABLE) {
         return false;

@@ -1,5 +1,8 @@
 package org.deskfarm.core.store.placement;
 
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +38,7 @@ public final class Depots {
   private static final long FULL_BYTES = 1_000_000_000;
 
   /** A writer changes pairs if its own has been given this many times the lightest one's bytes. */
-  private static final double LOPSIDED = 1.05;
+  private static final double LOPSIDED = 1.5;
 
   /** Until then, outputs are too few to be even. */
   private static final int OUTPUTS_OF_LEEWAY = 16;
@@ -49,12 +52,28 @@ public final class Depots {
   /** A slow pair has been given least, so it would otherwise be everybody's next choice. */
   private static final long SHUNNED_MILLIS = 15_000;
 
+  /** A pair is behind if its outputs take this much longer than twice the usual time. */
+  private static final long BEHIND_MILLIS = 300;
+
+  /** An output that has not won by then was a backup's, or its writer has gone. */
+  private static final long ABANDONED_MILLIS = 5_000;
+
   private record Stock(int outputs, long bytes, long countedAt) {}
 
   private static final class Pair {
     final List<Member> members = new ArrayList<>();
     long bytes;
     long shunnedUntil = Long.MIN_VALUE;
+
+    /** When it was given each output that has yet to win, as if they won in order. */
+    final LongArrayFIFOQueue unfinished = new LongArrayFIFOQueue();
+
+    long delayMillis(long now) {
+      while (!unfinished.isEmpty() && now - unfinished.firstLong() > ABANDONED_MILLIS) {
+        unfinished.dequeueLong();
+      }
+      return unfinished.isEmpty() ? 0 : now - unfinished.firstLong();
+    }
   }
 
   private final Loop loop;
@@ -63,6 +82,7 @@ public final class Depots {
   private final Predicate<Member> spared;
   private final Map<String, List<Pair>> byFloor = new HashMap<>();
   private final Map<String, Pair> byWriter = new HashMap<>();
+  private final Map<String, Member> firstHolders = new HashMap<>();
   private final Set<String> recruited = new HashSet<>();
   private final Map<String, Stock> stocks = new HashMap<>();
 
@@ -107,7 +127,13 @@ public final class Depots {
     if (pair != null && !pair.members.stream().allMatch(fit)) {
       pair.shunnedUntil = now + SHUNNED_MILLIS;
     }
+    boolean behind = pair != null && pair.delayMillis(now) > toleratedMillis(pairs);
+    if (behind) {
+      // It has had what it can take, or it would be the lightest and draw the writers back.
+      requireNonNull(pair).bytes = pairs.stream().mapToLong(each -> each.bytes).max().orElse(0);
+    }
     if (pair == null
+        || behind
         || !pairs.contains(pair)
         || !usable.test(pair)
         || lopsided(pair, least, size)) {
@@ -119,8 +145,37 @@ public final class Depots {
     }
     byWriter.put(writer.name(), pair);
     pair.bytes += size;
+    pair.unfinished.enqueue(now);
     pair.members.forEach(member -> given.addTo(member.name(), size));
     return List.copyOf(pair.members.subList(0, holders.size() == 1 ? 2 : 1));
+  }
+
+  /** A map has won with this output. */
+  public void won(long run) {
+    List<Member> holders = members.reconciled(table.holders(run));
+    for (Pair pair :
+        holders.isEmpty()
+            ? List.<Pair>of()
+            : byFloor.getOrDefault(holders.getLast().floor(), List.of())) {
+      if (!pair.unfinished.isEmpty() && holders.containsAll(pair.members)) {
+        pair.unfinished.dequeueLong();
+      }
+    }
+  }
+
+  /** The peer to which this writer last sent an output on another floor, and so is connected. */
+  @Nullable Member firstHolderFor(String writer) {
+    return firstHolders.get(writer);
+  }
+
+  void noteFirstHolder(String writer, Member holder) {
+    firstHolders.put(writer, holder);
+  }
+
+  private long toleratedMillis(List<Pair> pairs) {
+    long now = loop.now();
+    long[] delays = pairs.stream().mapToLong(pair -> pair.delayMillis(now)).sorted().toArray();
+    return BEHIND_MILLIS + (delays.length == 0 ? 0 : 2 * delays[delays.length / 2]);
   }
 
   private static boolean lopsided(Pair pair, long leastBytes, long size) {
@@ -182,9 +237,11 @@ public final class Depots {
             pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
     long now = loop.now();
     long least = pairs.stream().filter(usable).mapToLong(each -> each.bytes).min().orElse(0);
+    long tolerated = toleratedMillis(pairs);
     // With half the leeway, so that a writer is not sent where it would soon have to leave.
     Comparator<Pair> order =
-        Comparator.comparing((Pair each) -> lopsided(each, least, size / 2))
+        Comparator.comparing((Pair each) -> each.delayMillis(now) > tolerated)
+            .thenComparing(each -> lopsided(each, least, size / 2))
             .thenComparing(exposure)
             .thenComparingLong(each -> Math.max(each.shunnedUntil, now))
             .thenComparingLong(each -> each.bytes);

@@ -74,7 +74,7 @@ public final class Placer {
     headroom = new Headroom(loop);
   }
 
-  public Placements place(Place request, String writerFloor) {
+  public Placements place(Place request, String writer, String writerFloor) {
     if (request.getCount() < 0 || request.getCount() > COUNT_LIMIT) {
       throw new Refused(INVALID, "one request can place " + COUNT_LIMIT + " objects at most");
     }
@@ -87,7 +87,7 @@ public final class Placer {
     String floor = holders.isEmpty() ? writerFloor : holders.getFirst().floor();
     var placements = Placements.newBuilder();
     for (int i = 0; i < request.getCount(); i++) {
-      placements.addPlacements(inPassingOrder(targets(request, holders, floor), floor));
+      placements.addPlacements(inPassingOrder(targets(request, holders, writer, floor), floor));
     }
     return placements.build();
   }
@@ -132,7 +132,8 @@ public final class Placer {
     return member -> member.freeBytes() > size && member.peer.stays() && eligible.test(member);
   }
 
-  private List<Member> targets(Place request, List<PeerRecord> holders, String writerFloor) {
+  private List<Member> targets(
+      Place request, List<PeerRecord> holders, String writer, String writerFloor) {
     Member.Load load =
         request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
     Set<String> avoid = new HashSet<>(request.getAvoidList());
@@ -176,12 +177,19 @@ public final class Placer {
                   holders.isEmpty() ? targets.getFirst().peer : holders.getFirst())
               : members.sampleMissed(
                   request.hasFloor() ? Stream.of(request.getFloor()) : spread.eachFloor());
-      Member target = choose(request.getSize(), nominees, eligible, rank, load);
+      Member known = depotsTried ? null : depots.firstHolderFor(writer);
+      Member target =
+          known != null && isFlawless(known, fits(request.getSize(), eligible), rank)
+              ? known
+              : choose(request.getSize(), nominees, eligible, rank, load);
       if (target == null) {
         Refused refusal = refusal(request, avoid);
         lastRefusal = refusal.toMessage().getMessage();
         refusingUntil = loop.now() + REFUSING_MILLIS;
         throw refusal;
+      }
+      if (!depotsTried) {
+        depots.noteFirstHolder(writer, target);
       }
       charge(target, load);
       spread.add(target.peer);
@@ -212,6 +220,13 @@ public final class Placer {
     return members.zones.slowBetween(writerFloor, member.floor())
         ? Zones.BEYOND_COSTS + spread.distance(member.peer)
         : members.zones.cost(spread, member, balance.avoided(member));
+  }
+
+  private boolean isFlawless(Member member, Predicate<Member> fits, ToLongFunction<Member> rank) {
+    return member.reconciled
+        && !member.doubtful(loop.now())
+        && fits.test(member)
+        && rank.applyAsLong(member) == 0;
   }
 
   private Set<String> failingFloors(Set<String> avoid) {

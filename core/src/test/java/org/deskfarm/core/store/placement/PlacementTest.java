@@ -118,7 +118,7 @@ class PlacementTest {
   }
 
   @Test
-  void machinesWithManyPeersEachHaveOneDepotAndAnEvenShareOfTheRuns() {
+  void machinesWithManyPeersEachHaveOneDepot() {
     var office = new FakeOffice(640, 4);
     for (FakePeer peer : office.peers) {
       peer.info = peer.info.toBuilder().setMachine("box" + Integer.parseInt(peer.name) / 8).build();
@@ -136,7 +136,34 @@ class PlacementTest {
         .extracting(depot -> depot.info.getMachine())
         .hasSize(38)
         .doesNotHaveDuplicates();
-    assertThat(runs.values()).allSatisfy(count -> assertThat(count).isBetween(170, 230));
+  }
+
+  @Test
+  void writersLeaveDepotsThatFallBehindAndKeepToTheOthers() {
+    var office = new FakeOffice(200, 4);
+    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(1);
+    Map<List<FakePeer>, Integer> runs = new HashMap<>();
+    List<FakePeer> slow = office.place(request.addHolders("0")).getFirst();
+    for (int run = 0; run < 800; run++) {
+      List<FakePeer> pair = office.place(request.setHolders(0, "" + run % 40)).getFirst();
+      runs.merge(pair, 1, Integer::sum);
+      if (!pair.equals(slow)) {
+        List<FakePeer> holders = List.of(office.peer("" + run % 40), pair.get(0), pair.get(1));
+        office.leader().keepLive(office.store(Purpose.MAP_OUTPUT, holders), 3);
+      }
+      office.run(5);
+    }
+
+    assertThat(runs).hasSize(16);
+    assertThat(runs.get(slow)).isLessThan(800 / 16 / 2);
+  }
+
+  @Test
+  void aWriterKeepsToOneChainForItsRunsOnAnotherFloor() {
+    var office = new FakeOffice(200, 4);
+    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(10);
+
+    assertThat(Set.copyOf(office.place(request.setFloor("high")))).hasSize(1);
   }
 
   @Test
