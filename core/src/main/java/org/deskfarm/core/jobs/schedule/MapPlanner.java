@@ -122,6 +122,7 @@ final class MapPlanner {
   private final Set<Outlook> vain = new HashSet<>();
 
   private int cursor;
+  private @Nullable TaskName lastRebuild;
 
   MapPlanner(
       LoggedJob job,
@@ -192,6 +193,11 @@ final class MapPlanner {
     return index.complete()
         ? search(worker, outlook(worker, backlog, mapSeconds, Reason.REBUILD), backlog)
         : null;
+  }
+
+  /** Of the map that was made up last. */
+  boolean choseToRebuild(TaskName map) {
+    return map.equals(lastRebuild);
   }
 
   /** What a map on this peer would send to other zones. */
@@ -490,6 +496,11 @@ final class MapPlanner {
 
   private TaskName name(Collection<Integer> splits, Offer offer) {
     int mask = offer.bands == job.shuffle.allBands() ? 0 : offer.bands;
-    return TaskName.newBuilder().addAllSplits(splits).setBands(mask).build();
+    TaskName map = TaskName.newBuilder().addAllSplits(splits).setBands(mask).build();
+    lastRebuild = offer.reason == Reason.REBUILD || offer.reason == Reason.ORPHAN ? map : null;
+    if (offer.reason == Reason.ALL_BANDS) {
+      crossings.choseToCross();
+    }
+    return map;
   }
 }

@@ -61,6 +61,9 @@ final class Planner {
   /** A map this large was not sized for rebuilding, which reads up to 32 times as much. */
   private static final long UNREBUILT_BYTES = 600_000_000;
 
+  /** Input that crosses so soon costs far less than reading a parity group for each chunk. */
+  private static final double QUICK_IMPORT_SECONDS = 0.25;
+
   /** Splits that are looked up when a job begins; and in each tick, however busy. */
   private static final int FIRST_SURVEY = 5_000;
 
@@ -363,7 +366,9 @@ final class Planner {
   boolean rebuilds(Attempt attempt) {
     return attempt.foreign
         && attempt.weight < UNREBUILT_BYTES
-        && Double.isFinite(context.trunk.bytesPerSecond());
+        && (maps.choseToRebuild(attempt.task)
+            || crossings.seconds(zoneOf(attempt.worker), (double) attempt.weight)
+                > QUICK_IMPORT_SECONDS);
   }
 
   private void claim(TaskName task) {
@@ -421,7 +426,7 @@ final class Planner {
       output.getRunsList().forEach(sizes::add);
       if (maps.crossingBytes(attempt.task, weight, attempt.worker) > 0) {
         crossings.finished(attempt, done.getTimes());
-      } else if (sizer.warm(attempt.worker.session)) {
+      } else {
         crossings.finishedAtHome(done.getTimes());
       }
     }

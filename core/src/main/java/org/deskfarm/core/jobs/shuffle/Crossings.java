@@ -38,6 +38,11 @@ public final class Crossings {
   /** Jobs that yield to a higher priority keep one part in this many of the slots and the trunk. */
   public static final int YIELDED_PART = 16;
 
+  /** So that some always stay at home, and show whether crossing still pays. */
+  private static final int OPTIONAL_PER_MAP_AT_HOME = 16;
+
+  private static final int MAPS_AVERAGED = 32;
+
   public boolean yielding;
 
   private final SchedulerContext context;
@@ -56,13 +61,18 @@ public final class Crossings {
    */
   private double mapSeconds;
 
-  /** Of the warm maps that sent nothing across: their time storing, less their time computing. */
-  private long storingBeyondComputingMillis;
+  /** Of the latest maps that sent nothing across: their time computing, less their time storing. */
+  private double computingBeyondStoringMillis;
+
+  /** How many more maps may send output across that needn't. */
+  private int optionalMaps;
 
   public Crossings(SchedulerContext context, JobZones zones) {
     this.zones = zones;
     this.context = context;
     startedAt = context.now();
+    // With no known limit, bands say nothing of whether the job is quick.
+    optionalMaps = Double.isFinite(context.trunk.bytesPerSecond()) ? 0 : context.slots();
   }
 
   public void started(Attempt attempt) {
@@ -78,7 +88,17 @@ public final class Crossings {
   }
 
   public void finishedAtHome(TaskTimes times) {
-    storingBeyondComputingMillis += times.getStoreMillis() - times.getRunMillis();
+    computingBeyondStoringMillis +=
+        (times.getRunMillis() - times.getStoreMillis() - computingBeyondStoringMillis)
+            / MAPS_AVERAGED;
+    optionalMaps =
+        computingBeyondStoringMillis > 0
+            ? Math.min(optionalMaps, context.slots()) + OPTIONAL_PER_MAP_AT_HOME
+            : 0;
+  }
+
+  public void choseToCross() {
+    optionalMaps--;
   }
 
   /**
@@ -86,7 +106,7 @@ public final class Crossings {
    * zone about half of a map's computing, and adds a third hop to the two that store its run.
    */
   public boolean cheaperThanMappingAgain() {
-    return storingBeyondComputingMillis <= 0;
+    return optionalMaps > 0;
   }
 
   public void review(Collection<Attempt> attempts) {
