@@ -57,6 +57,24 @@ final class GroupKey {
     return groupBytes < 0 || isAlwaysEmpty() ? place : place.setGroupBytes(groupBytes);
   }
 
+  /** By field, the least row that is not below each boundary. Empty if a field is text. */
+  long[][] asNumbers(RecordLayout layout, byte[][] boundaries) {
+    int length = fields * Long.BYTES;
+    if (length > MAX_BYTES
+        || layout.types().subList(0, fields).contains(RecordLayout.Type.TEXT)
+        || Arrays.stream(boundaries).anyMatch(boundary -> boundary.length > length)) {
+      return new long[0][];
+    }
+    long[][] cells = new long[fields][boundaries.length];
+    for (int i = 0; i < boundaries.length; i++) {
+      ByteBuffer padded = ByteBuffer.wrap(Arrays.copyOf(boundaries[i], length));
+      for (long[] field : cells) {
+        field[i] = padded.getLong() ^ Long.MIN_VALUE;
+      }
+    }
+    return cells;
+  }
+
   /** Sets row 0 to the fields of a group's whole key. */
   static void decode(ByteString group, Rows into) {
     ByteBuffer bytes = group.asReadOnlyByteBuffer();

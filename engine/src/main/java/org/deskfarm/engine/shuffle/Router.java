@@ -25,6 +25,12 @@ final class Router {
   /** Of each boundary. Only where it equals a row's is the whole key looked at. */
   private final long[] prefixes;
 
+  /**
+   * Where keys are all numbers: by field, its cell in each boundary. A busy key's rows tie with
+   * their boundaries' prefixes, and are compared with these. Empty otherwise.
+   */
+  private final long[][] cells;
+
   private final int[] sectionOfRange;
   private final int[] partitionOfSection;
 
@@ -44,6 +50,7 @@ final class Router {
       long word = ByteBuffer.wrap(Arrays.copyOf(boundaries[i], Long.BYTES)).getLong();
       prefixes[i] = (startsWithText ? upToZero(word) : word) ^ Long.MIN_VALUE;
     }
+    cells = key.asNumbers(layout, boundaries);
     cuts.forEach(cut -> boundariesBefore[cut.getPartition() + 1]++);
     for (int partition = 0; partition < partitions; partition++) {
       boundariesBefore[partition + 1] += boundariesBefore[partition];
@@ -95,9 +102,29 @@ final class Router {
     for (int left = count; left > 1; left -= left >>> 1) {
       last += (left >>> 1) & (Rows.less(prefix, prefixes[last + (left >>> 1)]) - 1);
     }
-    return prefix == prefixes[last]
-        ? searchWholeKeys(key.of(rows, row), first, last + 1)
-        : last + 1 - Rows.less(prefix, prefixes[last]);
+    if (prefix != prefixes[last]) {
+      return last + 1 - Rows.less(prefix, prefixes[last]);
+    }
+    return cells.length > 0
+        ? searchNumbers(rows, row, first, last + 1 - first)
+        : searchWholeKeys(key.of(rows, row), first, last + 1);
+  }
+
+  private int searchNumbers(Rows rows, int row, int first, int count) {
+    int last = first;
+    for (int left = count; left > 1; left -= left >>> 1) {
+      last += (left >>> 1) & (below(rows, row, last + (left >>> 1)) - 1);
+    }
+    return last + 1 - below(rows, row, last);
+  }
+
+  /** 1 if the row is below the boundary, or else 0. */
+  private int below(Rows rows, int row, int boundary) {
+    int field = 0;
+    while (field < cells.length - 1 && rows.columns[field][row] == cells[field][boundary]) {
+      field++;
+    }
+    return Rows.less(rows.columns[field][row], cells[field][boundary]);
   }
 
   private int searchWholeKeys(GroupKey whole, int first, int end) {
