@@ -11,11 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.deskfarm.core.env.TaskMemory;
+import org.deskfarm.format.BoundaryPacking;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
-import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.PackedBoundaries;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StartAttempt;
@@ -35,7 +36,7 @@ public final class TaskSlots {
   private final Set<Ticket> unreported = new LinkedHashSet<>();
 
   /** By job. The leader sends them with the first map only. */
-  private final Map<Long, List<Boundary>> boundaries = new HashMap<>();
+  private final Map<Long, PackedBoundaries> boundaries = new HashMap<>();
 
   private int slots;
   private int freeSlots;
@@ -104,13 +105,17 @@ public final class TaskSlots {
   private void start(StartAttempt order) {
     long job = order.getTask().getJob();
     jobs.putIfAbsent(job, Gather.newBuilder().setJob(job).build());
-    if (order.getSameBoundaries()) {
+    if (order.hasBoundaries()) {
+      boundaries.put(job, order.getBoundaries());
+    }
+    // A task that samples or checks has no boundaries, and may come between two maps.
+    if (order.getTask().getMap().getBandsCount() > 0 && !order.getName().getSample()) {
       StartAttempt.Builder whole = order.toBuilder();
-      whole.getTaskBuilder().getMapBuilder().addAllBoundaries(requireNonNull(boundaries.get(job)));
+      whole
+          .getTaskBuilder()
+          .getMapBuilder()
+          .addAllBoundaries(BoundaryPacking.unpack(requireNonNull(boundaries.get(job))));
       order = whole.build();
-    } else if (order.getTask().hasMap() && !order.getName().getSample()) {
-      // A task that samples or checks has no boundaries, and may come between two maps.
-      boundaries.put(job, order.getTask().getMap().getBoundariesList());
     }
     var ticket = new Ticket(order);
     tickets.put(order.getTask().getAttempt(), ticket);

@@ -10,6 +10,9 @@ public final class Attempt {
   /** An attempt that has been fetching for longer than this is not about to need a slot. */
   private static final long PROMPT_FETCH_MILLIS = 500;
 
+  /** Even a large office has had a heartbeat by then. */
+  private static final long FIRST_REPORT_MILLIS = 5_000;
+
   public final long id;
   public final long job;
   final long memory;
@@ -51,6 +54,8 @@ public final class Attempt {
 
   private long movedBytes;
 
+  private boolean heardOf;
+
   public Attempt(
       long id, long job, long memory, TaskName task, WorkerState worker, long replaces, long now) {
     this.id = id;
@@ -77,6 +82,7 @@ public final class Attempt {
     }
     rate.update(progress.getFraction(), now - progress.getFractionMillis());
     worker.waiting = progress.getWaiting();
+    heardOf = true;
     stage = progress.getStage();
     fraction = progress.getFraction();
     movedBytes = progress.getMovedBytes();
@@ -86,8 +92,12 @@ public final class Attempt {
   /** Whether it holds a slot or soon will. Waiting reducers don't, so they can't starve maps. */
   public boolean needsSlot(long now) {
     return switch (stage) {
-      // A map of local input is running by now, though the next heartbeat has yet to say so.
-      case FETCHING -> now - startedAt < PROMPT_FETCH_MILLIS || 2 * localBytes > weight;
+      // A task whose input was there is running by now, though the next heartbeat has yet to say
+      // so.
+      case FETCHING ->
+          now - startedAt
+                  < (task.hasRange() && !heardOf ? FIRST_REPORT_MILLIS : PROMPT_FETCH_MILLIS)
+              || 2 * localBytes > weight;
       case QUEUED, COMPUTING -> true;
       case STORING, UNRECOGNIZED -> false;
     };

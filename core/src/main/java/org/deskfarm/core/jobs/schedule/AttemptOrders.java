@@ -11,10 +11,13 @@ import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.BoundaryPacking;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.PackedBoundaries;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.TaskName;
+import org.jspecify.annotations.Nullable;
 
 /** Words the orders that start one job's attempts. */
 final class AttemptOrders {
@@ -24,6 +27,8 @@ final class AttemptOrders {
 
   /** The peers that have been sent the boundaries of the ranges. */
   private final Set<WorkerState> informed = new HashSet<>();
+
+  private @Nullable PackedBoundaries boundaries;
 
   AttemptOrders(LoggedJob job, SchedulerContext context, Planner planner) {
     this.job = job;
@@ -49,8 +54,15 @@ final class AttemptOrders {
       start.getTaskBuilder().getMapBuilder().addBandsBuilder().setRanges(1);
     } else if (task.getSample()) {
       start.getTaskBuilder().getMapBuilder().setSampleKeys(planner.sampler.keysPerTask());
-    } else if (!informed.add(attempt.worker)) {
-      start.setSameBoundaries(true).getTaskBuilder().getMapBuilder().clearBoundaries();
+    } else {
+      start.getTaskBuilder().getMapBuilder().clearBoundaries();
+      if (informed.add(attempt.worker)) {
+        boundaries =
+            boundaries != null
+                ? boundaries
+                : BoundaryPacking.pack(job.shuffle.ranges().boundaries());
+        start.setBoundaries(boundaries);
+      }
     }
     if (planner.rebuilds(attempt)) {
       start.setRecipes(context.store.recipesOn(input(task), floor));

@@ -11,7 +11,10 @@ import org.deskfarm.core.jobs.shuffle.MapSizer;
  */
 public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots) {
   /** Unless the job asks for more reducers. */
-  private static final int MAX_REDUCES = 10_000;
+  private static final int MAX_REDUCERS = 10_000;
+
+  /** Every map is told of each range, and reports its size. */
+  private static final int MAX_REDUCES = 20_000;
 
   /** Several waves of reduces even out skew, and make a departure cheap. */
   private static final int REDUCES_PER_SLOT = 3;
@@ -56,7 +59,7 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
   }
 
   public int reducers() {
-    return Math.clamp(inputBytes / LEAST_INPUT_PER_REDUCER, 1, reduces());
+    return Math.clamp(inputBytes / LEAST_INPUT_PER_REDUCER, 1, Math.min(MAX_REDUCERS, reduces()));
   }
 
   public long sliceBytes() {
@@ -69,7 +72,7 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
     int most =
         hasInput
             ? Math.clamp(mapBytes() / LEAST_INPUT_PER_PIECE, FEW_REDUCES, MAX_REDUCES)
-            : MAX_REDUCES;
+            : MAX_REDUCERS;
     return Math.min(
         most,
         Math.clamp(

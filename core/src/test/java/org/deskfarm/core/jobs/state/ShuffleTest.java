@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.shuffle.SampledKeys;
+import org.deskfarm.format.BoundaryPacking;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.BandMove;
@@ -90,6 +91,8 @@ class ShuffleTest {
 
       var ranges = new KeyRanges(partitions, keys.boundaries(200));
 
+      assertThat(BoundaryPacking.unpack(BoundaryPacking.pack(ranges.boundaries())))
+          .isEqualTo(ranges.boundaries());
       int[] sizes = new int[ranges.count()];
       Stream.generate(() -> skewed(skew, partitions, random))
           .limit(10_000)
