@@ -28,6 +28,10 @@ public final class Sampler {
   private static final int KEYS_PER_RANGE = 100;
 
   private static final int MOST_KEYS = 300_000;
+
+  /** With so many in, the last quarter isn't worth every slot's wait. */
+  private static final int AMPLE_TASKS = 100;
+
   private static final int MOST_DRAWS = 64;
   private static final long LONGEST_MILLIS = 30_000;
 
@@ -106,6 +110,9 @@ public final class Sampler {
     finished++;
     if (2 * finished >= tasks()) {
       deadline = Math.min(deadline, 2 * context.now() - startedAt);
+    }
+    if (finished >= AMPLE_TASKS && 4 * finished >= 3 * tasks()) {
+      deadline = context.now();
     }
     if (sample.getKeysCount() > 0) {
       // A generator has no input to say how much of its task the sample was.
