@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
  * Attempts outlive sessions, and a result is kept until some leader retires it.
  */
 public final class TaskSlots {
+  /** With this many tasks queued for each slot, the leader needn't hear of each that ends. */
+  private static final int AMPLE_QUEUE = 2;
+
+  /** As long as an idle worker stays. */
+  private static final long WARM_MILLIS = 120_000;
+
   private final LongSupplier clock;
   private final Work work;
   private final Runnable news;
@@ -42,6 +48,8 @@ public final class TaskSlots {
   private int freeSlots;
   private long memoryAllowance;
   private long memoryInUse;
+  private long warmSince;
+  private long workedAt = Long.MIN_VALUE / 2;
 
   /** {@code news} is called when there is something that shouldn't wait for the next heartbeat. */
   TaskSlots(int slots, long memoryAllowance, LongSupplier clock, Work work, Runnable news) {
@@ -86,6 +94,9 @@ public final class TaskSlots {
 
   /** Adds everything, for a new session. */
   void describeAll(Report.Builder report) {
+    if (warm()) {
+      report.setWarmMillis(clock.getAsLong() - warmSince);
+    }
     report.addAllGathering(jobs.values());
     unreported.addAll(tickets.values());
     describeChanges(report);
@@ -148,17 +159,24 @@ public final class TaskSlots {
     }
   }
 
+  private boolean warm() {
+    return freeSlots < slots || clock.getAsLong() - workedAt < WARM_MILLIS;
+  }
+
   private void grantSlots() {
     while (freeSlots > 0) {
       Ticket next =
           tickets.values().stream()
               .filter(Ticket::queued)
-              .max(Comparator.comparingInt(ticket -> ticket.priority))
+              .max(
+                  Comparator.comparing((Ticket ticket) -> !ticket.ahead)
+                      .thenComparingInt(ticket -> ticket.priority))
               .orElse(null);
       // A smaller task doesn't overtake, or a large one might never start.
       if (next == null || memoryInUse + next.memory > memoryAllowance) {
         return;
       }
+      warmSince = warm() ? warmSince : clock.getAsLong();
       freeSlots--;
       memoryInUse += next.memory;
       next.hasSlot = true;
@@ -170,6 +188,7 @@ public final class TaskSlots {
   /** How the doing side tells of one attempt. To be called on the loop. */
   public final class Ticket {
     private final int priority;
+    private final boolean ahead;
     private final long memory;
     private final AttemptProgress.Builder progress;
     private Runnable compute = () -> {};
@@ -180,6 +199,7 @@ public final class TaskSlots {
 
     private Ticket(StartAttempt order) {
       priority = order.getPriority();
+      ahead = order.getAhead();
       memory = TaskMemory.need(order.getTask().getProgram());
       progress =
           AttemptProgress.newBuilder()
@@ -225,7 +245,11 @@ public final class TaskSlots {
     public void computed() {
       enter(Stage.STORING);
       yieldSlot();
-      news.run();
+      if (!ahead
+          || tickets.values().stream().filter(Ticket::queued).count()
+              < (long) AMPLE_QUEUE * slots) {
+        news.run();
+      }
     }
 
     /** The attempt is over, in whatever way. */
@@ -239,7 +263,8 @@ public final class TaskSlots {
       changed();
       yieldSlot();
       // Only short tasks are queued, so a success can go with the news of the next free slot.
-      if (progress.getStage() != Stage.STORING
+      if (!ahead
+          || progress.getStage() != Stage.STORING
           || !done.getResult().hasOutput()
           || tickets.values().stream().noneMatch(Ticket::queued)) {
         news.run();
@@ -270,6 +295,7 @@ public final class TaskSlots {
     private void yieldSlot() {
       if (hasSlot) {
         hasSlot = false;
+        workedAt = clock.getAsLong();
         freeSlots++;
         memoryInUse -= memory;
         grantSlots();

@@ -22,6 +22,9 @@ public final class Attempt {
   /** The winning attempt that this one is to replace, or 0. */
   public final long replaces;
 
+  /** It was given before its slot was free, and others may overtake it. */
+  public boolean ahead;
+
   public WorkerState worker;
   public Stage stage = Stage.FETCHING;
   public float fraction;
@@ -101,6 +104,11 @@ public final class Attempt {
       case QUEUED, COMPUTING -> true;
       case STORING, UNRECOGNIZED -> false;
     };
+  }
+
+  /** Whether it is queued behind other jobs' tasks that may last any time. */
+  public boolean overtaken(long now) {
+    return ahead && stage == Stage.QUEUED && worker.heldByOtherJobs(job, now);
   }
 
   /** How much of its computing is done, from 0 to 1. */

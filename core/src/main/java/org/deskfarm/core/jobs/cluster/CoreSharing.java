@@ -80,7 +80,8 @@ public final class CoreSharing {
       Set<WorkerState> found = new LinkedHashSet<>();
       pools.values().forEach(pool -> found.addAll(pool.members));
       found.forEach(worker -> setReserve(worker, false));
-      found.removeIf(worker -> !isCrowded(worker));
+      found.forEach(worker -> worker.crowded = isCrowded(worker));
+      found.removeIf(worker -> !worker.crowded);
       crowded = new ArrayList<>(found);
     } else if (!jobsRun) {
       return;

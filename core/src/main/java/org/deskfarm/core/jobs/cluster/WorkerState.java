@@ -8,12 +8,15 @@ import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.CorePool;
 import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.Stage;
 
 /** A present peer and the attempts that it has been given. */
 public final class WorkerState {
 
   /** A little less than a peer keeps an idle worker. */
   private static final long WARM_MILLIS = 110_000;
+
+  private static final long LASTING_MILLIS = 2_000;
 
   public final Session session;
   public final List<Attempt> attempts = new ArrayList<>();
@@ -24,6 +27,7 @@ public final class WorkerState {
   /** Its tasks leave their cores to others. */
   boolean waiting;
 
+  boolean crowded;
   long firstWorkedAt = Long.MAX_VALUE;
 
   private final long joinedAt;
@@ -56,6 +60,16 @@ public final class WorkerState {
     return session.info().getCorePoolsList();
   }
 
+  /** As it said when it joined. */
+  public void warmSince(long time) {
+    firstWorkedAt = time;
+  }
+
+  /** Whether it has yet to start a worker, on cores that it shares with other peers. */
+  public boolean coldAmongOthers() {
+    return crowded && firstWorkedAt == Long.MAX_VALUE;
+  }
+
   void noteWork(long now) {
     waiting &= !attempts.isEmpty();
     firstWorkedAt = attempts.isEmpty() ? firstWorkedAt : Math.min(firstWorkedAt, now);
@@ -68,6 +82,16 @@ public final class WorkerState {
       load += attempt.needsSlot(now) ? 1 : 0;
     }
     return load;
+  }
+
+  /** Whether each slot has run one task of some other job for a good while. */
+  public boolean heldByOtherJobs(long job, long now) {
+    int held = 0;
+    for (Attempt each : attempts) {
+      boolean lasting = each.stage == Stage.COMPUTING && now - each.stageSince > LASTING_MILLIS;
+      held += each.job != job && lasting ? 1 : 0;
+    }
+    return held >= slots();
   }
 
   public boolean everFits(long memory) {

@@ -44,6 +44,7 @@ final class AttemptOrders {
             .setTask(job.task(attempt.id, task))
             .setName(task)
             .setReplaces(attempt.replaces)
+            .setAhead(attempt.ahead)
             .setPriority(job.spec.getPriority())
             .setOutputStays(planner.outputStays());
     if (task.hasRange()) {

@@ -221,10 +221,11 @@ public final class JobExecution implements Winners.Listener {
     return leased() && planner.hasWork() && (job.shuffle.laidOut() || !layingOut);
   }
 
-  void start(TaskName task, WorkerState worker) {
+  void start(TaskName task, WorkerState worker, boolean ahead) {
     servedAt = context.now();
     Winner old = task.getSample() ? null : job.winners.of(task);
     Attempt attempt = enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt());
+    attempt.ahead = ahead;
     unheard.add(attempt.id);
     if (job.spec.getProgram().hasStage()) {
       worker.noteQueryOf(job.history.user(), servedAt);
@@ -342,6 +343,7 @@ public final class JobExecution implements Winners.Listener {
     }
     losses.review(now);
     discardAll(each -> each.replaces != 0 && losses.recovered(each.replaces));
+    discardAll(each -> each.overtaken(now));
     Set<TaskName> overlong = planner.sizer.overlong(attempts.values());
     if (!overlong.isEmpty()) {
       discardAll(each -> overlong.contains(each.task));

@@ -55,6 +55,17 @@ final class Planner {
 
   private static final long LEAST_MAP_MILLIS = 100;
 
+  /** A slot has this much queued, so that it outlasts a busy leader's answer. */
+  private static final long QUEUED_MILLIS = 600;
+
+  private static final int DEEPEST_QUEUE = 5;
+  private static final long ARRIVALS_MILLIS = 5_000;
+
+  /** A job this young, with this little for each slot, is expected to be gone in a moment. */
+  private static final long PASSING_MILLIS = 5_000;
+
+  private static final long PASSING_BYTES_PER_SLOT = 64_000_000;
+
   /** A peer that is fetching this much takes no other task that it must fetch. */
   private static final long BUSY_PORT_BYTES = 100_000_000;
 
@@ -94,6 +105,7 @@ final class Planner {
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
   private final long startedAt;
+  private final long arrivalsUntil;
   private Set<WorkerState> substitutes = Set.of();
   private Backlog backlog;
   private long progressedAt;
@@ -101,6 +113,7 @@ final class Planner {
   Planner(LoggedJob job, SchedulerContext context) {
     this.job = job;
     this.context = context;
+    arrivalsUntil = context.now() + (job.winners.mapped() > 0 ? ARRIVALS_MILLIS : 0);
     backlog = new Backlog(job);
     index = new SplitIndex(job, context);
     index.survey(backlog, FIRST_SURVEY);
@@ -288,19 +301,37 @@ final class Planner {
     return task == null && search == Search.ANYWHERE ? backup(worker, _ -> true) : task;
   }
 
+  /** How many short tasks a slot may have, with the one that it runs. Near the end, only two. */
+  int queueDepth() {
+    long depth = 1 + QUEUED_MILLIS / Math.max(1, speculator.maps.meanMillis());
+    return depth > 2 && speculator.mapsAreShort() && slackMillis() > 2 * QUEUED_MILLIS
+        ? (int) Math.min(depth, DEEPEST_QUEUE)
+        : 2;
+  }
+
+  boolean passing() {
+    return context.now() - startedAt < PASSING_MILLIS
+        && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
+  }
+
   private long attemptsPerSlot() {
     if (reducing()) {
       return SHORT_ATTEMPTS_PER_SLOT;
     }
     long bridging = BRIDGED_MILLIS / Math.max(LEAST_MAP_MILLIS, speculator.maps.meanMillis());
     return speculator.mapsAreShort()
-        ? Math.max(SHORT_ATTEMPTS_PER_SLOT, bridging)
+        ? Math.max(SHORT_ATTEMPTS_PER_SLOT, bridging) + queueDepth() - 2
         : ATTEMPTS_PER_SLOT;
   }
 
   /** False for a peer whose cores are filled by others that can work for this job. */
   boolean onDuty(WorkerState worker) {
-    return worker.onDuty() || substitutes.contains(worker);
+    // The warm peers of its machine may still be on their way to a new leader.
+    boolean early =
+        context.now() < arrivalsUntil
+            && worker.coldAmongOthers()
+            && !context.sessionManager.settled();
+    return !early && (worker.onDuty() || substitutes.contains(worker));
   }
 
   private List<WorkerState> onDuty(Collection<WorkerState> workers) {

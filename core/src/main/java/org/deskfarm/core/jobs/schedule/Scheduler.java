@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.schedule.Planner.Search;
@@ -188,6 +189,9 @@ public final class Scheduler {
     }
     boolean joining = report.getNumber() == 0;
     if (joining) {
+      if (report.hasWarmMillis()) {
+        worker.warmSince(context.now() - report.getWarmMillis());
+      }
       runs.values().forEach(run -> run.joined(worker));
     }
     for (Gather gather : report.getGatheringList()) {
@@ -352,8 +356,33 @@ public final class Scheduler {
       fill(workers, hungry, List.of(Search.LOCAL), 1, now);
     }
     fill(workers, hungry, FAR_AND_NEAR, 1, now);
-    if (!shared) {
-      fill(workers, hungry, List.of(Search.AHEAD), 2, now);
+    List<JobExecution> lasting = new ArrayList<>(hungry);
+    lasting.removeIf(run -> shared && run.planner.passing());
+    if (lasting.size() == 1) {
+      JobExecution queuing = lasting.getFirst();
+      hungry.remove(queuing);
+      hungry.forEach(run -> overtake(workers, run, queuing, hungry.size()));
+      workers.removeIf(worker -> worker.heldByOtherJobs(queuing.job.id(), now));
+      fill(workers, lasting, List.of(Search.AHEAD), queuing.planner.queueDepth(), now);
+    }
+  }
+
+  /**
+   * One of so many {@code passing} jobs takes its share of the slots that run another's queued
+   * tasks. It waits for one short task at most, and the other job's queues stay full.
+   */
+  private void overtake(
+      List<WorkerState> workers, JobExecution run, JobExecution queuing, int passing) {
+    int parts =
+        run.priority() < queuing.priority() ? Crossings.YIELDED_PART * passing : 1 + passing;
+    int share = Math.max(1, context.slots() / parts);
+    for (WorkerState worker : workers) {
+      List<Attempt> overtaken = worker.attempts.stream().filter(each -> each.ahead).toList();
+      if (!overtaken.isEmpty()
+          && (run.priority() > queuing.priority() || run.demand() < share)
+          && worker.hasRoom(run.job.taskMemory(), 1, overtaken, context.now())) {
+        var _ = deal(worker, run, FAR_AND_NEAR);
+      }
     }
   }
 
@@ -409,7 +438,7 @@ public final class Scheduler {
       TaskName task = run.mayOrder() ? run.planner.next(worker, search) : null;
       vainLooks += rationed && task == null ? context.workers().size() : 0;
       if (task != null) {
-        run.start(task, worker);
+        run.start(task, worker, search == Search.AHEAD);
         int perSplit = worker.attempts.getLast().foreign ? WORK_PER_FOREIGN_SPLIT : 1;
         work += WORK_PER_ATTEMPT + perSplit * task.getSplitsCount();
         return true;

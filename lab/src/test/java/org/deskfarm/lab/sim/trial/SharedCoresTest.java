@@ -45,6 +45,31 @@ class SharedCoresTest {
   }
 
   @EverySeed
+  void aNewLeaderKeepsThePeersThatAreWarm(long seed) {
+    Scene scene = office(seed, 15, 1);
+    Pc leader = scene.office.leader();
+    int other = machine(scene, leader) == 2 ? 1 : 2;
+    long job = scene.submit(scene.generator(1_000, 400));
+    scene.awaitWinners(job, false, 12);
+    Pc replaced =
+        hosts(scene).stream().filter(pc -> machine(scene, pc) == other).findFirst().orElseThrow();
+    replaced.crash();
+    scene.office.runFor(5_000);
+    replaced.start();
+    scene.office.runFor(5_000);
+    List<Pc> warm = hosts(scene).stream().filter(pc -> !pc.equals(replaced)).toList();
+    scene.office.attempts.removeIf(attempt -> !attempt.running());
+
+    leader.crash();
+    scene.awaitCommit(job);
+
+    assertThat(hosts(scene))
+        .filteredOn(pc -> machine(scene, pc) != machine(scene, leader))
+        .hasSize(4)
+        .isSubsetOf(warm);
+  }
+
+  @EverySeed
   void tasksThatOnlyWaitGetEverySlot(long seed) {
     Scene scene = office(seed, 10, 1);
     scene.submit(scene.generator(10_000, 200));

@@ -1,0 +1,43 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A job of short maps keeps several queued for each slot. */
+class QueuedTasksTest {
+  private static final int PCS = 4;
+  private static final int MAPS = 400;
+
+  @EverySeed
+  void aSmallJobOvertakesThemAndTheQueuesStayFull(long seed) {
+    var scene = new Scene(seed, new Office.Plan(PCS, 1, 1, 0), MAPS);
+    long big = startShortMaps(scene);
+
+    long small = scene.submit(scene.generator(100, 2));
+    scene.awaitAttempt(attempt -> attempt.task.getJob() == small);
+
+    assertThat(scene.running()).hasSizeGreaterThan(2 * PCS);
+    assertThat(scene.awaitEnd(small).getElapsedMillis()).isLessThan(1_000);
+    assertThat(scene.status(big).getFigures().getWastedTaskMillis()).isZero();
+    scene.awaitCommit(big);
+  }
+
+  @EverySeed
+  void thoseBehindAnotherJobsLongTaskGoElsewhere(long seed) {
+    var scene = new Scene(seed, new Office.Plan(PCS, 1, 1, 0), MAPS);
+    long big = startShortMaps(scene);
+
+    long slow = scene.submit(scene.generator(6_000_000, 1));
+    Pc held = scene.awaitAttempt(attempt -> attempt.task.getJob() == slow).pc;
+    scene.office.runFor(4_000);
+
+    assertThat(scene.office.ledger.outcome(big)).isNull();
+    assertThat(scene.running()).filteredOn(attempt -> attempt.pc.equals(held)).hasSize(1);
+    scene.awaitCommit(big);
+  }
+
+  private static long startShortMaps(Scene scene) {
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 140, 2).setMaps(MAPS));
+    scene.office.runFor(6_000);
+    return job;
+  }
+}
