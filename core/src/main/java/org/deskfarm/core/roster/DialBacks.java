@@ -53,6 +53,9 @@ final class DialBacks {
   /** A peer that is kept out asks again every second. */
   private static final long FORGOTTEN_MILLIS = 5_000;
 
+  /** Unless a check of it can advance, a peer that takes calls is looked at only this often. */
+  private static final long LOOK_MILLIS = 1_000;
+
   private static final class Check {
     final long number;
     final List<Session> asked = new ArrayList<>();
@@ -73,6 +76,7 @@ final class DialBacks {
     long verdictAt;
     long checkedAt = Long.MIN_VALUE / 2;
     long dueAt;
+    long lookAt = Long.MIN_VALUE;
     long heardAt;
     @Nullable Check check;
 
@@ -159,7 +163,15 @@ final class DialBacks {
 
   void tick() {
     long now = loop.now();
-    for (Callee callee : List.copyOf(callees.values())) {
+    List<Callee> due = new ArrayList<>();
+    for (Callee callee : callees.values()) {
+      boolean lacksWitness = callee.check != null && callee.check.asked.isEmpty();
+      if (now >= callee.lookAt || (now >= callee.dueAt && !lacksWitness)) {
+        due.add(callee);
+      }
+    }
+    for (Callee callee : due) {
+      callee.lookAt = now + (callee.verdict == Verdict.CALLABLE ? LOOK_MILLIS : 0);
       Session session = sessions.apply(callee.name());
       callee.heardAt = session == null ? callee.heardAt : session.heardAt;
       if (session == null && now - callee.heardAt > FORGOTTEN_MILLIS) {

@@ -307,7 +307,7 @@ public final class JobExecution implements Winners.Listener {
 
   /** Of any peer, whether or not it has slots. */
   void peerLeft(Session peer) {
-    losses.peerLeft();
+    losses.peerLeft(peer, context.now());
     planner.peersChanged();
     feeds.forEach(feed -> feed.left(peer.name()));
   }

@@ -261,9 +261,11 @@ final class Planner {
    * start before any has, and fetch it meanwhile.
    */
   private boolean reducing() {
-    return backlog.isEmpty()
-        && (job.kept.hasBase()
-            || Tasks.bands(job.shuffle.allBands()).anyMatch(job.winners::mapsComplete));
+    boolean anyBandMapped = job.kept.hasBase();
+    for (int band = 0; job.shuffle.allBands() >> band != 0; band++) {
+      anyBandMapped |= job.winners.mapsComplete(band);
+    }
+    return anyBandMapped && backlog.isEmpty();
   }
 
   @Nullable TaskName next(WorkerState worker, Search search) {
@@ -289,8 +291,7 @@ final class Planner {
         return map;
       }
     }
-    long attempts = worker.attempts.stream().filter(this::keepsOut).count();
-    if (attempts >= attemptsPerSlot() * worker.slots() || !trusted(worker.name(), now)) {
+    if (hasItsFill(worker) || !trusted(worker.name(), now)) {
       return null;
     }
     if (search == Search.ANYWHERE && fetchingBytes(worker) > BUSY_PORT_BYTES) {
@@ -553,6 +554,9 @@ final class Planner {
   }
 
   private @Nullable TaskName urgent(WorkerState worker, Predicate<TaskName> wanted) {
+    if (reruns.isEmpty() && retries.isEmpty()) {
+      return null;
+    }
     return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt))
         .filter(task -> wanted.test(task) && costs.cheapest(worker, task) && runnable(task))
         .findFirst()
@@ -578,6 +582,12 @@ final class Planner {
    */
   private boolean keepsOut(Attempt attempt) {
     return attempt.job == job.id() && (reducing() || !attempt.task.hasRange());
+  }
+
+  private boolean hasItsFill(WorkerState worker) {
+    long room = attemptsPerSlot() * worker.slots();
+    return worker.attempts.size() >= room
+        && worker.attempts.stream().filter(this::keepsOut).count() >= room;
   }
 
   private long fetchingBytes(WorkerState worker) {

@@ -407,23 +407,24 @@ public final class Scheduler {
       stir(worker);
       return false;
     }
-    long yielded =
-        runs.values().stream()
-            .filter(run -> run.planner.yielding())
-            .mapToLong(JobExecution::demand)
-            .sum();
+    long yielded = 0;
+    for (JobExecution run : runs.values()) {
+      yielded += run.planner.yielding() ? run.demand() : 0;
+    }
     // In a small office their part is less than a slot, and they get one that nobody else wants.
     boolean isOwed = yielded < context.slots() / Crossings.YIELDED_PART;
-    Stream<JobExecution> yielding =
-        hungry.stream().filter(run -> run.planner.yielding() && (isOwed || yielded == 0));
-    Stream<JobExecution> others = hungry.stream().filter(run -> !run.planner.yielding());
-    if ((isOwed ? Stream.concat(yielding, others) : Stream.concat(others, yielding))
-        .filter(run -> worker.hasRoom(run.job.taskMemory(), depth, List.of(), context.now()))
-        .noneMatch(run -> deal(worker, run, searches))) {
-      return false;
+    for (boolean yielding : new boolean[] {isOwed, !isOwed}) {
+      for (JobExecution run : hungry) {
+        if (run.planner.yielding() == yielding
+            && (!yielding || isOwed || yielded == 0)
+            && worker.hasRoom(run.job.taskMemory(), depth, List.of(), context.now())
+            && deal(worker, run, searches)) {
+          hungry.sort(FAIR);
+          return true;
+        }
+      }
     }
-    hungry.sort(FAIR);
-    return true;
+    return false;
   }
 
   private boolean deal(WorkerState worker, JobExecution run, List<Search> searches) {

@@ -79,8 +79,20 @@ public final class LostOutputs {
   }
 
   /** An output is often gone for seconds before a reducer's new home asks for it. */
-  public void peerLeft() {
-    surveyDue = true;
+  public void peerLeft(Session peer, long now) {
+    surveyDue =
+        surveyDue
+            || job.kept.active()
+            || store.taskOutputsOn(peer.name()).anyMatch(id -> !servedWithout(peer, id, now));
+  }
+
+  private boolean servedWithout(Session peer, long object, long now) {
+    return store.presentHolders(object).stream()
+        .anyMatch(holder -> !holder.equals(peer) && serves(holder, now));
+  }
+
+  private boolean serves(Session holder, long now) {
+    return !doubted.containsKey(holder) && !holder.silent(now);
   }
 
   /** These holders are present, but seem to pass no data. */
@@ -295,7 +307,12 @@ public final class LostOutputs {
   }
 
   private boolean readable(Winner winner, long now) {
-    return unreadable(winner, now).findAny().isEmpty();
+    for (long id : Tasks.objects(winner.getOutput())) {
+      if (outOfReach(winner, id, now)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Stream<Long> unreadable(Winner winner, long now) {
@@ -305,9 +322,12 @@ public final class LostOutputs {
   /** A sleeper counts as present for some seconds after it has missed its heartbeats. */
   private boolean outOfReach(Winner winner, long object, long now) {
     List<Session> holders = store.presentHolders(object);
-    return holders.isEmpty()
-        ? absent(winner, object)
-        : holders.stream().allMatch(holder -> doubted.containsKey(holder) || holder.silent(now));
+    for (Session holder : holders) {
+      if (serves(holder, now)) {
+        return false;
+      }
+    }
+    return !holders.isEmpty() || absent(winner, object);
   }
 
   /** A kept map's runs have parity, but it would be a waste for each gatherer to rebuild them. */

@@ -141,8 +141,10 @@ public final class Shuffle {
   /** The part of the shuffle that lies in these bands. */
   public double share(int mask) {
     int all = ranges().count();
-    return all == 0
-        ? mask
-        : Tasks.bands(mask).map(band -> bands().get(band).getRanges()).sum() / (double) all;
+    int some = 0;
+    for (int band = 0; all > 0 && mask >> band != 0; band++) {
+      some += (mask >> band & 1) * bands().get(band).getRanges();
+    }
+    return all == 0 ? mask : some / (double) all;
   }
 }

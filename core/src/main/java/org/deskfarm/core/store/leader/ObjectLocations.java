@@ -2,6 +2,7 @@ package org.deskfarm.core.store.leader;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.tags.Confirmations;
@@ -16,6 +17,9 @@ public interface ObjectLocations {
 
   /** The names of the other holders that aren't lost. */
   List<String> awayHolders(long object);
+
+  /** The runs and the uncommitted chunks of which this peer has a copy. */
+  LongStream taskOutputsOn(String peer);
 
   /** How an absent peer last left, also if that was under an earlier leader. */
   Departure departure(String peer);

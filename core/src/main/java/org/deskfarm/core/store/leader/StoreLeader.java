@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
@@ -31,6 +32,7 @@ import org.deskfarm.core.store.placement.Recorder;
 import org.deskfarm.core.store.repair.DecommissionCheck;
 import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Put;
@@ -324,6 +326,16 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
         .filter(peer -> members.reconciled(peer) == null)
         .map(PeerRecord::name)
         .toList();
+  }
+
+  @Override
+  public LongStream taskOutputsOn(String name) {
+    PeerRecord peer = catalogue.peers.named(name);
+    return peer == null
+        ? LongStream.empty()
+        : LongStream.concat(
+            catalogue.objects.objectsOf(peer, ObjectPurpose.MAP_OUTPUT),
+            catalogue.objects.objectsOf(peer, ObjectPurpose.UNCOMMITTED));
   }
 
   @Override

@@ -33,6 +33,9 @@ public final class Balance {
 
   private static final long SURVEY_MILLIS = Duration.ofMinutes(2).toMillis();
 
+  /** A review looks at every peer, and the more there are, the less a few of them change. */
+  private static final int PEERS_PER_REVIEW_MILLI = 2;
+
   /** The part that a crowded disk gives up is drawn afresh this often. */
   private static final long DRAW_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -44,6 +47,7 @@ public final class Balance {
   private final Map<String, Integer> welcomingByZone = new TreeMap<>();
   private double meanFill = 1;
   private long surveyAt = Long.MIN_VALUE;
+  private long reviewAt = Long.MIN_VALUE;
   private long draw;
   private int unwelcoming;
 
@@ -55,6 +59,10 @@ public final class Balance {
 
   public void tick(long now) {
     members.zones.tick(peers, now);
+    if (now < reviewAt) {
+      return;
+    }
+    reviewAt = now + members.reconciledCount() / PEERS_PER_REVIEW_MILLI;
     List<Member> present = members.everyReconciled();
     if (now >= surveyAt) {
       survey(now, present);
@@ -79,8 +87,7 @@ public final class Balance {
    */
   public @Nullable String shortZone(long id, List<PeerRecord> holders) {
     // Two in each zone serve the maps. An output is seldom mapped, and one keeps it in reach.
-    if (table.kind(id) == ObjectPurpose.OUTPUT
-        || holders.stream().noneMatch(peer -> on(peer.floor(), holders) > COPIES_PER_FLOOR)) {
+    if (!anyZoneHasTooMany(holders) || table.kind(id) == ObjectPurpose.OUTPUT) {
       return null;
     }
     long zonesWithAShare =
@@ -98,6 +105,15 @@ public final class Balance {
         .map(Map.Entry::getKey)
         .max(Comparator.comparingInt(zone -> on(zone, holders)))
         .orElse(null);
+  }
+
+  private boolean anyZoneHasTooMany(List<PeerRecord> holders) {
+    for (int i = COPIES_PER_FLOOR; i < holders.size(); i++) {
+      if (on(holders.get(i).floor(), holders) > COPIES_PER_FLOOR) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int on(String place, List<PeerRecord> holders) {

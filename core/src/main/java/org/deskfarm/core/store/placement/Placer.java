@@ -262,15 +262,17 @@ public final class Placer {
     long bestRank = Long.MAX_VALUE;
     double bestLoad = 0;
     for (Member member : candidates) {
-      if (fits.test(member)) {
-        long memberRank = rank.applyAsLong(member) + (member.doubtful(now) ? 1L << 60 : 0);
-        // The dice keep the same three peers from being chosen together again and again.
-        double given = member.given(load) + loop.random().nextDouble();
-        if (memberRank < bestRank || (memberRank == bestRank && given < bestLoad)) {
-          best = member;
-          bestRank = memberRank;
-          bestLoad = given;
-        }
+      // The dice keep the same three peers from being chosen together again and again.
+      double given = member.given(load) + loop.random().nextDouble();
+      if (best == null ? !fits.test(member) : bestRank == 0 && given >= bestLoad) {
+        continue;
+      }
+      long memberRank = rank.applyAsLong(member) + (member.doubtful(now) ? 1L << 60 : 0);
+      boolean better = memberRank < bestRank || (memberRank == bestRank && given < bestLoad);
+      if (better && (best == null || fits.test(member))) {
+        best = member;
+        bestRank = memberRank;
+        bestLoad = given;
       }
     }
     return best;

@@ -57,6 +57,11 @@ public final class Budget {
     return Math.max(1, (long) (bytes * 1000.0 / millis));
   }
 
+  boolean canSend(Member source, long bytes, long now) {
+    double oneRead = bytes * 8_000.0 / bitsPerSecond(Tier.MACHINE, source);
+    return free(Lane.of(Tier.MACHINE, true, source), oneRead, now);
+  }
+
   boolean canReceive(Member target, long now) {
     return free(Lane.of(Tier.MACHINE, false, target), 0, now);
   }

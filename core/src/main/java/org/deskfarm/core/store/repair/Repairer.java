@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Loop;
@@ -67,6 +69,8 @@ public final class Repairer {
   private enum Outcome {
     STARTED,
     MUST_WAIT,
+    /** Only time can end this wait. */
+    LINKS_BOOKED,
     NOT_POSSIBLE
   }
 
@@ -94,6 +98,10 @@ public final class Repairer {
   private final Evictor evictor;
   private final Demands demands;
   private final DiskLimit diskLimit;
+
+  /** The lines in which, since the last tick, a pass found nothing but waits for links. */
+  private final Set<RepairQueue.Line> bookedOut = new HashSet<>();
+
   private boolean anySpareRoom;
   private int earlyPasses;
   private long rescuedWhileMostlyAway;
@@ -192,6 +200,7 @@ public final class Repairer {
     demands.tick(now);
     monitor.tick(now, loop.wallClock(), shuffling);
     earlyPasses = 0;
+    bookedOut.clear();
     pass();
     seals.tick();
     if (!shuffling) {
@@ -209,23 +218,35 @@ public final class Repairer {
   /** Starts whatever can be started. */
   private void pass() {
     for (RepairQueue.Line line : queue.lines()) {
-      if (line.size() == 0 || yields(line) || (line.need.optional() && !anySpareRoom)) {
+      if (line.size() > 0
+          && !yields(line)
+          && (anySpareRoom || !line.need.optional())
+          && !bookedOut.contains(line)) {
+        pass(line);
+      }
+    }
+  }
+
+  private void pass(RepairQueue.Line line) {
+    int waits = 0;
+    boolean linksAlone = true;
+    for (int tries = Math.min(TRIES, line.size()); tries > 0 && waits < WAITS; tries--) {
+      long id = queue.take(line);
+      if (underway.busy(id)) {
+        continue;
+      } else if (!line.equals(monitor.line(id))) {
+        monitor.inspect(id);
         continue;
       }
-      int waits = 0;
-      for (int tries = Math.min(TRIES, line.size()); tries > 0 && waits < WAITS; tries--) {
-        long id = queue.take(line);
-        if (underway.busy(id)) {
-          continue;
-        }
-        if (!line.equals(monitor.line(id))) {
-          monitor.inspect(id);
-        } else if ((line.need == Need.SURPLUS ? trim(id) : acquire(id, line.need, line.demand))
-            == Outcome.MUST_WAIT) {
-          queue.put(id, line);
-          waits++;
-        }
+      Outcome outcome = line.need == Need.SURPLUS ? trim(id) : acquire(id, line.need, line.demand);
+      if (outcome == Outcome.MUST_WAIT || outcome == Outcome.LINKS_BOOKED) {
+        queue.put(id, line);
+        waits++;
       }
+      linksAlone &= outcome == Outcome.LINKS_BOOKED;
+    }
+    if (linksAlone && waits == WAITS) {
+      bookedOut.add(line);
     }
   }
 
@@ -290,6 +311,9 @@ public final class Repairer {
         || (rationed && !mayRescueUnwanted())) {
       return Outcome.NOT_POSSIBLE;
     }
+    if (sourcesAreBooked(id, need)) {
+      return Outcome.LINKS_BOOKED;
+    }
     Member target = need == Need.COVERED_LAST_COPY ? readyInAnotherZone(id, need) : null;
     if (target == null) {
       // The trash needs no second floor, and its third copies would take the trunk from what does.
@@ -308,6 +332,14 @@ public final class Repairer {
       rescuedWhileMostlyAway += table.size(id);
     }
     return outcome;
+  }
+
+  /** Then no target need be chosen, which is most of the cost of an order. */
+  private boolean sourcesAreBooked(long id, Need need) {
+    List<Member> sources = need.repair() ? locator.present(id) : List.of();
+    Budget budget = need.urgent() ? urgentBudget : routineBudget;
+    return !sources.isEmpty()
+        && sources.stream().noneMatch(from -> budget.canSend(from, table.size(id), loop.now()));
   }
 
   /** A rebuild reads a whole group, so no more are made than it takes to firm up its cover. */
@@ -424,7 +456,7 @@ public final class Repairer {
         need.urgent() || (mayBorrowUrgentShare(need, reads) && !routineBudget.allows(reads, now));
     Budget budget = urgent ? urgentBudget : routineBudget;
     if (!budget.allows(reads, now)) {
-      return Outcome.MUST_WAIT;
+      return Outcome.LINKS_BOOKED;
     }
     if (repairTask.buildsParity()) {
       addDeliveries(repairTask, need);

@@ -59,7 +59,7 @@ class DoubtedHoldersTest extends OnAJobLog {
 
   @Test
   void norBecauseAReducersHomeHasLeft() {
-    losses.peerLeft();
+    losses.peerLeft(holders.getFirst(), 0);
     losses.neededByOpenRanges(0);
 
     assertThat(due()).isEmpty();
