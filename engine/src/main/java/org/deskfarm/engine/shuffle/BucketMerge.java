@@ -92,6 +92,7 @@ final class BucketMerge extends SortedBatches {
   private boolean fill(List<Piece> pieces, Opener opener, TaskContext context) throws IOException {
     int batchRows = BATCH_CELLS / rows.width;
     rowBuckets = new long[batchRows + PieceHeader.LONGEST_STRIP];
+    int dealtPieces = 0;
     for (Piece each : pieces) {
       PieceReader piece = opener.open(each);
       header = header == null ? piece.header : header.plus(piece.header);
@@ -104,6 +105,7 @@ final class BucketMerge extends SortedBatches {
         }
       }
       sealedHash += piece.sealedHash();
+      context.progress(++dealtPieces / 2.0 / pieces.size());
     }
     return rows.size == 0 || deal(context);
   }

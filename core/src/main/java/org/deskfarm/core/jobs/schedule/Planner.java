@@ -134,7 +134,7 @@ final class Planner {
         .forEach(winner -> blocklist.succeeded(Tasks.key(winner.getTask()), winner.getPeer()));
     speculator = new Speculator(sizer, this::bytes);
     merges = new DueMerges(job);
-    reduces = new ReducePlanner(homes, merges, sizes, costs, speculator, crossings);
+    reduces = new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
     startedAt = context.now();
     progressedAt = startedAt;

@@ -2,10 +2,12 @@ package org.deskfarm.core.jobs.schedule;
 
 import java.util.Collection;
 import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.Crossings;
 import org.deskfarm.core.jobs.shuffle.RangeSizes;
 import org.deskfarm.core.jobs.shuffle.ReducerAssignment;
+import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
@@ -18,6 +20,8 @@ final class ReducePlanner {
   /** For reduces this slow, fetching their input again costs little beside waiting for a slot. */
   private static final long SLOW_TASK_MILLIS = 3_000;
 
+  private final LoggedJob job;
+  private final SchedulerContext context;
   private final ReducerAssignment homes;
   private final DueMerges merges;
   private final RangeSizes sizes;
@@ -29,12 +33,16 @@ final class ReducePlanner {
   private long importingBytes;
 
   ReducePlanner(
+      LoggedJob job,
+      SchedulerContext context,
       ReducerAssignment homes,
       DueMerges merges,
       RangeSizes sizes,
       TaskCosts costs,
       Speculator speculator,
       Crossings crossings) {
+    this.job = job;
+    this.context = context;
     this.homes = homes;
     this.merges = merges;
     this.sizes = sizes;
@@ -67,10 +75,27 @@ final class ReducePlanner {
         switch (search) {
           case LOCAL -> homes.own(worker);
           case ANYWHERE ->
-              homes.spare(worker, slow, !costs.warmerIdle(worker, true), this::worthImporting);
+              homes.spare(
+                  worker,
+                  slow,
+                  this::delayMillis,
+                  !costs.warmerIdle(worker, true),
+                  this::worthImporting);
           case AHEAD -> speculator.reducesAreShort() ? homes.own(worker) : null;
         };
     return range == null ? null : Tasks.reduce(range);
+  }
+
+  /** A home has its running reduce to finish, and will then be as slow with the next. */
+  private double delayMillis(WorkerState home) {
+    return home.attempts.stream()
+        .filter(
+            each -> each.job == job.id() && each.task.hasRange() && each.stage == Stage.COMPUTING)
+        .map(each -> each.rate.running(1, context.now()))
+        .mapToDouble(each -> 2 * Math.max(each.millis(), each.expectedMillis()) - each.millis())
+        .map(atHome -> atHome - speculator.reduces.meanMillis())
+        .min()
+        .orElse(0);
   }
 
   private boolean worthImporting(long bytes, double waves) {

@@ -1,6 +1,7 @@
 package org.deskfarm.core.jobs.schedule;
 
 import org.deskfarm.core.jobs.shuffle.MapSizer;
+import org.deskfarm.core.jobs.shuffle.Sampler;
 
 /**
  * Into how many maps and reduces a job is cut, where it doesn't say.
@@ -23,8 +24,6 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
   private static final int MOST_REDUCES_PER_SLOT = 8;
 
   private static final long USUAL_INPUT_PER_REDUCE = 500_000_000;
-
-  private static final long LONG_REDUCE_INPUT = 1_000_000_000;
 
   /** Each reduce reads a piece of each map, and a smaller piece costs more to fetch than to use. */
   private static final long LEAST_INPUT_PER_PIECE = 64_000;
@@ -55,7 +54,7 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
    */
   public boolean evenEnough(int partitions, boolean divisibleGroups) {
     return partitions >= (hasInput ? Math.min(ranges(), reducers()) : ranges())
-        && inputBytes <= (divisibleGroups ? 1 : partitions) * LONG_REDUCE_INPUT;
+        && inputBytes <= (divisibleGroups ? 1 : partitions) * Sampler.LONG_REDUCE_INPUT;
   }
 
   public int reducers() {

@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -42,6 +43,9 @@ public final class ReducerAssignment {
   private static final long QUICK_BYTES = 50_000_000;
 
   private static final double GATHERED_BYTES_PER_MILLI = 50_000;
+
+  /** Once the maps are done, a peer has its port to itself. */
+  private static final double PORT_BYTES_PER_MILLI = 110_000;
 
   /** A range of this many times the mean size is placed by itself. */
   private static final int OUTSIZED = 2;
@@ -312,35 +316,49 @@ public final class ReducerAssignment {
 
   /**
    * A range that is worth fetching all over again to an idle peer: one that is tiny or has no home,
-   * or whose home seems asleep or is short of slots rather than of bandwidth.
+   * or whose home seems asleep or is short of slots rather than of bandwidth. Of the homes that
+   * have most waiting, the slowest gives one up.
    *
    * @param slow whether a reduce takes so long that even one wave is worth saving
+   * @param delayMillis how much later than an idle peer a home would have reduced one more range
    * @param anyWillDo whether a range without a home goes to this peer. If not, it waits a moment to
    *     be {@linkplain #settle settled}.
    */
   public @Nullable Integer spare(
-      WorkerState idle, boolean slow, boolean anyWillDo, Crossing crossing) {
+      WorkerState idle,
+      boolean slow,
+      ToDoubleFunction<WorkerState> delayMillis,
+      boolean anyWillDo,
+      Crossing crossing) {
     long now = context.now();
     List<Integer> longest = anyWillDo ? waiting(homeless) : new ArrayList<>();
     longest.removeIf(range -> !bands.reads(idle, range));
     if (longest.isEmpty()
         && now != noneSpareAt.getOrDefault(idle.session.floor(), Long.MIN_VALUE)) {
+      double longestDelay = 0;
       for (var home : homes.entrySet()) {
         WorkerState worker = home.getKey();
         List<Integer> queue = waiting(home.getValue());
-        if (queue.size() <= longest.size()) {
+        if (queue.size() < Math.max(1, longest.size())) {
+          continue;
+        }
+        double delay = delayMillis.applyAsDouble(worker);
+        if (queue.size() == longest.size() && delay <= longestDelay) {
           continue;
         }
         long bytes = sizes.bytes(queue.getLast());
         boolean behind =
             ((!worker.hasRoom(job.taskMemory(), now)
-                        && (slow || (bytes < QUICK_BYTES && !working(worker))))
+                        && (slow
+                            || delay > bytes / PORT_BYTES_PER_MILLI
+                            || (bytes < QUICK_BYTES && !working(worker))))
                     || queue.size() > worker.slots())
                 && !fetching(worker);
         if ((worker.session.quiet(now) || bytes < TINY_BYTES || behind)
             && (bands.reads(idle, queue.getLast())
                 || crossing.worthIt(bytes, (double) queue.size() / worker.slots()))) {
           longest = queue;
+          longestDelay = delay;
         }
       }
     }

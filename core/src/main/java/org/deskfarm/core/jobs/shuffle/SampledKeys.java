@@ -29,6 +29,11 @@ public final class SampledKeys {
   /** A group of under so many ranges ends in time if it starts first, and needs no merge. */
   private static final double LEAST_SPLIT = 1.25;
 
+  /**
+   * With so many for each range, a group of two ranges is taken for under one once in 5,000 times.
+   */
+  private static final int TELLING_DRAWS = 20;
+
   /** One order carries all of a group's summaries. */
   private static final int MOST_SEGMENTS = 1_000;
 
@@ -41,6 +46,9 @@ public final class SampledKeys {
   private final boolean hashed;
   private final Map<Integer, Map<ByteString, List<Draw>>> byPartition = new HashMap<>();
   private final NavigableMap<ByteString, Draw> pool = new TreeMap<>(ORDER);
+  private int draws;
+  private double drawnBytes;
+  private int mostDrawsOfAGroup;
 
   public SampledKeys(int partitions, boolean hashed) {
     this.partitions = partitions;
@@ -50,6 +58,8 @@ public final class SampledKeys {
   /** The key was drawn, and stands for this many bytes. */
   public void add(Boundary drawn, double bytes) {
     var draw = new Draw(drawn.getKey(), KeyRanges.group(drawn), bytes);
+    this.draws++;
+    drawnBytes += bytes;
     var own = byPartition.computeIfAbsent(drawn.getPartition(), _ -> new TreeMap<>(ORDER));
     List<Draw> draws = own.get(draw.group);
     if (draws == null) {
@@ -62,6 +72,14 @@ public final class SampledKeys {
       own.put(draw.group, draws);
     }
     draws.add(draw);
+    mostDrawsOfAGroup = Math.max(mostDrawsOfAGroup, draws.size());
+  }
+
+  /** Whether the draws so far show that the partitions are alike, and that no group needs a cut. */
+  public boolean showsNoBusyGroup(double share) {
+    return hashed
+        && drawnBytes * TELLING_DRAWS <= share * draws
+        && drawnBytes * mostDrawsOfAGroup < share * draws;
   }
 
   /** Cuts each partition into equal ranges of about {@code share} bytes. */

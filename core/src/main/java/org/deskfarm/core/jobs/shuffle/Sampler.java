@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * only balance, so nothing is retried, and stragglers are not waited for.
  */
 public final class Sampler {
+  /** Reduces of more input than this repay a whole sample. */
+  public static final long LONG_REDUCE_INPUT = 1_000_000_000;
+
   private static final int MOST_TASKS = 256;
   private static final int MOST_SPLITS_PER_TASK = 16;
 
@@ -32,6 +35,7 @@ public final class Sampler {
   /** With so many in, the last quarter isn't worth every slot's wait. */
   private static final int AMPLE_TASKS = 100;
 
+  private static final int FEWEST_TELLING_TASKS = 32;
   private static final int MOST_DRAWS = 64;
   private static final long LONGEST_MILLIS = 30_000;
 
@@ -66,7 +70,16 @@ public final class Sampler {
   public boolean finished() {
     return finished >= tasks()
         || (running == 0 && drawn.size() == job.splits.count())
-        || context.now() >= deadline;
+        || context.now() >= deadline
+        || (finished >= FEWEST_TELLING_TASKS && needsNoCuts());
+  }
+
+  /** Every slot waits for the sample, and that there is nothing to cut is plain early. */
+  private boolean needsNoCuts() {
+    int wanted = job.shuffle.wantedRanges();
+    return job.spec.getReducers() >= wanted
+        && job.history.inputBytes() <= job.spec.getReducers() * LONG_REDUCE_INPUT
+        && keys.showsNoBusyGroup(emittedBytes / wanted);
   }
 
   public int keysPerTask() {
@@ -136,7 +149,7 @@ public final class Sampler {
   public List<Boundary> boundaries() {
     double least = LEAST_RANGE_BYTES * inputBytes / Math.max(1, job.history.inputBytes());
     double share = Math.max(emittedBytes / Math.max(1, job.shuffle.wantedRanges()), least);
-    List<Boundary> boundaries = share > 0 ? keys.boundaries(share) : List.of();
+    List<Boundary> boundaries = share > 0 && !needsNoCuts() ? keys.boundaries(share) : List.of();
     keys = noKeys();
     // A PC with bad memory may have sent places that contradict the others.
     return KeyRanges.valid(job.spec.getReducers(), boundaries) ? boundaries : List.of();

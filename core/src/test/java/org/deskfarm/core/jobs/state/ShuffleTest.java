@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.shuffle.SampledKeys;
 import org.deskfarm.format.BoundaryPacking;
@@ -105,6 +106,17 @@ class ShuffleTest {
         assertThat(ranges.hasSegment(range)).isEqualTo(ranges.mergesOf(range).count() > 0);
       }
     }
+  }
+
+  @Test
+  void aSampleRulesOutBusyGroupsOnlyWithEnoughDraws() {
+    var keys = new SampledKeys(2, true);
+    IntStream.range(0, 100).forEach(key -> keys.add(inSecond("key " + key).getFirst(), 1));
+    assertThat(keys.showsNoBusyGroup(10)).isFalse();
+    assertThat(keys.showsNoBusyGroup(30)).isTrue();
+
+    Collections.nCopies(30, inSecond("busy").getFirst()).forEach(key -> keys.add(key, 1));
+    assertThat(keys.showsNoBusyGroup(30)).isFalse();
   }
 
   @Test
