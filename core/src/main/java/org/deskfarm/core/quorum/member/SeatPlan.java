@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * Who should vote, stand by and be invited, given how the members are doing now. It only decides.
  */
 final class SeatPlan {
-  private static final int STANDBYS = 2;
-
   /** With five voters, a commit is still on three disks, as a file is. */
   private static final int FEWEST_IN_A_SHORTAGE = 5;
 
@@ -42,6 +40,7 @@ final class SeatPlan {
   private final List<Member> standbys;
   private final Map<Member, Health> health;
   private final int wanted;
+  private final int wantedMembers;
   private final Predicate<String> unwilling;
   private final Predicate<String> revoked;
   private final Supplier<List<PeerInfo>> source;
@@ -64,7 +63,13 @@ final class SeatPlan {
     voters = membership.getVotersList();
     standbys = membership.getStandbysList();
     wanted = votersFor(eligiblePeers);
+    wantedMembers = wanted + standbysFor(eligiblePeers);
     source = candidates;
+  }
+
+  /** The more peers a leader serves, the longer a newcomer loads (journal/slow-standbys.md). */
+  private static int standbysFor(int peers) {
+    return Math.min(2 + peers / 100, 8);
   }
 
   /** More than nine would gain little (journal/mornings.md). */
@@ -106,7 +111,7 @@ final class SeatPlan {
       vacated.ifPresent(nextVoters::remove);
       // It keeps its log, and so is the first to be ready if it was only busy.
       vacated.filter(voter -> is(voter, Health.SILENT)).ifPresent(nextStandbys::add);
-    } else if (live() > wanted + STANDBYS) {
+    } else if (live() > wantedMembers) {
       nextStandbys.remove(Collections.max(standbys, Comparator.comparing(this::healthOf)));
     } else if (tidy
         && ready.stream().anyMatch(this::quarantined)
@@ -130,7 +135,7 @@ final class SeatPlan {
     }
     accepted.stream()
         .filter(newcomer -> !isMember(newcomer.getName()))
-        .limit(Math.max(0, wanted + STANDBYS - live()))
+        .limit(Math.max(0, wantedMembers - live()))
         .forEach(nextStandbys::add);
     return Membership.newBuilder().addAllVoters(nextVoters).addAllStandbys(nextStandbys).build();
   }
@@ -143,7 +148,7 @@ final class SeatPlan {
    */
   List<Contact> invitees(int awaited, Set<String> skipped) {
     List<Contact> invitees = new ArrayList<>();
-    int needed = wanted + STANDBYS - live() - awaited;
+    int needed = wantedMembers - live() - awaited;
     if (needed <= 0) {
       return invitees;
     }
