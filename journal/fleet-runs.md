@@ -24,3 +24,19 @@ About 4,000 maps were storing their runs at any time, for 4 s each, and went wit
 
 Peers now share their machine's cores, and vacant seats are given up at once. On one machine that nearly halves a calm job. Only the Fleet can say whether a storm's reruns and connections fall with it, how long a standby
 takes to load under a real job, and whether runs should be [renewed at two copies or at one](renewal.md).
+
+`71c9baf2`, on the same kind of machines, for 50 core-hours. Every answer was right.
+
+| Run | Seconds | CPU s/GB: workers, peers, machines | New connections | GB across | Maps run again |
+|---|---|---|---|---|---|
+| Cold | 49.6 | 10.3, 14.1, 32.3 | 18,182 | 12.4 | 0 |
+| Warm | 26.5, 24.4, 25.3 | 5.6, 5.9, 16.1 at best | 3,052 | 1.6 to 2.8 | 0 |
+| Warm, with maps that sent their runs across | 28.4 | 5.6, 7.1, 18.5 | 8,689 | 11.5 | 0 |
+| Exodus | 36.8 | 6.7, 8.0, 21.9 | 11,388 | 3.6 | 36 of 9,104 |
+| Storm 2 | **Cancelled at 137** | 5.1, 28.0, 55.2 | 76,538 | 12.8 | 4 |
+
+The storm [lost its quorum again](slow-standbys.md#that-was-not-enough), so the renewal was not compared. Before that, maps fell from 400 a second to 100 while the machines were half idle: **the leader is the limit**, on 0.5 to 0.8 of a core.
+
+## 3. Does a cheaper leader, with more standbys, get through?
+
+The model has no seats, and its leader has a core to itself. So it can't say whether eight standbys keep the quorum, or what [resumed rebuilds](resuming-rebuilds.md) and fewer messages gain on machines whose cores are shared.

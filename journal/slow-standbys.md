@@ -35,3 +35,10 @@ In the test six of nine seats go, 2 s apart, while no standby can load; that sto
 The price is that for a while a commit needs three of five disks and not five of nine. A put or a job's commit waits for three PCs in either case.
 
 Not built: fewer and larger entries, which would make snapshots rarer but leave a newcomer more to replay.
+
+## That was not enough
+
+The second storm kept its quorum through the exodus, and lost it at second 49, for 75 s. Standbys now logged their times: 4 to 20 s, for a catalogue of a few MB. The leader's round trips took 0.4 to 2 s, and a newcomer
+needs a dozen, besides a cold start of the seat's code. In 40 s seven members went and two caught up. The group shrank to five, and three of those went within 10 s.
+
+So a large office now keeps up to eight standbys, which load while it is calm. The price is the catalogue, with its keys, on 17 PCs in 600 or more, where it was on 11.

@@ -170,7 +170,9 @@ final class Fetch<T> {
                 sum.checkedBy(ObjectVerifier.ofObject(id)).countedBy(progress));
     rebuilds.acquire();
     try {
-      arrived(id, holders.sum(recipe, object.getSize(), receiver));
+      arrived(
+          id,
+          Holders.sum(recipe, terms -> new ResumedSum(holders, requests, object, terms), receiver));
     } catch (Sum.TermFailed e) {
       plan.termFailed(recipe, e.failure().getObject());
     } catch (DamagedObjectException e) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.deskfarm.core.transfer.PeerChooser;
 import org.deskfarm.core.transfer.SumPlan;
 import org.deskfarm.format.ObjectIds;
@@ -78,22 +79,28 @@ public final class Holders {
     throw new IOException("no source has a good copy of object " + ObjectIds.name(id));
   }
 
-  /** Computes the first {@code length} bytes of a recipe's sum, trying all its holders. */
-  public <T> T sum(Recipe recipe, long length, Bytes.Receiver<T> receiver)
-      throws IOException, InterruptedException {
-    return sum(recipe, List.of(), length, receiver);
-  }
-
-  /** The same, and from the same reading, parity objects for other peers. */
+  /**
+   * Computes the first {@code length} bytes of a recipe's sum, trying all its holders, and from the
+   * same reading any parity objects for other peers.
+   */
   public <T> T sum(
       Recipe recipe, List<Delivery> deliveries, long length, Bytes.Receiver<T> receiver)
       throws IOException, InterruptedException {
+    return sum(
+        recipe,
+        terms ->
+            deliveries.isEmpty()
+                ? new Sum(this, terms, 0, length)
+                : new SharedSum(this, terms, deliveries, length),
+        receiver);
+  }
+
+  /** The receiver starts again after each failure that the sum passes on. */
+  static <T> T sum(Recipe recipe, Function<Recipe, Bytes> sum, Bytes.Receiver<T> receiver)
+      throws IOException, InterruptedException {
     while (true) {
       try {
-        return receiver.receive(
-            deliveries.isEmpty()
-                ? new Sum(this, recipe, length)
-                : new SharedSum(this, recipe, deliveries, length));
+        return receiver.receive(sum.apply(recipe));
       } catch (Sum.TermFailed e) {
         Recipe remaining = SumPlan.after(e.failure(), recipe);
         if (remaining.equals(recipe)) {

@@ -18,13 +18,15 @@ final class LocalTerm implements Summand {
   private final long id;
   private final int coefficient;
   private final Path path;
+  private long unwanted;
   private @Nullable FileChannel file;
   private @Nullable InputStream content;
 
   /** Null for parity, whose reader checks each frame. */
   private @Nullable ObjectVerifier verifier;
 
-  LocalTerm(LocalStore store, Term term, Path path) {
+  LocalTerm(LocalStore store, Term term, Path path, long start) {
+    unwanted = start;
     this.store = store;
     this.id = term.getObject().getId();
     this.coefficient = term.getCoefficient() & 0xff;
@@ -33,6 +35,11 @@ final class LocalTerm implements Summand {
 
   @Override
   public void addTo(SumBlock sum, int length, SumBlock spare) throws IOException {
+    // What comes before the start is read too, since the checksums cover it.
+    while (unwanted > 0) {
+      int count = (int) Math.min(unwanted, spare.bytes.length);
+      unwanted = read(spare, count) < count ? 0 : unwanted - count;
+    }
     sum.add(coefficient, spare, read(spare, length));
   }
 

@@ -17,11 +17,15 @@ final class RemoteSum implements Summand {
   private final Contact peer;
   private final BulkStream stream;
 
-  RemoteSum(Holders holders, Contact peer, List<Term> terms, long length) throws IOException {
+  RemoteSum(Holders holders, Contact peer, List<Term> terms, long start, long length)
+      throws IOException {
     this.holders = holders;
     this.peer = peer;
     var sum =
-        SumTerms.newBuilder().setRecipe(Recipe.newBuilder().addAllTerms(terms)).setLength(length);
+        SumTerms.newBuilder()
+            .setRecipe(Recipe.newBuilder().addAllTerms(terms))
+            .setStart(start)
+            .setLength(length);
     try {
       stream = holders.open(peer, TransferRequest.newBuilder().setSum(sum));
     } catch (BulkStream.Broken e) {
@@ -33,7 +37,7 @@ final class RemoteSum implements Summand {
   static void serve(Holders holders, SumTerms request, BulkStream stream) throws IOException {
     byte[] allWell = new byte[0];
     try {
-      new Sum(holders, request.getRecipe(), request.getLength())
+      new Sum(holders, request.getRecipe(), request.getStart(), request.getLength())
           .compute(
               (block, length) -> {
                 stream.sendMessage(allWell);

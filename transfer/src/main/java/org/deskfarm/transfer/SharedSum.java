@@ -47,7 +47,7 @@ final class SharedSum implements Bytes {
     try {
       for (Term term : recipe.getTermsList()) {
         var alone = Recipe.newBuilder().addTerms(term.toBuilder().setCoefficient(1));
-        new Sum(holders, alone.build(), length).open(terms);
+        new Sum(holders, alone.build(), 0, length).open(terms);
       }
       for (Delivery delivery : deliveries) {
         outlets.add(new Outlet(delivery));

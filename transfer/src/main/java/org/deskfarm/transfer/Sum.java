@@ -16,7 +16,7 @@ import org.deskfarm.net.BulkStream;
 
 /** A recipe's sum, computed where a {@link SumPlan} says. It streams, in a few blocks of memory. */
 final class Sum implements Bytes {
-  /** A term could not be read. The sum must start again without that holder. */
+  /** A term could not be read. The sum must do without that holder. */
   static final class TermFailed extends IOException {
     private final HolderFailure failure;
 
@@ -33,9 +33,12 @@ final class Sum implements Bytes {
 
   private final Holders holders;
   private final Recipe recipe;
+  private final long start;
   private final long length;
 
-  Sum(Holders holders, Recipe recipe, long length) {
+  /** Gives the bytes from {@code start} up to {@code length}. */
+  Sum(Holders holders, Recipe recipe, long start, long length) {
+    this.start = start;
     this.holders = holders;
     this.recipe = recipe;
     this.length = length;
@@ -57,7 +60,7 @@ final class Sum implements Bytes {
       open(summands);
       var sum = new SumBlock();
       var spare = new SumBlock();
-      for (long left = length; left > 0; left -= BLOCK_BYTES) {
+      for (long left = length - start; left > 0; left -= BLOCK_BYTES) {
         int count = (int) Math.min(left, BLOCK_BYTES);
         sum.clear();
         for (Summand summand : summands) {
@@ -83,7 +86,7 @@ final class Sum implements Bytes {
       long id = term.getObject().getId();
       Path file = local == null ? null : local.find(id);
       if (local != null && file != null) {
-        summands.add(new LocalTerm(local, term, file));
+        summands.add(new LocalTerm(local, term, file, start));
       } else if (elsewhere.put(id, withOtherHolders(term)) != null) {
         throw new IOException("a recipe names object " + ObjectIds.name(id) + " twice");
       }
@@ -91,7 +94,7 @@ final class Sum implements Bytes {
     Map<Contact, List<Term>> shares = SumPlan.shares(holders.chooser(), elsewhere.values());
     holders.prepare(shares.keySet());
     for (Map.Entry<Contact, List<Term>> share : shares.entrySet()) {
-      summands.add(new RemoteSum(holders, share.getKey(), share.getValue(), length));
+      summands.add(new RemoteSum(holders, share.getKey(), share.getValue(), start, length));
     }
   }
 

@@ -10,13 +10,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.deskfarm.core.transfer.Resumption;
 import org.deskfarm.core.transfer.SumPlan;
 import org.deskfarm.format.parity.Galois;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.HolderFailure;
+import org.deskfarm.format.wire.Locate;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Recipe;
+import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.Term;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ final class ModelSum {
   private Recipe recipe;
   private long leastMillis;
   private boolean everyTermHere;
+  private boolean forReader = true;
 
   ModelSum(Activity activity, ObjectRef object, Recipe recipe) {
     this.activity = activity;
@@ -39,28 +43,61 @@ final class ModelSum {
   ModelSum(Activity activity, Acquire order, long leastMillis) {
     this(activity, order.getObject(), order.getRecipe());
     this.leastMillis = leastMillis;
+    forReader = false;
     everyTermHere = order.getDeliveriesCount() > 0;
   }
 
   /** Tries all the recipe's holders. */
   void compute(LongConsumer summed, Consumer<HolderFailure> failed) {
-    new Try()
-        .run(
-            () -> {
-              long sum = with(recipe.getTermsList().stream().map(Term::getCoefficient).toList());
-              Station here = activity.station;
-              here.world.observer().summed(object.getId(), sum, here.name());
-              summed.accept(sum);
-            },
-            failure -> {
-              Recipe tried = recipe;
-              recipe = SumPlan.after(failure, tried);
-              if (recipe.equals(tried)) {
-                failed.accept(failure);
-              } else {
-                compute(summed, failed);
-              }
-            });
+    var resumption = new Resumption(object.getId(), recipe);
+    carryOn(
+        resumption,
+        object.getSize(),
+        () -> {
+          recipe = resumption.recipe();
+          long sum = with(recipe.getTermsList().stream().map(Term::getCoefficient).toList());
+          Station here = activity.station;
+          here.world.observer().summed(object.getId(), sum, here.name());
+          summed.accept(sum);
+        },
+        failure -> {
+          Recipe tried = recipe;
+          recipe = SumPlan.after(failure, tried);
+          if (recipe.equals(tried)) {
+            failed.accept(failure);
+          } else {
+            compute(summed, failed);
+          }
+        });
+  }
+
+  /** As {@code ResumedSum} does for a reader. */
+  private void carryOn(
+      Resumption resumption, long length, Runnable summed, Consumer<HolderFailure> failed) {
+    var attempt = new Try(length);
+    attempt.run(
+        resumption.recipe(),
+        summed,
+        failure -> {
+          if (!forReader || !resumption.survives(failure)) {
+            failed.accept(failure);
+            return;
+          }
+          Runnable rest =
+              () ->
+                  carryOn(
+                      resumption, Math.max(1, length - attempt.transfer.endedWith), summed, failed);
+          Runnable giveUp = () -> failed.accept(failure);
+          Locate question = resumption.question();
+          if (question == null) {
+            rest.run();
+          } else {
+            activity.ask(
+                StoreRequest.newBuilder().setLocate(question),
+                reply -> (resumption.learn(reply.getLocations()) ? rest : giveUp).run(),
+                giveUp);
+          }
+        });
   }
 
   /** Adds up the terms that have been read, with these coefficients. */
@@ -76,9 +113,14 @@ final class ModelSum {
 
   private final class Try {
     private final ModelTransfer transfer = new ModelTransfer(activity);
+    private final long length;
     private @Nullable HolderFailure failure;
 
-    void run(Runnable summed, Consumer<HolderFailure> failed) {
+    Try(long length) {
+      this.length = length;
+    }
+
+    void run(Recipe recipe, Runnable summed, Consumer<HolderFailure> failed) {
       Station here = activity.station;
       LongList own = new LongArrayList();
       open(here, recipe.getTermsList(), own, everyTermHere);
@@ -88,7 +130,7 @@ final class ModelSum {
         return;
       }
       transfer.start(
-          object.getSize(),
+          length,
           leastMillis,
           broken -> {
             if (broken != null) {
@@ -132,7 +174,7 @@ final class ModelSum {
     private void ask(Station adder, Contact peer, List<Term> share) {
       LongList theirs = new LongArrayList(1);
       ModelTransfer.Hop hop = transfer.open(adder, peer, false, holder -> read(holder, theirs));
-      hop.receives(object.getSize());
+      hop.receives(length);
       if (hop.to != null) {
         open(hop.to, share, theirs, false);
       }

@@ -122,6 +122,9 @@ final class ModelTransfer {
 
   final World.Route route;
 
+  /** The bytes that had moved when it ended. */
+  long endedWith;
+
   private final Activity activity;
   private final Station owner;
   private final List<Hop> hops = new ArrayList<>(3);
@@ -163,7 +166,8 @@ final class ModelTransfer {
   /** Nobody hears how it ended. */
   void cancel() {
     over = true;
-    activity.endedBytes += movedBytes();
+    endedWith = movedBytes();
+    activity.endedBytes += endedWith;
     activity.transfers.remove(this);
     owner.transfers.remove(this);
     hops.forEach(Hop::close);

@@ -1,12 +1,14 @@
 package org.deskfarm.peer.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ByteSource;
@@ -14,10 +16,12 @@ import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.parity.Galois;
 import org.deskfarm.format.parity.Signature;
 import org.deskfarm.format.wire.Acquire;
+import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.Term;
+import org.deskfarm.transfer.Fetched;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +104,52 @@ class ParityTest extends OfficeTest {
     peer(7).close();
 
     lost.assertInMemory(office.get(lost.piece(1)), 1);
+  }
+
+  @Test
+  void aRebuildCarriesOnWithOtherParityWhenItsSourceLeavesHalfway() throws Exception {
+    Sample large = Sample.of(7, 20_000_000);
+    Sample partner = Sample.of(7, 15_000_000);
+    office.putOn(large, 3, 6, 7);
+    office.putOn(partner, 5, 6, 7);
+    List<Recipe> recipes = new ArrayList<>();
+    for (int holder : new int[] {4, 8}) {
+      Recipe others =
+          Recipe.newBuilder()
+              .addTerms(term(partner.ref(), holder, 5))
+              .addTerms(term(group.get(2).ref(), 3, 5))
+              .build();
+      peer(holder)
+          .acquire(
+              parityOrder()
+                  .setObject(large.ref().toBuilder().setId(parityId + holder))
+                  .setRecipe(others.toBuilder().addTerms(term(large.ref(), 1, 3))));
+      recipes.add(
+          others.toBuilder()
+              .addTerms(term(peer(holder).nextEvent().getAcquired(), 1, holder))
+              .build());
+    }
+    for (int holder : new int[] {3, 6, 7}) {
+      peer(holder).close();
+    }
+    office.recipes.put(large.id(), recipes.getFirst());
+    var rebuiltBytes = new AtomicLong();
+    long half = large.ref().getSize() / 2;
+
+    Fetched<ByteBuffer> fetched =
+        office.client.fetchToMemory(
+            List.of(large.piece(1)),
+            Locations.getDefaultInstance(),
+            bytes -> {
+              if (rebuiltBytes.getAndAdd(bytes) < half && rebuiltBytes.get() >= half) {
+                office.recipes.put(large.id(), recipes.getLast());
+                assertThatCode(peer(4)::close).doesNotThrowAnyException();
+              }
+            });
+
+    large.assertInMemory(fetched, 1);
+    assertThat(peer(8).callers).as("readers of the other parity").isNotEmpty();
+    assertThat(rebuiltBytes).hasValue(large.ref().getSize());
   }
 
   @Test
