@@ -72,9 +72,9 @@ public final class Budget {
         && free(Lane.of(Tier.FLOOR, false, target), 0, now);
   }
 
-  /** The same for the link out of its zone. */
-  boolean canLeave(Member source, long now) {
-    return free(Lane.of(zones.areSites() ? Tier.SITE : Tier.FLOOR, true, source), 0, now);
+  /** How long so many bytes would fill the whole link out of the peer's zone. */
+  double millisToLeave(Member source, long bytes) {
+    return bytes * 8_000.0 / bitsPerSecond(zones.areSites() ? Tier.SITE : Tier.FLOOR, source);
   }
 
   boolean allows(List<Flow> flows, long now) {

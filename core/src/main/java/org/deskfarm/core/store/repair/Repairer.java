@@ -41,6 +41,9 @@ public final class Repairer {
   /** Of what the trunk carries, if that is less than is stated. */
   private static final double MOST_OF_TRUNK = 0.9;
 
+  /** With 120 s, twice as many chunks lost their last holder (journal/rescuing-across.md). */
+  private static final long RESCUE_WAIT_MILLIS = 30_000;
+
   /** One more for a last copy. */
   private static final int ACQUIRES_PER_PEER = 3;
 
@@ -314,7 +317,7 @@ public final class Repairer {
     if (sourcesAreBooked(id, need)) {
       return Outcome.LINKS_BOOKED;
     }
-    Member target = need == Need.COVERED_LAST_COPY ? readyInAnotherZone(id, need) : null;
+    Member target = need == Need.COVERED_LAST_COPY ? inAnotherZone(id, need) : null;
     if (target == null) {
       // The trash needs no second floor, and its third copies would take the trunk from what does.
       target = target(id, need, rescue || demand == Demand.TRASH);
@@ -388,15 +391,18 @@ public final class Repairer {
 
   /**
    * A rescue that crosses now, while the link is idle, saves the job that is due from sending its
-   * output across. It never waits for the link, since the last holder may go meanwhile.
+   * output across. It waits only briefly for the link, since the last holder may go meanwhile.
    */
-  private @Nullable Member readyInAnotherZone(long id, Need need) {
+  private @Nullable Member inAnotherZone(long id, Need need) {
     List<Member> sources = locator.present(id);
     if (shuffling || sources.size() != 1) {
       return null;
     }
     Member source = sources.getFirst();
-    if (!members.confined(List.of(source.peer)) || !routineBudget.canLeave(source, loop.now())) {
+    // About half of those that wait go each way.
+    long backlog = table.size(id) * (1 + queue.size(need) / 2);
+    if (!members.confined(List.of(source.peer))
+        || routineBudget.millisToLeave(source, backlog) > IDLE_SHARE * RESCUE_WAIT_MILLIS) {
       return null;
     }
     Member target =
@@ -404,14 +410,8 @@ public final class Repairer {
             id,
             false,
             member -> !zones.same(member, source) && mayTake(member, id, need),
-            member -> ready(member, need));
-    return target != null
-            && !zones.slowBetween(source.floor(), target.floor())
-            && ready(target, need)
-            && routineBudget.allows(
-                List.of(new Budget.Flow(source, target, table.size(id))), loop.now())
-        ? target
-        : null;
+            member -> ready(member, need) && linkIsFree(member));
+    return target == null || zones.slowBetween(source.floor(), target.floor()) ? null : target;
   }
 
   private boolean linkIsFree(Member member) {
