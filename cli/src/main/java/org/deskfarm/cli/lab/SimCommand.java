@@ -12,7 +12,11 @@ import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.format.policy.OfficePolicy;
+import org.deskfarm.format.policy.OfficePolicy.PolicyKey;
 import org.deskfarm.format.topology.Tier;
+import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.night.Night;
 import org.deskfarm.lab.night.Nights;
@@ -183,6 +187,12 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   private Scenario.Policy policy = Scenario.Policy.DESKFARM;
 
   @Option(
+      names = "--disk-copies",
+      paramLabel = "N",
+      description = "As the policy's disk_copies. Default: 6.")
+  private String diskCopies = "6";
+
+  @Option(
       names = "--chunks",
       paramLabel = "N",
       description = "Modelled chunks: more are truer and slower. Default: 4 a PC, 1000 at least.")
@@ -229,9 +239,18 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     Trace absences =
         trace == null ? new Trace(List.of()) : Trace.read(trace, hardware().floorsInOrder());
     var scenario =
-        new Scenario(hardware(), office, absences, policy, data.bytes(), count, job, days, seed);
+        new Scenario(
+            hardware(), office, absences, policy, data.bytes(), count, job, days, seed, rules());
     require(scenario.fits(), "three copies of --data don't fit on so few PCs; see --disk");
     return scenario;
+  }
+
+  private OfficePolicy rules() {
+    var change = PolicyChange.newBuilder();
+    change.addSettingsBuilder().setKey(PolicyKey.DISK_COPIES.toString()).setValue(diskCopies);
+    require(!diskCopies.isEmpty(), "--disk-copies needs a number");
+    var settings = checked(() -> OfficePolicy.checked(change.build())).getSettingsList();
+    return new OfficePolicy(Policy.newBuilder().addAllSettings(settings).build());
   }
 
   private void checkFullSize() {

@@ -22,6 +22,7 @@ import org.deskfarm.core.quorum.log.Instalments;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.Rights;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.CoordinatorImage;
@@ -168,6 +169,7 @@ public final class Coordinator implements Replica {
       changes = new Changes(image.getAccess());
       reads = new ReadLog(image.getAccess());
       policy = new LoggedPolicy(image.getAccess());
+      followPolicy();
       quarantine = new Quarantine(image.getAccess().getQuarantine());
       instalments = new Instalments(image.getInstalmentsList());
       time = image.getTimeMillis();
@@ -251,6 +253,7 @@ public final class Coordinator implements Replica {
       return Reply.newBuilder();
     } else if (change.hasChangePolicy()) {
       policy.apply(change.getChangePolicy(), record.getTimeMillis());
+      followPolicy();
       return Reply.newBuilder();
     }
     return change.hasQuarantine()
@@ -267,6 +270,10 @@ public final class Coordinator implements Replica {
     quarantine.follow(record, reply.getJob().getStatus());
     noteReads(record, reply.getJob().getStatus().getJob());
     return reply;
+  }
+
+  private void followPolicy() {
+    catalogue.holdings.limitDisks(new OfficePolicy(policy.current()).diskCopies());
   }
 
   private Reply.Builder changeQuarantine(QuarantineChange change) {

@@ -29,7 +29,12 @@ public record OfficePolicy(Policy policy) {
     OWNER_IDLE_SECONDS("60", upTo(LONGEST_IDLE_SECONDS)),
     SLOTS("", upTo(1024)),
     MEMORY_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
-    DISK_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE));
+    DISK_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
+    /**
+     * 4.25 saves over a quarter of the disk. It is not the default, since nights then rebuild more
+     * and wait more often. Lower it where disks are the limit (journal/less-disk.md).
+     */
+    DISK_COPIES("6", OfficePolicy::checkDiskCopies);
 
     private final String unset;
 
@@ -83,6 +88,10 @@ public record OfficePolicy(Policy policy) {
     return who.equals("true") || (who.equals("seats") && mayHoldSeat);
   }
 
+  public double diskCopies() {
+    return Double.parseDouble(value(PolicyKey.DISK_COPIES));
+  }
+
   public long idleSeconds() {
     // An earlier release took more.
     return Math.min(LONGEST_IDLE_SECONDS, Long.parseLong(value(PolicyKey.OWNER_IDLE_SECONDS)));
@@ -114,6 +123,14 @@ public record OfficePolicy(Policy policy) {
         throw new IllegalArgumentException(
             "%s must be %s, not '%s'".formatted(key.get(), expected.getMessage(), value), expected);
       }
+    }
+  }
+
+  private static void checkDiskCopies(String value) {
+    if (!value.matches("\\d(\\.\\d{1,2})?")
+        || Double.parseDouble(value) < 4.25
+        || Double.parseDouble(value) > 6) {
+      throw new IllegalArgumentException("a number from 4.25 to 6");
     }
   }
 

@@ -16,6 +16,7 @@ import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.core.store.repair.Grouping;
 import org.deskfarm.core.store.state.ParityGroups;
+import org.deskfarm.core.store.state.RedundancyPolicy;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddChunks;
@@ -122,7 +123,10 @@ final class Operator {
       long parity =
           ParityGroups.startOfParity(
               lease + 1 + plan,
-              Grouping.plan(ungrouped.subList(plan * half, (plan + 1) * half), crowd.size));
+              Grouping.plan(
+                  ungrouped.subList(plan * half, (plan + 1) * half),
+                  crowd.size,
+                  RedundancyPolicy.DISK_LIMIT));
       for (int number = 0; number < half; number++) {
         crowd.tell(
             new Note(Note.Kind.WRITE, random.nextInt(crowd.size), parity + number, CHUNK_BYTES));

@@ -71,7 +71,10 @@ final class Site implements World {
     network = new VirtualNetwork(timeline);
     network.transit(this::transitMicros);
     seat = new NightSeat(timeline, network, scenario.hardware().peers());
-    seat.state(scenario.hardware().premises().links());
+    seat.state(
+        scenario.hardware().premises().links().toBuilder()
+            .addAllSettings(scenario.rules().policy().getSettingsList())
+            .build());
     flows = new Flows(timeline);
     costs = new RiskCosts(scenario);
     keys = new ClaimKeys(timeline.random().split());

@@ -35,6 +35,7 @@ final class ModelCoordinator implements SessionManager.Listener {
   ModelCoordinator(Timeline timeline, Scenario scenario) {
     this.timeline = timeline;
     loop = new VirtualLoop(timeline);
+    catalogue.holdings.limitDisks(scenario.rules().diskCopies());
     log = new ModelLog(loop, catalogue);
     var stillLoop = new StillLoop();
     roster = new SessionManager(stillLoop, log, this);

@@ -1,5 +1,6 @@
 package org.deskfarm.lab.office;
 
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.lab.local.Trace;
 
@@ -19,7 +20,22 @@ public record Scenario(
     int chunks,
     Job job,
     int nights,
-    long seed) {
+    long seed,
+    OfficePolicy rules) {
+  /** With the default policy. */
+  public Scenario(
+      Hardware hardware,
+      Routine routine,
+      Trace trace,
+      Policy policy,
+      long dataBytes,
+      int chunks,
+      Job job,
+      int nights,
+      long seed) {
+    this(hardware, routine, trace, policy, dataBytes, chunks, job, nights, seed, OfficePolicy.NONE);
+  }
+
   /** Who takes a PC away, and when. */
   public enum Routine {
     /** Mostly the same 30% leave at 17:00. */
@@ -83,7 +99,8 @@ public record Scenario(
   private static final int FEWEST_CHUNKS = 32;
 
   public Scenario withNights(int count) {
-    return new Scenario(hardware, routine, trace, policy, dataBytes, chunks, job, count, seed);
+    return new Scenario(
+        hardware, routine, trace, policy, dataBytes, chunks, job, count, seed, rules);
   }
 
   /** Three copies of the compressed history must fit on the disks. */

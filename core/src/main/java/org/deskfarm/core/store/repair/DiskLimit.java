@@ -14,10 +14,9 @@ import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.RedundancyPolicy;
 
 /**
- * Keeps the disks within {@link RedundancyPolicy#DISK_LIMIT} copies' worth of the data, but for the
- * copies that guard against a loss. The last of that room is for what is about to be read. Jobs'
- * code is left out: its own copies fill its share, so any room that was kept for it would be the
- * data's.
+ * Keeps the disks within the policy's limit, but for the copies that guard against a loss. The last
+ * of that room is for what is about to be read. Jobs' code is left out: its own copies fill its
+ * share, so any room that was kept for it would be the data's.
  */
 final class DiskLimit {
   /** In copies' worth: what covered rescues and moves leave, and the most that results reserve. */
@@ -44,8 +43,8 @@ final class DiskLimit {
   }
 
   /** What is left for copies of this object that could be done without. It may be negative. */
-  static long room(ObjectTable table, long id) {
-    return RedundancyPolicy.usualLimit(limitedBytes(table), table.size(id))
+  static long room(ObjectTable table, long id, double limit) {
+    return RedundancyPolicy.usualLimit(limit, limitedBytes(table), table.size(id))
         - (table.storedBytes() - table.storedCodeBytes());
   }
 
@@ -54,8 +53,10 @@ final class DiskLimit {
   }
 
   boolean allowsCopy(long id, Need need, Demand demand) {
-    if (need == Need.COVERED_LAST_COPY
-        && copiesWithOneMore(id) > RedundancyPolicy.DISK_LIMIT - RESERVE) {
+    // A lower limit thins the layout instead of leaving it half built, and a move adds nothing for
+    // long.
+    double limit = need.repair() ? catalogue.holdings.diskLimit() : RedundancyPolicy.DISK_LIMIT;
+    if (need == Need.COVERED_LAST_COPY && copiesWithOneMore(id) > limit - RESERVE) {
       // The room that map output leaves unused would be gone when its job ends.
       return false;
     }
@@ -73,7 +74,7 @@ final class DiskLimit {
       return true;
     }
     double data = (double) limitedBytes(table);
-    double room = (double) room(table, id) - underway.bytes();
+    double room = (double) room(table, id, limit) - underway.bytes();
     long growth = borrows(id, need) ? 0 : table.size(id);
     if (need == Need.COVERED_LAST_COPY || need == Need.MOVE) {
       return room - growth >= RESERVE * data;

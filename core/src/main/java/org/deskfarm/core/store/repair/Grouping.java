@@ -26,31 +26,32 @@ public final class Grouping {
    * Groups of nearly equal width. A group's chunks are alike in size, so that little parity is
    * spent on padding, and share few holders, so that few of them are away at once.
    */
-  public static List<GroupFact> plan(ObjectTable table, LongList chunks, int peers) {
+  public static List<GroupFact> plan(
+      ObjectTable table, LongList chunks, int peers, double diskLimit) {
     var waiting = new ArrayList<Waiting>(chunks.size());
     for (long id : chunks) {
       List<Integer> holders = table.holders(id).stream().map(peer -> peer.number).toList();
       waiting.add(new Waiting(id, table.size(id), holders));
     }
-    return plan(waiting, peers);
+    return plan(waiting, peers, diskLimit);
   }
 
-  public static List<GroupFact> plan(List<Waiting> chunks, int peers) {
+  public static List<GroupFact> plan(List<Waiting> chunks, int peers, double diskLimit) {
     if (chunks.size() < 2 || peers < RedundancyPolicy.FEWEST_PEERS_FOR_PARITY) {
       return List.of();
     }
     int width = RedundancyPolicy.width(peers);
     int limit = chunks.size() > width && !RedundancyPolicy.office(peers) ? width : 0;
     return split(new ArrayList<>(chunks), width).stream()
-        .map(data -> sized(data).setWidthLimit(limit).build())
+        .map(data -> sized(data, diskLimit).setWidthLimit(limit).build())
         .toList();
   }
 
-  private static GroupFact.Builder sized(List<Waiting> data) {
+  private static GroupFact.Builder sized(List<Waiting> data, double diskLimit) {
     var sizes = data.stream().mapToLong(Waiting::size).summaryStatistics();
     int count =
         RedundancyPolicy.parityCount(
-            data.size(), sizes.getSum(), ObjectWriter.paritySize(sizes.getMax()));
+            diskLimit, data.size(), sizes.getSum(), ObjectWriter.paritySize(sizes.getMax()));
     double parityShare = (double) count * sizes.getMax() / sizes.getSum();
     return GroupFact.newBuilder()
         .addAllData(data.stream().map(Waiting::id).toList())

@@ -84,7 +84,12 @@ public final class ParityPlanner {
 
   private static ParityPlan.Builder planFor(Catalogue catalogue, LongList chunks) {
     return ParityPlan.newBuilder()
-        .addAllGroups(Grouping.plan(catalogue.objects, chunks, catalogue.peers.members()))
+        .addAllGroups(
+            Grouping.plan(
+                catalogue.objects,
+                chunks,
+                catalogue.peers.members(),
+                catalogue.holdings.diskLimit()))
         .setTooFewPeers(tooFewPeers(catalogue));
   }
 

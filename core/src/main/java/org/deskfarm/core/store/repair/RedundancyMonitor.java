@@ -281,7 +281,7 @@ public final class RedundancyMonitor {
   boolean overdrawn(long id, int present) {
     return present > COPIES
         && table.copies(id) > catalogue.holdings.wantedCopies(id)
-        && DiskLimit.room(table, id) < 0;
+        && DiskLimit.room(table, id, catalogue.holdings.diskLimit()) < 0;
   }
 
   /** A copy moves in two steps: another is made, and then it is the surplus. */

@@ -45,6 +45,7 @@ public final class ObjectLifecycle {
   final List<Long> failedAfterCommit = new ArrayList<>();
 
   private long repairBytes;
+  private double diskLimit = RedundancyPolicy.DISK_LIMIT;
   private @Nullable Watcher watcher;
 
   ObjectLifecycle(ObjectTable table, Peers peers, Leases leases) {
@@ -236,6 +237,17 @@ public final class ObjectLifecycle {
     return group == null ? COPIES : group.fewestCopies;
   }
 
+  /**
+   * The most that the disks should hold, over one copy of the data, as the logged policy has it.
+   */
+  public double diskLimit() {
+    return diskLimit;
+  }
+
+  public void limitDisks(double copies) {
+    diskLimit = copies;
+  }
+
   /** With this many copies, an object is fully protected. */
   public int wantedCopies(long id) {
     ParityGroup group = table.group(id);
@@ -243,7 +255,10 @@ public final class ObjectLifecycle {
         switch (table.kind(id)) {
           case UNCOMMITTED, MAP_OUTPUT, PARITY -> 0;
           case CODE -> RedundancyPolicy.CODE_COPIES;
-          case PUT, OUTPUT -> group == null ? RedundancyPolicy.LONE_COPIES : group.copies;
+          case PUT, OUTPUT ->
+              group == null
+                  ? RedundancyPolicy.LONE_COPIES
+                  : RedundancyPolicy.copiesWithin(diskLimit, group);
         };
     return Math.max(fewestCopies(id), Math.min(wanted, peers.members()));
   }

@@ -4,7 +4,7 @@ import static org.deskfarm.format.Replication.COPIES;
 
 /** How many copies and how much parity data gets. The odds behind it are in journal/parity.md. */
 public final class RedundancyPolicy {
-  /** The most that the disks hold, over one copy of the data. */
+  /** The most that the disks hold, over one copy of the data. The policy may lower it. */
   public static final int DISK_LIMIT = 6;
 
   /** The part of that limit that is kept for last copies, whose rescue may pass it. */
@@ -34,9 +34,9 @@ public final class RedundancyPolicy {
   private RedundancyPolicy() {}
 
   /** What the disks may hold with one more copy of this size that could be done without. */
-  public static long usualLimit(long dataBytes, long size) {
+  public static long usualLimit(double limit, long dataBytes, long size) {
     long lastCopies = (long) (LAST_COPY_ROOM * dataBytes / Math.max(1, size));
-    return DISK_LIMIT * dataBytes - lastCopies * size;
+    return (long) (limit * dataBytes) - lastCopies * size;
   }
 
   /** Whether a cluster has a peer for each block of the widest group. */
@@ -59,15 +59,22 @@ public final class RedundancyPolicy {
         : COPIES;
   }
 
+  /** How many of its planned copies a group keeps under a limit that the policy has lowered. */
+  static int copiesWithin(double limit, ParityGroup group) {
+    double room = limit - RESCUE_ROOM - (double) group.parityCount() / group.width();
+    return limit < DISK_LIMIT ? Math.min(group.copies, (int) room) : group.copies;
+  }
+
   /** The copies that {@link #parityCount} leaves room for. */
   public static int plannedCopies(int width) {
     return width >= NEARLY_WIDE ? COPIES : COPIES + 1;
   }
 
   /** Parity is as long as the longest chunk, so a group of uneven chunks gets fewer blocks. */
-  public static int parityCount(int width, long totalBytes, long paritySize) {
+  public static int parityCount(double limit, int width, long totalBytes, long paritySize) {
     int wanted = width >= NEARLY_WIDE ? width : width * 3 / 2;
     double room = DISK_LIMIT - plannedCopies(width) - RESCUE_ROOM;
+    wanted = Math.min(wanted, (int) (width * (limit - COPIES - RESCUE_ROOM)));
     return Math.clamp((long) (room * totalBytes / paritySize), 1, wanted);
   }
 }
