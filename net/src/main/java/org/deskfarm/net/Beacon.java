@@ -144,7 +144,7 @@ final class Beacon implements AutoCloseable {
     return targets;
   }
 
-  private static List<Subnet> localAddresses() throws IOException {
+  static List<Subnet> localAddresses() throws IOException {
     List<Subnet> subnets = new ArrayList<>();
     for (NetworkInterface card : NetworkInterface.networkInterfaces().toList()) {
       for (InterfaceAddress own : card.getInterfaceAddresses()) {

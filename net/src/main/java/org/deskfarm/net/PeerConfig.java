@@ -70,6 +70,7 @@ public record PeerConfig(
           "owner",
           "owner_idle_seconds",
           "owner_command",
+          "wake_command",
           "serve_while_busy",
           "memory_allowance_bytes",
           "confine_jobs");

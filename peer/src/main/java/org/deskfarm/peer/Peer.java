@@ -28,6 +28,7 @@ import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Renewal;
 import org.deskfarm.net.Transport;
+import org.deskfarm.net.WakeOnLan;
 import org.deskfarm.peer.PolicyFollower.Allowances;
 import org.deskfarm.peer.disk.PeerStorage;
 import org.deskfarm.peer.release.ReleaseFollower;
@@ -81,6 +82,7 @@ public final class Peer implements Closeable {
       throws IOException, InterruptedException {
     Path folder = peerFolder.toAbsolutePath();
     PeerConfig config = PeerConfig.read(folder);
+    var alarm = new Alarm(folder);
     Credentials credentials = Credentials.read(folder);
     credentials.requireUnexpired();
     ClusterMark.require(folder, credentials);
@@ -125,7 +127,8 @@ public final class Peer implements Closeable {
             folder.resolve("scratch"));
     var copy = new CopyFile(folder.resolve(SEAT), loop, credentials);
     var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));
-    var started = new Node(describe(config, allowed, storage), directory, caller, ports);
+    var started = new Node(describe(config, alarm, allowed, storage), directory, caller, ports);
+    started.wakeOthersWith(alarm::ring);
     started.followPolicy(
         policy.version(),
         (heard, missed) -> {
@@ -263,8 +266,8 @@ public final class Peer implements Closeable {
     }
   }
 
-  private static PeerInfo describe(PeerConfig config, Allowances allowed, PeerStorage storage)
-      throws IOException {
+  private static PeerInfo describe(
+      PeerConfig config, Alarm alarm, Allowances allowed, PeerStorage storage) throws IOException {
     return PeerInfo.newBuilder()
         .setContact(config.contact())
         .setDisk(storage.diskId())
@@ -279,6 +282,8 @@ public final class Peer implements Closeable {
         .setTaskMemoryBytes(allowed.memoryBytes())
         .setMemoryBytes(Runtime.getRuntime().maxMemory())
         .setMayHoldSeat(config.mayHoldSeat())
+        .setNetworkCard(WakeOnLan.cardOf(config))
+        .setHasWakeCommand(alarm.hasCommand())
         .setStoresNothing(config.diskAllowanceBytes() == 0)
         .setPortBitsPerSecond(config.portBitsPerSecond())
         .setTrunkBitsPerSecond(config.trunkBitsPerSecond())

@@ -193,6 +193,11 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   private String diskCopies = "6";
 
   @Option(
+      names = "--no-wake",
+      description = "A company doesn't wake PCs for the job. Other offices never do.")
+  private boolean noWake;
+
+  @Option(
       names = "--chunks",
       paramLabel = "N",
       description = "Modelled chunks: more are truer and slower. Default: 4 a PC, 1000 at least.")
@@ -248,6 +253,10 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   private OfficePolicy rules() {
     var change = PolicyChange.newBuilder();
     change.addSettingsBuilder().setKey(PolicyKey.DISK_COPIES.toString()).setValue(diskCopies);
+    change
+        .addSettingsBuilder()
+        .setKey(PolicyKey.WAKE.toString())
+        .setValue("" + (office == Scenario.Routine.COMPANY && !noWake));
     require(!diskCopies.isEmpty(), "--disk-copies needs a number");
     var settings = checked(() -> OfficePolicy.checked(change.build())).getSettingsList();
     return new OfficePolicy(Policy.newBuilder().addAllSettings(settings).build());

@@ -42,6 +42,7 @@ final class PeerOptions {
           "trunk_bits_per_second",
           "owner_idle_seconds",
           "owner_command",
+          "wake_command",
           "serve_while_busy",
           "memory_allowance_bytes");
 

@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.WakeCall;
 
 /** Everything that one peer decides, put together the same way in the product and the simulator. */
 public final class Node implements Network.Receiver {
@@ -79,6 +80,11 @@ public final class Node implements Network.Receiver {
   /** The listener hears the office's policy whenever that isn't the version last heard. */
   public void followPolicy(long version, PolicyListener listener) {
     sessionClient.followPolicy(version, listener);
+  }
+
+  /** The alarm is called on the loop, for each PC that the leader has this one wake. */
+  public void wakeOthersWith(Consumer<WakeCall> alarm) {
+    sessionClient.wakeOthersWith(alarm);
   }
 
   /** Stops its attempts, which run again elsewhere, and offers this many slots from now on. */

@@ -1,6 +1,7 @@
 package org.deskfarm.core.node;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
@@ -16,6 +17,7 @@ import org.deskfarm.format.wire.Orders;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.WakeCall;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,7 @@ public final class SessionClient implements Network.Receiver {
 
   private PeerInfo self;
   private Runnable welcomed = () -> {};
+  private Consumer<WakeCall> alarm = _ -> {};
   private long policyVersion;
   private Node.PolicyListener policyListener = (_, _) -> {};
   private @Nullable Link link;
@@ -74,6 +77,10 @@ public final class SessionClient implements Network.Receiver {
   public void start() {
     directory.onLeader(this::leaderIs);
     tick();
+  }
+
+  void wakeOthersWith(Consumer<WakeCall> alarm) {
+    this.alarm = alarm;
   }
 
   void followPolicy(long version, Node.PolicyListener listener) {
@@ -163,6 +170,7 @@ public final class SessionClient implements Network.Receiver {
       }
       orders.getSilentList().forEach(storage::avoid);
       orders.getDialsList().forEach(this::dial);
+      orders.getWakesList().forEach(alarm);
       orders.getStoreList().forEach(storage::execute);
       orders.getJobsList().forEach(taskSlots::obey);
       if (taskSlots.busy() != wasBusy) {

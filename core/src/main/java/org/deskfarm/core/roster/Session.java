@@ -16,6 +16,7 @@ import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Seating;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.TrunkAllowance;
+import org.deskfarm.format.wire.WakeCall;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ public final class Session {
   private final List<StoreOrder> storeOrders = new ArrayList<>();
   private final List<JobOrder> jobOrders = new ArrayList<>();
   private final List<Dial> dials = new ArrayList<>();
+  private final List<WakeCall> wakes = new ArrayList<>();
   private long nextOrders;
   private long policyVersion;
   private @Nullable Seating toldSeating;
@@ -114,6 +116,11 @@ public final class Session {
     return departure;
   }
 
+  public void order(WakeCall call) {
+    wakes.add(call);
+    sessionManager.flushSoon(this);
+  }
+
   void dial(Dial dial) {
     dials.add(dial);
     sessionManager.flushSoon(this);
@@ -145,6 +152,7 @@ public final class Session {
             .setNumber(nextOrders++)
             .setSeen(position)
             .addAllDials(dials)
+            .addAllWakes(wakes)
             .addAllStore(storeOrders)
             .addAllJobs(jobOrders)
             .addAllSilent(silentPeers)
@@ -166,6 +174,7 @@ public final class Session {
     jobOrders.clear();
     silentPeers.clear();
     dials.clear();
+    wakes.clear();
     sentAt = now;
     link.send(Message.newBuilder().setOrders(orders).build());
   }

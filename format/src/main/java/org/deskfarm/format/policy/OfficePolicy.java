@@ -24,6 +24,11 @@ public record OfficePolicy(Policy policy) {
   /** What can be set. A check throws {@link IllegalArgumentException} with what it expects. */
   public enum PolicyKey {
     PAUSED("false", oneOf("true", "false")),
+    /**
+     * Spares a job the wait for PCs that are off. It is off, since it switches on other people's
+     * PCs. Turn it on where Wake-on-LAN works and they agree (journal/waking.md).
+     */
+    WAKE("false", oneOf("true", "false")),
     WORKING_HOURS("", WorkingHours::new),
     SERVE_WHILE_BUSY("false", oneOf("true", "false", "seats")),
     OWNER_IDLE_SECONDS("60", upTo(LONGEST_IDLE_SECONDS)),
@@ -72,6 +77,10 @@ public record OfficePolicy(Policy policy) {
         .map(PolicySetting::getValue)
         .findAny()
         .orElse(key.unset);
+  }
+
+  public boolean wakes() {
+    return value(PolicyKey.WAKE).equals("true");
   }
 
   public boolean paused() {

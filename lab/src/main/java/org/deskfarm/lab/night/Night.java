@@ -167,6 +167,11 @@ public final class Night {
                 timeline.after(
                     timeline.random().nextLong(WATCH_MILLIS), site.pcs.get(number)::start));
     timeline.runFor(LEAD_IN_MILLIS);
+    for (Evening.Change change : evening.dozes()) {
+      NightPc pc = site.pcs.get(change.pc());
+      timeline.after(
+          Math.max(0, change.millis() - startMillis), () -> pc.dozes = change.event().bringsBack());
+    }
     for (Evening.Change change : evening.changes()) {
       NightPc pc = site.pcs.get(change.pc());
       if (change.millis() > startMillis) {

@@ -33,6 +33,9 @@ final class NightPc extends ModelPc {
 
   final Map<String, PacedLink> namedLinks = new TreeMap<>();
 
+  /** It is off for the night, and can be woken. */
+  boolean dozes;
+
   private final Site site;
   private Runnable comeBack = this::start;
 
@@ -59,6 +62,12 @@ final class NightPc extends ModelPc {
 
   static NightPc of(Station station) {
     return (NightPc) requireNonNull(station.pc);
+  }
+
+  void answerCall() {
+    if (dozes && !awake()) {
+      undergo(Trace.Event.WAKE);
+    }
   }
 
   void undergo(Trace.Event event) {

@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Task;
+import org.deskfarm.format.wire.WakeCall;
 import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.office.Scenario;
 import org.deskfarm.lab.pc.Station;
@@ -34,6 +35,8 @@ final class Site implements World {
 
   /** A PC that has just woken is dismissed from the session that it slept in. */
   private static final long WAKING_MILLIS = 5_000;
+
+  private static final long BOOT_MILLIS = 60_000;
 
   private record FeedName(long job, int band) {}
 
@@ -94,6 +97,11 @@ final class Site implements World {
   @Override
   public VirtualNetwork.Port plugIn(VirtualLoop loop, Identity identity, String desk) {
     return network.attach(loop, identity);
+  }
+
+  @Override
+  public void wake(WakeCall call) {
+    timeline.after(BOOT_MILLIS, at(call.getPeer())::answerCall);
   }
 
   @Override

@@ -109,7 +109,9 @@ final class Absences {
         plan(desk, 8 * HOUR + random.nextLong(HOUR), homeTime + random.nextLong(10 * MINUTE));
       }
       if (random.nextDouble() < chanceOfLeavingAtFive(desk)) {
-        plan(desk, homeTime + random.nextLong(10 * MINUTE), DAY + morning());
+        long from = homeTime + random.nextLong(10 * MINUTE);
+        long until = DAY + morning();
+        timeline.after(from, () -> desk.goOffFor(until - from, anyWay()));
       }
       if (reboots) {
         long from = Clock.JOB_START + random.nextLong(HOUR);

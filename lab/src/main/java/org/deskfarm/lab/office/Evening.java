@@ -11,8 +11,9 @@ import org.deskfarm.lab.local.Trace;
  *
  * @param holders for each modelled chunk, the numbers of the PCs that held it as the job was due
  * @param changes every PC's comings and goings, from midnight on
+ * @param dozes when each began and ceased to be off and within call
  */
-public record Evening(int day, List<IntList> holders, List<Change> changes) {
+public record Evening(int day, List<IntList> holders, List<Change> changes, List<Change> dozes) {
   public static final long EXODUS_START = 17 * Clock.HOUR;
   public static final long JOB_START = Clock.JOB_START;
   public static final long DEADLINE = Clock.JOB_START + Clock.NIGHT;
@@ -24,6 +25,11 @@ public record Evening(int day, List<IntList> holders, List<Change> changes) {
     public Change(long millis, int pc, boolean present) {
       this(millis, pc, present ? Trace.Event.JOIN : Trace.Event.CRASH);
     }
+  }
+
+  /** With no PC that can be woken. */
+  public Evening(int day, List<IntList> holders, List<Change> changes) {
+    this(day, holders, changes, List.of());
   }
 
   public BitSet presentAt(long millis) {

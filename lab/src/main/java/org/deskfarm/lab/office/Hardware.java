@@ -61,6 +61,11 @@ public record Hardware(
     return !premises.laptops() || pc / premises.floors() % 3 != 2;
   }
 
+  /** Four desktops in five. */
+  boolean canBeWoken(int pc) {
+    return stores(pc) && pc / premises.floors() % 5 != 4;
+  }
+
   /** What all the PCs have for copies. */
   double roomBytes() {
     return (double) IntStream.range(0, peers).filter(this::stores).count() * diskBytes;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plays an office's days and nights against the product's store. A seed replays exactly. */
 public final class OfficeModel {
+  private static final long WAKING_MILLIS = 90_000;
+  private static final long LINGERING_MILLIS = 5 * Clock.MINUTE;
+
   private final Scenario scenario;
   private final StorageOffice office;
   private final Timeline timeline;
@@ -116,12 +119,13 @@ public final class OfficeModel {
   }
 
   private Evening evening(int day) {
-    return new Evening(
-        day,
-        holders,
-        office.changes.stream()
-            .map(each -> new Evening.Change(each.millis() - day * DAY, each.pc(), each.event()))
-            .toList());
+    return new Evening(day, holders, asOf(day, office.changes), asOf(day, office.dozes));
+  }
+
+  private static List<Evening.Change> asOf(int day, List<Evening.Change> changes) {
+    return changes.stream()
+        .map(each -> new Evening.Change(each.millis() - day * DAY, each.pc(), each.event()))
+        .toList();
   }
 
   /** A put that is refused for want of peers is tried again until the job is due. */
@@ -139,11 +143,18 @@ public final class OfficeModel {
     }
   }
 
+  /** The formula has no scheduler to choose PCs, so a job that lasts wakes all that it can. */
   private boolean finish(NightlyJob job, long deadline) {
+    long wakeAt = scenario.rules().wakes() ? timeline.millis() + WAKING_MILLIS : Long.MAX_VALUE;
     boolean committed;
     do {
+      if (timeline.millis() >= wakeAt) {
+        wakeAt = Long.MAX_VALUE;
+        office.desks.forEach(desk -> desk.beWoken(true));
+      }
       committed = job.step();
     } while (!committed && timeline.millis() < deadline);
+    timeline.after(LINGERING_MILLIS, () -> office.desks.forEach(desk -> desk.beWoken(false)));
     return committed;
   }
 

@@ -23,8 +23,11 @@ final class StorageOffice {
   /** How many disks really have each object. */
   final Long2IntOpenHashMap copies = new Long2IntOpenHashMap();
 
-  /** Who has come and gone since the model began. */
+  /** Who has come and gone since the model began, apart from being woken. */
   final List<Evening.Change> changes = new ArrayList<>();
+
+  /** When each PC began to be off and within call, and ceased to. */
+  final List<Evening.Change> dozes = new ArrayList<>();
 
   int present;
   int violations;

@@ -30,8 +30,13 @@ final class StoragePc extends DiskOrders implements Link {
 
   private final StorageOffice office;
   private final Identity identity;
+  private final boolean hearsCalls;
   private PeerInfo info;
   private int reasonsToBeAway = 1;
+  private int nightsOff;
+  private boolean woken;
+  private boolean present;
+  private boolean couldBeWoken;
   private long session;
   private long reports;
 
@@ -47,10 +52,11 @@ final class StoragePc extends DiskOrders implements Link {
     switchNumber = hardware.switchOf(number);
     identity = new Identity(Identity.Role.PEER, Integer.toString(number));
     info = hardware.describe(number);
+    hearsCalls = hardware.canBeWoken(number);
   }
 
   boolean present() {
-    return reasonsToBeAway == 0;
+    return present;
   }
 
   /** Changes whenever it leaves or returns. */
@@ -76,12 +82,45 @@ final class StoragePc extends DiskOrders implements Link {
 
   void arrive() {
     if (--reasonsToBeAway == 0) {
-      session++;
-      reports = 0;
-      office.present++;
       office.noteChange(this, Trace.Event.JOIN);
-      var hello = Hello.newBuilder().setSession(session).setInfo(info).setReport(nextReport());
-      office.coordinator.roster.hello(this, hello.build());
+    }
+    settle();
+  }
+
+  /** Unlike other absences, this one ends for as long as a job has the PC woken. */
+  void goOffFor(long millis, Trace.Event how) {
+    nightsOff++;
+    leave(how);
+    office.timeline.after(
+        millis,
+        () -> {
+          nightsOff--;
+          arrive();
+        });
+  }
+
+  void beWoken(boolean value) {
+    woken = value;
+    settle();
+  }
+
+  private void settle() {
+    boolean canBeWoken = hearsCalls && nightsOff > 0 && reasonsToBeAway == nightsOff;
+    if (canBeWoken != couldBeWoken) {
+      couldBeWoken = canBeWoken;
+      office.dozes.add(new Evening.Change(office.timeline.millis(), number, canBeWoken));
+    }
+    if (present != (reasonsToBeAway == 0 || (woken && canBeWoken))) {
+      present = !present;
+      session++;
+      office.present += present ? 1 : -1;
+      if (present) {
+        reports = 0;
+        var hello = Hello.newBuilder().setSession(session).setInfo(info).setReport(nextReport());
+        office.coordinator.roster.hello(this, hello.build());
+      } else {
+        office.coordinator.roster.broken(this);
+      }
     }
   }
 
@@ -92,11 +131,9 @@ final class StoragePc extends DiskOrders implements Link {
 
   void leave(Trace.Event how) {
     if (reasonsToBeAway++ == 0) {
-      session++;
-      office.present--;
       office.noteChange(this, how);
-      office.coordinator.roster.broken(this);
     }
+    settle();
   }
 
   void loseDisk(long millisUntilReplaced) {

@@ -87,6 +87,7 @@ public abstract class ModelPc {
             station.loop, station.port, station.mount, station.mount, storage, newWork(station));
     PeerInfo self = info.toBuilder().setDisk(disk.id).build();
     var node = new Node(self, station.directory, station.caller, ports, this::watched);
+    node.wakeOthersWith(world::wake);
     process = new Running(station, node);
     station.chooser.complainTo(peer -> tell(StoreEvent.newBuilder().setFailedPeer(peer).build()));
     station.port.receiveWith(storage.doorman(), node);

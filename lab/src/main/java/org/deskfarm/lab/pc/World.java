@@ -4,6 +4,7 @@ import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.WakeCall;
 import org.deskfarm.lab.sim.Timeline;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** What surrounds the modelled PCs. The fault simulator is one, and the full-size night another. */
 public interface World {
   Timeline timeline();
+
+  /** A neighbour has sent this PC its packet. */
+  default void wake(WakeCall call) {}
 
   /** Plugs a process into the network for small messages, at a peer's desk or a client's. */
   VirtualNetwork.Port plugIn(VirtualLoop loop, Identity identity, String desk);

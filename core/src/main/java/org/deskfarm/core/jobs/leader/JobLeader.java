@@ -19,6 +19,7 @@ import org.deskfarm.core.jobs.schedule.JobStatusView;
 import org.deskfarm.core.jobs.schedule.Scheduler;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobTable;
+import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.LoggedQuery;
 import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.quorum.log.Replica;
@@ -62,6 +63,7 @@ public final class JobLeader implements SessionManager.Listener {
   private final Forecasts forecasts;
   private final JobQueries queries;
   private final QueryDriver driver;
+  private final Waker waker;
   private final List<Held> held = new ArrayList<>();
 
   public JobLeader(
@@ -80,6 +82,7 @@ public final class JobLeader implements SessionManager.Listener {
     chains = new Chains(jobs, admission, principals, retries, context, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
     queries = new JobQueries(jobs, this::status);
+    waker = new Waker(loop, sessionManager, store, this::appetites);
     driver = new QueryDriver(jobs, scheduler, context, this::follow);
   }
 
@@ -144,6 +147,7 @@ public final class JobLeader implements SessionManager.Listener {
     chains.startDue();
     retries.review(scheduler.memory.review() || scheduler.heldUpBySuspended());
     forecasts.tick();
+    waker.tick();
     answerHeld();
   }
 
@@ -237,6 +241,23 @@ public final class JobLeader implements SessionManager.Listener {
             call.read(
                 () ->
                     reply(JobReply.newBuilder().setStatus(queries.status(watch, call.caller())))));
+  }
+
+  private List<Waker.Appetite> appetites() {
+    List<Waker.Appetite> appetites = new ArrayList<>();
+    for (LoggedJob job : jobs.running()) {
+      JobExecution run = scheduler.run(job.id());
+      if (run != null) {
+        JobStatus status = status(job.history);
+        appetites.add(
+            new Waker.Appetite(
+                status,
+                status.getStall().getChunks() == 0
+                    ? List.of()
+                    : JobStatusView.missingObjects(run, context.store)));
+      }
+    }
+    return appetites;
   }
 
   private JobStatus status(JobHistory history) {

@@ -9,6 +9,7 @@ import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.topology.LinkGauge;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.PeerInfo;
 
 /** What the leader's scheduler asks of, and tells, the leader's side of the store. */
 public interface ObjectLocations {
@@ -20,6 +21,12 @@ public interface ObjectLocations {
 
   /** The runs and the uncommitted chunks of which this peer has a copy. */
   LongStream taskOutputsOn(String peer);
+
+  /** The holders of those blocks of the object's parity group that no present peer has. */
+  List<String> awayHoldersOfGroup(long object);
+
+  /** The peers that are away and not lost. */
+  List<PeerInfo> awayPeers();
 
   /** How an absent peer last left, also if that was under an earlier leader. */
   Departure departure(String peer);

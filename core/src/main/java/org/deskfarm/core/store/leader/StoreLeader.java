@@ -34,6 +34,7 @@ import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Put;
 import org.deskfarm.core.store.tags.Confirmations;
@@ -303,6 +304,27 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   @Override
   public long absenceUnderEarlierLeaders(String peer) {
     return departureLog.absenceUnderEarlierLeaders(peer);
+  }
+
+  @Override
+  public List<String> awayHoldersOfGroup(long object) {
+    ParityGroup group = catalogue.objects.contains(object) ? catalogue.objects.group(object) : null;
+    return group == null
+        ? List.of()
+        : group
+            .all()
+            .filter(block -> locator.present(block).isEmpty())
+            .boxed()
+            .flatMap(block -> awayHolders(block).stream())
+            .toList();
+  }
+
+  @Override
+  public List<PeerInfo> awayPeers() {
+    return catalogue.peers.all().stream()
+        .filter(peer -> !peer.lost && !members.here(peer))
+        .map(peer -> peer.info)
+        .toList();
   }
 
   @Override

@@ -85,9 +85,14 @@ public final class Placer {
             .distinct()
             .toList();
     String floor = holders.isEmpty() ? writerFloor : holders.getFirst().floor();
+    // A job has judged for itself whether its output can cross in time. A client has only a site.
+    Predicate<Member> tooFar =
+        Floors.name(writerFloor).isEmpty()
+            ? member -> members.zones.slowBetween(floor, member.floor())
+            : _ -> false;
     var placements = Placements.newBuilder();
     for (int i = 0; i < request.getCount(); i++) {
-      placements.addPlacements(inPassingOrder(targets(request, holders, writer, floor), floor));
+      placements.addPlacements(inPassingOrder(targets(request, holders, writer, tooFar), floor));
     }
     return placements.build();
   }
@@ -133,7 +138,7 @@ public final class Placer {
   }
 
   private List<Member> targets(
-      Place request, List<PeerRecord> holders, String writer, String writerFloor) {
+      Place request, List<PeerRecord> holders, String writer, Predicate<Member> tooFar) {
     Member.Load load =
         request.getPurpose() == Purpose.MAP_OUTPUT ? Member.Load.MAP_OUTPUT : Member.Load.CHUNKS;
     Set<String> avoid = new HashSet<>(request.getAvoidList());
@@ -167,7 +172,7 @@ public final class Placer {
                   spread.onMachine(member.peer),
                   failing.contains(member.floor())
                       ? Integer.MAX_VALUE
-                      : placeCost(request, writerFloor, spread, member),
+                      : placeCost(request, tooFar, spread, member),
                   ahead.test(member) ? 1 : 0,
                   Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
@@ -203,11 +208,11 @@ public final class Placer {
   }
 
   /**
-   * A file's copies go to different sites, unless the writer would wait for a slow link: repair
-   * then carries one across. In one site its second copy goes to another floor. Every other copy
-   * stays where one is already.
+   * A file's copies go to different sites, unless a client would wait for a slow link: repair then
+   * carries one across. In one site its second copy goes to another floor. Every other copy stays
+   * where one is already.
    */
-  private int placeCost(Place request, String writerFloor, Spread spread, Member member) {
+  private int placeCost(Place request, Predicate<Member> tooFar, Spread spread, Member member) {
     if (request.hasFloor()) {
       return Floors.contains(request.getFloor(), member.floor())
           ? 0
@@ -217,7 +222,7 @@ public final class Placer {
     } else if (!members.zones.areSites()) {
       return (spread.onFloor(member.peer) == 0) == (spread.floors() < 2) ? 0 : 1;
     }
-    return members.zones.slowBetween(writerFloor, member.floor())
+    return tooFar.test(member)
         ? Zones.BEYOND_COSTS + spread.distance(member.peer)
         : members.zones.cost(spread, member, balance.avoided(member));
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class FakePeer {
   /** It only offers, and passes over every order about them. */
   public boolean offersToKeepTags;
 
+  public final List<String> woke = new ArrayList<>();
   public PeerInfo info;
   public long freeBytes = 100_000_000_000L;
 
@@ -289,6 +291,10 @@ public final class FakePeer {
             } else if (equals(connection)) {
               message.getOrders().getStoreList().forEach(FakePeer.this::obey);
               message.getOrders().getDialsList().forEach(this::dial);
+              message
+                  .getOrders()
+                  .getWakesList()
+                  .forEach(call -> woke.add(call.getPeer().getName()));
             }
           });
     }

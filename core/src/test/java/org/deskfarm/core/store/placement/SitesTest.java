@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.format.topology.Floors;
@@ -12,6 +13,8 @@ import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.Acquire;
 import org.deskfarm.format.wire.LinkRate;
 import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.Place;
+import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.Subnet;
@@ -68,6 +71,18 @@ class SitesTest {
     assertThat(ids).allSatisfy(id -> assertThat(sitesOf(id)).containsOnly("branch"));
     var locate = StoreRequest.newBuilder().setLocate(Locate.newBuilder().addAllObjects(ids));
     assertThat(office.ask(locate).getLocations().getReaderSite()).isEqualTo("/branch/");
+  }
+
+  @Test
+  void aJobsOutputCrossesANarrowLinkAsItIsWritten() {
+    open("/hq/1", "/hq/2", "/hq/3", "/branch/1");
+    narrow("branch");
+    var part = StoreRequest.newBuilder().setPlace(Place.newBuilder().setCount(1).addHolders("0"));
+
+    Placement placed =
+        office.ask(new Identity(Identity.Role.PEER, "0"), part).getPlacements().getPlacements(0);
+
+    assertThat(placed.getTargetsList()).anyMatch(target -> target.getFloor().equals("/branch/1"));
   }
 
   @Test

@@ -1,0 +1,213 @@
+package org.deskfarm.core.jobs.leader;
+
+import static org.deskfarm.format.Replication.COPIES;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.store.leader.ObjectLocations;
+import org.deskfarm.format.policy.OfficePolicy;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.PeerInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the PCs that jobs need switched on: first the fewest holders that bring their input into
+ * reach, and then as many more as would still find work.
+ */
+final class Waker {
+  /** A running job, and the objects that it needs and can't reach. */
+  record Appetite(JobStatus status, List<Long> missing) {}
+
+  private record Calls(int count, long lastAt) {}
+
+  /** From a call until the PC works. One that takes longer is taken not to have heard. */
+  static final long RISING_MILLIS = 90_000;
+
+  private static final long ROUND_MILLIS = 5_000;
+
+  /** 200 a second, as for a change of policy. */
+  private static final int CALLS_PER_ROUND = 1_000;
+
+  private static final int OBJECTS_PER_ROUND = 1_000;
+  private static final int CALLS_PER_PC = 3;
+  private static final long FORGOTTEN_MILLIS = 1_200_000;
+
+  /** A job's pace is not judged sooner, and is taken to have got it this far at least. */
+  private static final long FIRST_LOOK_MILLIS = 30_000;
+
+  private static final double LEAST_PROGRESS = 0.02;
+
+  private static final Logger log = LoggerFactory.getLogger(Waker.class);
+
+  private final Loop loop;
+  private final SessionManager sessionManager;
+  private final ObjectLocations store;
+  private final Supplier<List<Appetite>> jobs;
+  private final Map<String, Calls> calls = new HashMap<>();
+  private long roundAt = Long.MIN_VALUE;
+
+  Waker(
+      Loop loop,
+      SessionManager sessionManager,
+      ObjectLocations store,
+      Supplier<List<Appetite>> jobs) {
+    this.loop = loop;
+    this.sessionManager = sessionManager;
+    this.store = store;
+    this.jobs = jobs;
+  }
+
+  void tick() {
+    if (loop.now() >= roundAt) {
+      roundAt = loop.now() + ROUND_MILLIS;
+      var policy = new OfficePolicy(sessionManager.policy());
+      List<Appetite> running =
+          policy.wakes() && !policy.paused() && sessionManager.settled() ? jobs.get() : List.of();
+      if (running.isEmpty()) {
+        calls.clear();
+      } else {
+        calls.values().removeIf(made -> loop.now() - made.lastAt > FORGOTTEN_MILLIS);
+        new Round().play(running);
+      }
+    }
+  }
+
+  private final class Round {
+    /** Those that have been called least come first. */
+    private final Map<String, PeerInfo> sleepers = new LinkedHashMap<>();
+
+    private final Set<String> rising = new HashSet<>();
+    private final List<PeerInfo> chosen = new ArrayList<>();
+    private int risingSlots;
+    private int risingDisks;
+
+    void play(List<Appetite> running) {
+      findSleepers();
+      bringIntoReach(running.stream().flatMap(job -> job.missing.stream()).toList());
+      int holders = chosen.size();
+      int slots = sessionManager.present().stream().mapToInt(peer -> peer.info().getSlots()).sum();
+      double wanted =
+          running.stream().mapToDouble(job -> slotsWanted(job.status, slots)).max().orElse(0);
+      long disks =
+          sessionManager.present().stream().filter(peer -> !peer.info().getStoresNothing()).count();
+      for (PeerInfo sleeper : List.copyOf(sleepers.values())) {
+        if ((sleeper.getSlots() > 0 && slots + risingSlots < wanted)
+            || (!sleeper.getStoresNothing() && disks + risingDisks < COPIES)) {
+          choose(sleeper.getContact().getName());
+        }
+      }
+      if (!chosen.isEmpty()) {
+        log.info(
+            "Waking {} PCs for their data, and {} to run tasks", holders, chosen.size() - holders);
+        var neighbours = new WakeRelays(sessionManager.present(), loop.random());
+        chosen.forEach(neighbours::wake);
+      }
+    }
+
+    private void findSleepers() {
+      List<PeerInfo> away = new ArrayList<>(store.awayPeers());
+      Collections.shuffle(away, loop.random());
+      away.sort(Comparator.comparingInt(peer -> callsTo(peer.getContact().getName()).count));
+      for (PeerInfo peer : away) {
+        String name = peer.getContact().getName();
+        if (loop.now() < callsTo(name).lastAt + RISING_MILLIS) {
+          expect(peer);
+        } else if (callsTo(name).count < CALLS_PER_PC && !sessionManager.isBarred(name)) {
+          sleepers.put(name, peer);
+        }
+      }
+    }
+
+    /** A greedy set cover. */
+    private void bringIntoReach(List<Long> missing) {
+      List<List<String>> needs =
+          new ArrayList<>(
+              missing.stream()
+                  .map(this::whoWouldHelp)
+                  .filter(names -> !names.isEmpty())
+                  .limit(OBJECTS_PER_ROUND)
+                  .toList());
+      Map<String, Integer> worth = new TreeMap<>();
+      needs.forEach(names -> names.forEach(name -> worth.merge(name, 1, Integer::sum)));
+      while (!needs.isEmpty()) {
+        // The best of one need's holders is nearly the best of all, and takes no search.
+        String best =
+            Collections.max(
+                needs.getLast(), Comparator.comparing(name -> worth.getOrDefault(name, 0)));
+        choose(best);
+        for (var each = needs.iterator(); each.hasNext(); ) {
+          List<String> names = each.next();
+          if (names.contains(best)) {
+            names.forEach(name -> worth.merge(name, -1, Integer::sum));
+            each.remove();
+          }
+        }
+      }
+    }
+
+    /** Its holders, and then those of its group, each once before any is called again. */
+    private List<String> whoWouldHelp(long object) {
+      List<String> helpers = new ArrayList<>(store.awayHolders(object));
+      if (helpers.stream()
+          .noneMatch(
+              name ->
+                  rising.contains(name)
+                      || (sleepers.containsKey(name) && callsTo(name).count == 0))) {
+        helpers.addAll(store.awayHoldersOfGroup(object));
+      }
+      if (helpers.stream().anyMatch(rising::contains)) {
+        return List.of();
+      }
+      helpers.retainAll(sleepers.keySet());
+      int fewest = helpers.stream().mapToInt(name -> callsTo(name).count).min().orElse(0);
+      return helpers.stream().filter(name -> callsTo(name).count == fewest).toList();
+    }
+
+    private void expect(PeerInfo peer) {
+      rising.add(peer.getContact().getName());
+      risingSlots += peer.getSlots();
+      risingDisks += peer.getStoresNothing() ? 0 : 1;
+    }
+
+    private void choose(String name) {
+      PeerInfo sleeper = chosen.size() < CALLS_PER_ROUND ? sleepers.remove(name) : null;
+      if (sleeper != null) {
+        chosen.add(sleeper);
+        expect(sleeper);
+        calls.put(name, new Calls(callsTo(name).count + 1, loop.now()));
+      }
+    }
+  }
+
+  private Calls callsTo(String peer) {
+    return calls.getOrDefault(peer, new Calls(0, Long.MIN_VALUE));
+  }
+
+  /** As many as leave a newcomer work for as long as it took to rise, and no more than tasks. */
+  private static double slotsWanted(JobStatus job, int slots) {
+    if (slots == 0) {
+      return 1;
+    } else if (job.getElapsedMillis() < FIRST_LOOK_MILLIS) {
+      return 0;
+    }
+    double left = 1 - job.getProgress();
+    double millisLeft =
+        job.hasMillisLeft()
+            ? (double) job.getMillisLeft()
+            : job.getElapsedMillis() * left / Math.max(job.getProgress(), LEAST_PROGRESS);
+    return Math.min(
+        left * (job.getSplits() + job.getRanges()), slots * (millisLeft / RISING_MILLIS - 1));
+  }
+}

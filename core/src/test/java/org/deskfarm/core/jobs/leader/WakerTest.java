@@ -1,0 +1,124 @@
+package org.deskfarm.core.jobs.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.deskfarm.core.store.leader.FakeOffice;
+import org.deskfarm.core.store.leader.FakePeer;
+import org.deskfarm.format.topology.Tier;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.PolicySetting;
+import org.deskfarm.format.wire.Purpose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WakerTest {
+  private final FakeOffice office = new FakeOffice(24, 7);
+  private final List<Long> input = new ArrayList<>();
+  private final JobStatus.Builder job = JobStatus.newBuilder();
+
+  @BeforeEach
+  void eachPcHasASlotAndAJobRuns() {
+    for (FakePeer peer : office.peers) {
+      peer.info = peer.info.toBuilder().setSlots(1).build();
+      peer.join();
+    }
+    office.run(1_000);
+    wake(true);
+    var waker =
+        new Waker(
+            office.loop,
+            office.term.sessionManager,
+            office.leader(),
+            () -> List.of(new Waker.Appetite(job.build(), missing())));
+    office.loop.every(100, waker::tick);
+  }
+
+  @Test
+  void aNeighbourWakesTheOneHolderThatHasAllAndTheOthersOnlyIfItStaysOff() {
+    holdersOfTwoChunksLeave();
+
+    office.run(Waker.RISING_MILLIS - 5_000);
+    assertThat(called()).containsExactly("0");
+    assertThat(office.peers)
+        .filteredOn(peer -> !peer.woke.isEmpty())
+        .extracting(peer -> Tier.SWITCH.of(peer.info))
+        .containsExactly("low/switch0");
+
+    office.run(20_000);
+    assertThat(called()).hasSize(3).doesNotHaveDuplicates();
+
+    office.run(10 * Waker.RISING_MILLIS);
+    assertThat(called()).hasSize(3 * 5);
+  }
+
+  @Test
+  void nobodyIsWokenUnlessThePolicySaysSo() {
+    wake(false);
+    holdersOfTwoChunksLeave();
+
+    office.run(60_000);
+
+    assertThat(called()).isEmpty();
+  }
+
+  @Test
+  void aChunkWhoseHoldersCannotBeWokenIsReachedThroughItsGroup() {
+    input.add(office.putProtected("/claims", 12).getFirst());
+    List<FakePeer> deaf = office.holders(input.getFirst());
+    deaf.forEach(FakePeer::leave);
+    for (int number = 0; missing().isEmpty(); number++) {
+      office.peers.get(number).leave();
+      office.run(10);
+    }
+
+    for (int round = 0; round < 10; round++) {
+      office.run(Waker.RISING_MILLIS);
+      called().stream()
+          .map(office::peer)
+          .filter(peer -> !peer.up && !deaf.contains(peer))
+          .forEach(FakePeer::join);
+    }
+
+    assertThat(missing()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, 1000, 0", "270, 1000, 6", "3600, 1000, 18", "3600, 8, 2"})
+  void moreAreWokenOnlyAsFarAsTheyWouldFindWork(long secondsLeft, int tasks, int woken) {
+    job.setElapsedMillis(60_000).setMillisLeft(1_000 * secondsLeft).setSplits(tasks);
+    office.peers.subList(6, 24).forEach(FakePeer::leave);
+
+    office.run(60_000);
+
+    assertThat(called()).hasSize(woken).doesNotHaveDuplicates();
+  }
+
+  private void holdersOfTwoChunksLeave() {
+    for (int other : new int[] {1, 3}) {
+      input.add(
+          office.store(
+              Purpose.FILE,
+              IntStream.of(0, other, other + 1).mapToObj(office.peers::get).toList()));
+    }
+    office.peers.subList(0, 5).forEach(FakePeer::leave);
+  }
+
+  private void wake(boolean on) {
+    var setting = PolicySetting.newBuilder().setKey("wake").setValue("" + on);
+    office.term.sessionManager.announce(Policy.newBuilder().addSettings(setting).build());
+  }
+
+  private List<Long> missing() {
+    return input.stream().filter(id -> !office.leader().readable(id)).toList();
+  }
+
+  private List<String> called() {
+    return office.peers.stream().flatMap(peer -> peer.woke.stream()).toList();
+  }
+}
