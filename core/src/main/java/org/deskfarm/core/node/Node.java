@@ -58,7 +58,9 @@ public final class Node implements Network.Receiver {
             directory);
     sessionClient =
         new SessionClient(loop, ports.network, directory, self, ports.storage, ports.work);
-    receivers = List.of(directory, seats, caller, sessionClient);
+    var relay = new EditionRelay(loop, ports.network);
+    caller.followReferralsWith(relay);
+    receivers = List.of(directory, seats, caller, sessionClient, relay);
   }
 
   public void start() {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.Message;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Hardware;
 import org.deskfarm.lab.pc.ModelPc;
@@ -37,6 +38,7 @@ final class NightPc extends ModelPc {
   boolean dozes;
 
   private final Site site;
+  private long sendingUntil;
   private Runnable comeBack = this::start;
 
   NightPc(Site site, Hardware hardware, int number) {
@@ -88,6 +90,14 @@ final class NightPc extends ModelPc {
       case WIPE -> cutPower();
       case SLEEP, CUT, ISOLATE -> comeBack = sleep(false);
     }
+  }
+
+  /** Until a message has left, behind the others, with half of a port that data is using too. */
+  long sendingMicros(Message message) {
+    long now = site.timeline.micros();
+    sendingUntil =
+        Math.max(sendingUntil, now) + (long) (2e6 * message.getSerializedSize() / portOut.capacity);
+    return sendingUntil - now;
   }
 
   @Override

@@ -179,13 +179,16 @@ final class Site implements World {
         + backbone.delayMillis(fromFloor, toFloor);
   }
 
-  /** Every small message goes between a PC and the seat. */
   private long transitMicros(Identity from, Identity to, Message message) {
     if (to.equals(NightSeat.IDENTITY)) {
       NightPc pc = pcs.get(Integer.parseInt(from.name()));
       return 1_000 * delayMillis(pc.portOut, pc.floor, NightSeat.FLOOR);
     }
     NightPc pc = pcs.get(Integer.parseInt(to.name()));
+    if (!from.equals(NightSeat.IDENTITY)) {
+      NightPc sender = pcs.get(Integer.parseInt(from.name()));
+      return sender.sendingMicros(message) + 1_000 * delayMillis(pc.portIn, sender.floor, pc.floor);
+    }
     seat.sent(message);
     falseDepartures += message.hasDismissal() && pc.steadyMillis() > WAKING_MILLIS ? 1 : 0;
     return 1_000 * (seat.busyMillis() + delayMillis(pc.portIn, NightSeat.FLOOR, pc.floor));

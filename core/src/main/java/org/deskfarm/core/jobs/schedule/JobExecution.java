@@ -156,7 +156,7 @@ public final class JobExecution implements Winners.Listener {
       losses.allNeeded(request.getBand(), context.now());
     }
     stalledFetches.wanted(reader, request.getBand(), feed.wantedObjects(request));
-    feed.ask(request, losses.any(), answer);
+    feed.ask(reader, request, losses.any(), answer);
   }
 
   void publish() {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Edition;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.ListedRun;
@@ -38,14 +39,19 @@ public final class MapOutputFeed {
   /** Once reduces wait for it, news is never held back for longer. */
   private static final long URGENT_MILLIS = 200;
 
-  private static final long LONGEST_HOLD_MILLIS = 1_000;
+  private static final long USUAL_HOLD_MILLIS = 1_000;
+
+  /** A reader that lacks nothing asks no more often than editions come, up to this. */
+  private static final long LONGEST_HOLD_MILLIS = 5_000;
+
   private static final int MOST_RUNS_PER_EDITION = 10_000;
   private static final int MOST_ANSWER_BYTES = 1 << 20;
 
   /** A run, and the holders that were last named for it. */
   private record Listing(Winner map, MapOutput run, Set<String> holders) {}
 
-  private record Reader(ListMapOutputs request, long deadline, Consumer<MapOutputs> answer) {}
+  private record Reader(
+      String name, ListMapOutputs request, long deadline, Consumer<MapOutputs> answer) {}
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -61,6 +67,7 @@ public final class MapOutputFeed {
   private final Set<String> away = new LinkedHashSet<>();
   private final Edition.Builder draft = Edition.newBuilder();
   private final List<Reader> waiting = new ArrayList<>();
+  private final FeedFanOut fanOut = new FeedFanOut(this::answers);
   private boolean complete;
   private boolean corrections;
   private long newBytes;
@@ -127,11 +134,15 @@ public final class MapOutputFeed {
   }
 
   /** Answers when there is news. A reader that may lack something soon asks again sooner. */
-  public void ask(ListMapOutputs request, boolean anyLost, Consumer<MapOutputs> answer) {
-    boolean anxious = anyLost || request.getWantedCount() > 0;
+  public void ask(
+      String peer, ListMapOutputs request, boolean anyLost, Consumer<MapOutputs> answer) {
+    boolean wants = request.getWantedCount() > 0;
     long hold =
-        Math.clamp(anxious ? gapMillis() : Long.MAX_VALUE, URGENT_MILLIS, LONGEST_HOLD_MILLIS);
-    var reader = new Reader(request, context.now() + hold, answer);
+        Math.clamp(
+            gapMillis(),
+            anyLost || wants ? URGENT_MILLIS : USUAL_HOLD_MILLIS,
+            wants ? USUAL_HOLD_MILLIS : LONGEST_HOLD_MILLIS);
+    var reader = new Reader(peer, request, context.now() + hold, answer);
     publishIfDue();
     if (!answered(reader)) {
       waiting.add(reader);
@@ -224,8 +235,19 @@ public final class MapOutputFeed {
       answer.addEditions(editions.get(next));
       bytes += editions.get(next).size();
     }
+    Session session = context.sessionManager.session(reader.name);
+    if (session != null && answer.getEditionsCount() > 0) {
+      int from = next - answer.getEditionsCount();
+      Contact contact = session.info().getContact();
+      fanOut.share(answer, from, contact, request.getFirstHand(), readers(), context.now());
+    }
     reader.answer.accept(answer.setComplete(complete && next == editions.size()).build());
     return true;
+  }
+
+  private boolean answers(String peer) {
+    Session session = context.sessionManager.session(peer);
+    return session != null && !session.quiet(context.now());
   }
 
   private List<MapOutput> runs(Winner map) {

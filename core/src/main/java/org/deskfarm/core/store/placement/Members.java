@@ -52,6 +52,7 @@ public final class Members {
   private final BitSet quiet = new BitSet();
   private final LongArrayList graceUntil = new LongArrayList();
 
+  private @Nullable List<Member> everyReconciled;
   private int reconciledCount;
   private int storingCount;
 
@@ -213,7 +214,10 @@ public final class Members {
 
   /** For when a sample has failed. */
   public List<Member> everyReconciled() {
-    return reconciledByFloor.values().stream().flatMap(List::stream).toList();
+    if (everyReconciled == null) {
+      everyReconciled = reconciledByFloor.values().stream().flatMap(List::stream).toList();
+    }
+    return everyReconciled;
   }
 
   public void add(Member member) {
@@ -246,6 +250,7 @@ public final class Members {
     member.reconciled = true;
     counting.set(member.peer.number);
     reconciledCount++;
+    everyReconciled = null;
   }
 
   public void remove(Member member) {
@@ -265,6 +270,7 @@ public final class Members {
       }
       member.reconciled = false;
       reconciledCount--;
+      everyReconciled = null;
     }
   }
 
