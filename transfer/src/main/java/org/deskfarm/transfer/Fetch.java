@@ -172,7 +172,11 @@ final class Fetch<T> {
     try {
       arrived(
           id,
-          Holders.sum(recipe, terms -> new ResumedSum(holders, requests, object, terms), receiver));
+          Holders.sum(
+              recipe,
+              terms ->
+                  new ResumedSum(holders, requests, plan.resumption(id, terms), object.getSize()),
+              receiver));
     } catch (Sum.TermFailed e) {
       plan.termFailed(recipe, e.failure().getObject());
     } catch (DamagedObjectException e) {

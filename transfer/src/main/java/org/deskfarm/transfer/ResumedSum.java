@@ -5,8 +5,6 @@ import java.io.InterruptedIOException;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.Resumption;
 import org.deskfarm.format.wire.Locate;
-import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.net.BulkStream;
 
 /** An object that is rebuilt by one {@link Sum} after another, as a {@link Resumption} says. */
@@ -17,11 +15,11 @@ final class ResumedSum implements Bytes {
   private final long length;
   private long reached;
 
-  ResumedSum(Holders holders, Requests requests, ObjectRef object, Recipe recipe) {
+  ResumedSum(Holders holders, Requests requests, Resumption resumption, long length) {
     this.holders = holders;
     this.requests = requests;
-    resumption = new Resumption(object.getId(), recipe);
-    length = object.getSize();
+    this.resumption = resumption;
+    this.length = length;
   }
 
   @Override

@@ -127,6 +127,11 @@ public final class ReadPlan {
         .toList();
   }
 
+  /** For one of the {@link #rebuilds}. */
+  public synchronized Resumption resumption(long object, Recipe recipe) {
+    return new Resumption(object, recipe, failed);
+  }
+
   /** None of the recipe's holders could give this term. */
   public synchronized void termFailed(Recipe recipe, long object) {
     for (Term term : recipe.getTermsList()) {

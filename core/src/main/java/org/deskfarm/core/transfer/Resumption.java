@@ -1,6 +1,7 @@
 package org.deskfarm.core.transfer;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.deskfarm.format.wire.HolderFailure;
 import org.deskfarm.format.wire.Locate;
@@ -19,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Resumption {
   private final long object;
+  private final List<String> failed;
   private final Set<String> gone = new LinkedHashSet<>();
   private Recipe recipe;
 
-  public Resumption(long object, Recipe recipe) {
+  Resumption(long object, Recipe recipe, Set<String> failed) {
+    this.failed = List.copyOf(failed);
     this.object = object;
     this.recipe = recipe;
   }
@@ -41,7 +44,7 @@ public final class Resumption {
   public @Nullable Locate question() {
     return recipe.getTermsList().stream().allMatch(term -> term.getHoldersCount() > 0)
         ? null
-        : Locate.newBuilder().addObjects(object).addAllAvoid(gone).build();
+        : Locate.newBuilder().addObjects(object).addAllAvoid(failed).addAllAvoid(gone).build();
   }
 
   /** False if the answer has no recipe. */

@@ -103,7 +103,7 @@ public final class ModelFetch {
   /** A peer keeps what it has rebuilt. */
   private void rebuild(Location location, Runnable ended) {
     ObjectRef object = location.getObject();
-    new ModelSum(activity, object, location.getRecipe())
+    new ModelSum(activity, object, location.getRecipe(), plan)
         .compute(
             bytes -> {
               plan.arrived(object.getId());

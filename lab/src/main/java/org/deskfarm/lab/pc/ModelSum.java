@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.deskfarm.core.transfer.ReadPlan;
 import org.deskfarm.core.transfer.Resumption;
 import org.deskfarm.core.transfer.SumPlan;
 import org.deskfarm.format.parity.Galois;
@@ -31,9 +32,12 @@ final class ModelSum {
   private Recipe recipe;
   private long leastMillis;
   private boolean everyTermHere;
-  private boolean forReader = true;
 
-  ModelSum(Activity activity, ObjectRef object, Recipe recipe) {
+  /** The fetch that it is for, if it is no repair. */
+  private final @Nullable ReadPlan reader;
+
+  ModelSum(Activity activity, ObjectRef object, Recipe recipe, @Nullable ReadPlan reader) {
+    this.reader = reader;
     this.activity = activity;
     this.object = object;
     this.recipe = recipe;
@@ -41,29 +45,26 @@ final class ModelSum {
 
   /** As {@code SharedSum}, if the order is for other peers' parity too. */
   ModelSum(Activity activity, Acquire order, long leastMillis) {
-    this(activity, order.getObject(), order.getRecipe());
+    this(activity, order.getObject(), order.getRecipe(), null);
     this.leastMillis = leastMillis;
-    forReader = false;
     everyTermHere = order.getDeliveriesCount() > 0;
   }
 
   /** Tries all the recipe's holders. */
   void compute(LongConsumer summed, Consumer<HolderFailure> failed) {
-    var resumption = new Resumption(object.getId(), recipe);
+    Recipe first = recipe;
     carryOn(
-        resumption,
+        reader == null ? null : reader.resumption(object.getId(), first),
         object.getSize(),
         () -> {
-          recipe = resumption.recipe();
           long sum = with(recipe.getTermsList().stream().map(Term::getCoefficient).toList());
           Station here = activity.station;
           here.world.observer().summed(object.getId(), sum, here.name());
           summed.accept(sum);
         },
         failure -> {
-          Recipe tried = recipe;
-          recipe = SumPlan.after(failure, tried);
-          if (recipe.equals(tried)) {
+          recipe = SumPlan.after(failure, first);
+          if (recipe.equals(first)) {
             failed.accept(failure);
           } else {
             compute(summed, failed);
@@ -73,13 +74,16 @@ final class ModelSum {
 
   /** As {@code ResumedSum} does for a reader. */
   private void carryOn(
-      Resumption resumption, long length, Runnable summed, Consumer<HolderFailure> failed) {
+      @Nullable Resumption resumption,
+      long length,
+      Runnable summed,
+      Consumer<HolderFailure> failed) {
     var attempt = new Try(length);
+    recipe = resumption == null ? recipe : resumption.recipe();
     attempt.run(
-        resumption.recipe(),
         summed,
         failure -> {
-          if (!forReader || !resumption.survives(failure)) {
+          if (resumption == null || !resumption.survives(failure)) {
             failed.accept(failure);
             return;
           }
@@ -120,7 +124,7 @@ final class ModelSum {
       this.length = length;
     }
 
-    void run(Recipe recipe, Runnable summed, Consumer<HolderFailure> failed) {
+    void run(Runnable summed, Consumer<HolderFailure> failed) {
       Station here = activity.station;
       LongList own = new LongArrayList();
       open(here, recipe.getTermsList(), own, everyTermHere);
