@@ -84,7 +84,6 @@ public final class Attempt {
       advancedAt = now;
     }
     rate.update(progress.getFraction(), now - progress.getFractionMillis());
-    worker.waiting = progress.getWaiting();
     heardOf = true;
     stage = progress.getStage();
     fraction = progress.getFraction();

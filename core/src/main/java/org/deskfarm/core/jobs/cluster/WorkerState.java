@@ -25,7 +25,7 @@ public final class WorkerState {
   boolean reserve;
 
   /** Its tasks leave their cores to others. */
-  boolean waiting;
+  public boolean waiting;
 
   boolean crowded;
   long firstWorkedAt = Long.MAX_VALUE;

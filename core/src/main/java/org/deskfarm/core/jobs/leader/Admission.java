@@ -274,7 +274,8 @@ public final class Admission {
     int reducers = job.hasReducers() ? job.getReducers() : sizing.reducers();
     boolean even =
         job.getEvenPartitions()
-            && sizing.evenEnough(reducers, job.hasReducers(), job.getProgram().getDivisibleGroups());
+            && sizing.evenEnough(
+                reducers, job.hasReducers(), job.getProgram().getDivisibleGroups());
     boolean splittable = job.getIndependentKeys() && reducers > 0 && sizing.ranges() > 1 && !even;
     admitted
         .setRelease(release)

@@ -268,6 +268,7 @@ public final class JobExecution implements Winners.Listener {
         find(progress.getAttempt(), progress.getTask(), progress.getReplaces(), worker, joining);
     if (attempt != null) {
       attempt.update(progress, context.now());
+      worker.waiting = progress.getWaiting();
       if (attempt.stage == Stage.STORING) {
         pastComputing.add(attempt);
       }

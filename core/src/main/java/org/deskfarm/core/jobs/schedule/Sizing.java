@@ -49,8 +49,8 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
   /**
    * Whether so many hashed partitions need no sample. Long reduces repay one anyway, since it parts
    * the busiest keys from each other and from the rest. So does a job that could split a busy key,
-   * unless it is small. A small input's sample would take as long as its maps, so its
-   * partitions are enough unless the job {@code chose} their number.
+   * unless it is small. A small input's sample would take as long as its maps, so its partitions
+   * are enough unless the job {@code chose} their number.
    */
   public boolean evenEnough(int partitions, boolean chose, boolean divisibleGroups) {
     return (partitions >= ranges() || (hasInput && !chose))
