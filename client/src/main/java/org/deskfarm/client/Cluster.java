@@ -3,6 +3,8 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.deskfarm.client.backup.BackupRun;
+import org.deskfarm.client.backup.RestoreRun;
 import org.deskfarm.client.table.Queries;
 import org.deskfarm.client.table.Tables;
 import org.deskfarm.core.env.Requests;
@@ -41,6 +43,14 @@ public final class Cluster implements AutoCloseable {
 
   public Store store() {
     return new Store(requests, transfers);
+  }
+
+  public BackupRun backup(Path folder) {
+    return new BackupRun(requests, transfers, connection.profile.credentials(), folder);
+  }
+
+  public RestoreRun restore(Path folder) {
+    return new RestoreRun(requests, transfers, folder);
   }
 
   public Tables tables() {

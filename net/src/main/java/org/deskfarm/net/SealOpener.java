@@ -28,6 +28,7 @@ public final class SealOpener {
   private static final byte[] FORMAT_1 = "deskfarm catalogue copy 1".getBytes(UTF_8);
 
   private final Authority authority;
+  private final Identity.Role sealers;
   private final Predicate<ByteString> revoked;
   private final Map<SealingKey, byte[]> secrets = new HashMap<>();
 
@@ -42,8 +43,18 @@ public final class SealOpener {
 
   /** {@code revoked} is asked about certificates. */
   public SealOpener(Authority authority, Predicate<ByteString> revoked) {
+    this(authority, revoked, Identity.Role.PEER);
+  }
+
+  private SealOpener(Authority authority, Predicate<ByteString> revoked, Identity.Role sealers) {
+    this.sealers = sealers;
     this.revoked = revoked;
     this.authority = authority;
+  }
+
+  /** For what an administrator has sealed. */
+  public static SealOpener ofBackups(Authority authority) {
+    return new SealOpener(authority, _ -> false, Identity.Role.ADMIN);
   }
 
   /** Throws if the copy is damaged, or was not sealed by a peer that may hold a seat. */
@@ -73,7 +84,7 @@ public final class SealOpener {
     byte[] secret = secrets.get(key);
     if (secret == null) {
       var signature = Signature.getInstance(Keys.SIGNATURE);
-      X509Certificate sealer = desktop(key.getCertificatesList());
+      X509Certificate sealer = sealer(key.getCertificatesList());
       signature.initVerify(sealer.getPublicKey());
       signature.update(CatalogueSeal.PURPOSE);
       signature.update(key.getPublicKey().toByteArray());
@@ -91,7 +102,7 @@ public final class SealOpener {
   }
 
   /** Dates are not checked: a copy outlasts the certificate of the leader that sealed it. */
-  private X509Certificate desktop(List<ByteString> chain) throws GeneralSecurityException {
+  private X509Certificate sealer(List<ByteString> chain) throws GeneralSecurityException {
     X509Certificate signer = authority.certificate;
     for (ByteString encoded : chain.reversed()) {
       X509Certificate next = Pem.certificate(encoded.toByteArray());
@@ -101,8 +112,7 @@ public final class SealOpener {
       }
       signer = next;
     }
-    if (Credentials.identityOf(signer).role() != Identity.Role.PEER
-        || Credentials.isSeatless(signer)) {
+    if (Credentials.identityOf(signer).role() != sealers || Credentials.isSeatless(signer)) {
       throw new CertificateException("its holder can't have led");
     }
     return signer;

@@ -3,6 +3,7 @@ package org.deskfarm.transfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -10,6 +11,8 @@ import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.transfer.Grace;
+import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.ObjectVerifier;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.DoubtCopies;
 import org.deskfarm.format.wire.Extent;
@@ -18,6 +21,7 @@ import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
@@ -132,6 +136,42 @@ public final class Transfers {
    */
   public RunReader runReader(Function<ObjectSlice, Path> fileOf, RunReader.Memory memory) {
     return new RunReader(holders, fileOf, memory);
+  }
+
+  /**
+   * Gives a whole object to the receiver: from a holder, or else from parity. Null if it can't be
+   * had just now. A receiver that finds it damaged is given another copy.
+   */
+  public <T> @Nullable T fetchWhole(ObjectRef object, Bytes.Receiver<T> receiver)
+      throws IOException, InterruptedException {
+    List<String> tried = new ArrayList<>();
+    while (true) {
+      Locations known = Fetch.locate(requests, List.of(object.getId()), tried);
+      Location location =
+          known.getLocationsCount() == 0 ? Location.getDefaultInstance() : known.getLocations(0);
+      List<Contact> sources = location.getPresentList().stream().map(known::getPeers).toList();
+      if (sources.isEmpty()) {
+        return location.hasRecipe() ? rebuild(object, location.getRecipe(), receiver) : null;
+      }
+      try {
+        return interruptibly(() -> holders.copy(object, sources, receiver));
+      } catch (IOException noGoodCopy) {
+        sources.forEach(source -> tried.add(source.getName()));
+      }
+    }
+  }
+
+  private <T> @Nullable T rebuild(ObjectRef object, Recipe recipe, Bytes.Receiver<T> receiver)
+      throws IOException, InterruptedException {
+    try {
+      return holders.sum(
+          recipe,
+          List.of(),
+          object.getSize(),
+          sum -> receiver.receive(sum.checkedBy(ObjectVerifier.ofObject(object.getId()))));
+    } catch (Sum.TermFailed | DamagedObjectException _) {
+      return null;
+    }
   }
 
   /** A peer tells it of its attempts. */

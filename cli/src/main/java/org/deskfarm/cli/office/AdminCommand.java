@@ -25,12 +25,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "admin",
     description =
-        "Invite PCs, set their policy, see who changed or read what, switch releases, or recover"
-            + " the cluster.",
+        "Invite PCs, set their policy, see who changed or read what, switch releases, back up, or"
+            + " recover the cluster.",
     subcommands = {
       PolicyCommand.class,
       ReadsCommand.class,
       SwitchCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       RecoverCommand.class
     })
 public final class AdminCommand extends AccessCommand {

@@ -200,7 +200,12 @@ final class PendingRequest implements Call {
               try {
                 Reply.Builder reply = Answers.orRefusal(read);
                 if (reply.getStore().hasOpened() && !request.getStore().getOpen().getKeptStates()) {
-                  recordRead(request.getStore().getOpen(), reply);
+                  OpenFiles open = request.getStore().getOpen();
+                  recordRead(
+                      Stream.concat(Stream.of(open.getPath()), open.getMorePathsList().stream()),
+                      reply);
+                } else if (reply.getStore().hasBackup()) {
+                  recordRead(Stream.of(Paths.ROOT), reply);
                 } else {
                   answerWhenSafe(reply);
                 }
@@ -213,9 +218,9 @@ final class PendingRequest implements Call {
   /**
    * No key leaves before the log has it that it did. That is no client's change, so it has no id.
    */
-  private void recordRead(OpenFiles open, Reply.Builder reply) {
+  private void recordRead(Stream<String> paths, Reply.Builder reply) {
     var record = LogRecord.newBuilder().setTimeMillis(leader.loop().wallClock());
-    Stream.concat(Stream.of(open.getPath()), open.getMorePathsList().stream())
+    paths
         .map(Paths::tidyPattern)
         .distinct()
         .forEach(

@@ -90,6 +90,7 @@ public final class Changes {
       case EMPTY_TRASH -> "empty trash " + change.getEmptyTrash().getPath();
       case CHANGE_RIGHTS -> describe(change.getChangeRights());
       case CHANGE_SNAPSHOT -> describe(change.getChangeSnapshot());
+      case RESTORE_STEP -> change.getRestoreStep().hasFinish() ? "restore a backup" : "";
       case SALVAGE -> "bring back files from their tags";
       case DISCARD_UNNAMED -> "discard unnamed objects";
       default -> "";

@@ -49,13 +49,14 @@ public final class JobTable {
   private final NavigableMap<Long, LoggedJob> suspended = new TreeMap<>();
 
   private final LoggedQueries queries;
-  private long lastJob;
+  long lastJob;
   private long erasures;
 
   public JobTable(JobStorage storage, CoordinatorImage image) {
     this.storage = storage;
     queries = new LoggedQueries(storage, running, this::queryEnded);
     storage.onPurged(this::purged);
+    storage.includeInBackups(new JobReports(this));
     lastJob = image.getLastJob();
     image.getJobsList().forEach(this::enter);
     storage.failedAfterCommit().stream()

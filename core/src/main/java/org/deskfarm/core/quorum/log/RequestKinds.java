@@ -20,6 +20,7 @@ public final class RequestKinds {
                 UNNAMED,
                 DOUBT,
                 SHOW_RIGHTS,
+                BACKUP,
                 LIST_SNAPSHOTS,
                 KIND_NOT_SET ->
                 false;

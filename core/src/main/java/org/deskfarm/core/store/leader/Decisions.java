@@ -91,6 +91,14 @@ final class Decisions {
         case REMOVE -> resolve(asked.getRemoveBuilder(), user);
         case CHANGE_RIGHTS -> respell(asked.getChangeRightsBuilder());
         case CHANGE_SNAPSHOT -> checkSnapshot(asked.getChangeSnapshotBuilder());
+        case RESTORE_STEP -> {
+          if (asked.getRestoreStep().hasBegin()) {
+            memory.check(
+                "this restore",
+                asked.getRestoreStep().getBegin().getFootprint()
+                    - catalogue.restoration.footprint());
+          }
+        }
         case MOVE -> respell(asked.getMoveBuilder());
         case RESTORE -> respell(asked.getRestoreBuilder());
         case EMPTY_TRASH -> respell(asked.getEmptyTrashBuilder());

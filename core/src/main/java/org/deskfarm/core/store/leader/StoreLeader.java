@@ -130,7 +130,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     if (call.caller().role() == Identity.Role.PEER && !request.hasPlace() && !request.hasLocate()) {
       throw new Refused(FORBIDDEN, "a peer's credentials can't read or change files");
     }
-    if (request.hasUnnamed() || request.hasSalvage() || request.hasDiscardUnnamed()) {
+    if (request.hasUnnamed()
+        || request.hasSalvage()
+        || request.hasDiscardUnnamed()
+        || request.hasBackup()
+        || request.hasRestoreStep()) {
       if (call.caller().role() != Identity.Role.ADMIN) {
         throw new Refused(FORBIDDEN, "only an administrator may do that");
       }
@@ -149,6 +153,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case EMPTY_TRASH -> change(call, record.setEmptyTrash(request.getEmptyTrash()));
       case CHANGE_RIGHTS -> change(call, record.setChangeRights(request.getChangeRights()));
       case CHANGE_SNAPSHOT -> change(call, record.setChangeSnapshot(request.getChangeSnapshot()));
+      case RESTORE_STEP -> change(call, record.setRestoreStep(request.getRestoreStep()));
       case SALVAGE -> change(call, record.setSalvage(request.getSalvage()));
       case DISCARD_UNNAMED -> {
         replicaReports.tagger.unnamed.requireSearched(Set.copyOf(request.getSearchedList()));
@@ -160,6 +165,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case OPEN -> queries.open(request.getOpen(), call);
       case SHOW_RIGHTS -> queries.showRights(request.getShowRights(), call);
       case LIST_SNAPSHOTS -> queries.snapshots(request.getListSnapshots(), call);
+      case BACKUP -> queries.backUp(call, memory);
       case NEXT_PAGE -> queries.nextPage(request.getNextPage(), call);
       case PLACE -> queries.place(request.getPlace(), call);
       case LOCATE -> {

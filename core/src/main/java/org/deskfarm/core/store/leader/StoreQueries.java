@@ -16,6 +16,7 @@ import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.PagedAnswers;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Reads;
@@ -101,6 +102,14 @@ final class StoreQueries {
                             .addAllSnapshots(
                                 catalogue.names.snapshots.list(
                                     catalogue.spelling(Paths.tidy(typed)), call.caller())))));
+  }
+
+  void backUp(Call call, MemoryLimit memory) {
+    call.read(
+        () -> {
+          memory.check("a backup", Footprint.ofBackup(catalogue.names.footprint()));
+          return pages.first(catalogue.restoration.backUp(), call.caller());
+        });
   }
 
   void arrived(ListArrived request, Call call) {

@@ -45,6 +45,7 @@ public final class Catalogue implements JobStorage {
   private final CodeShelf code = new CodeShelf(clock, objects, holdings);
   public final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
 
+  public final Restoration restoration = new Restoration(this, outputs);
   private LongSupplier footprintBesides = () -> 0;
 
   public static Catalogue restore(List<ByteString> snapshot) {
@@ -62,6 +63,7 @@ public final class Catalogue implements JobStorage {
     catalogue.inputs.load(in);
     catalogue.code.load(in);
     catalogue.puts.load(in);
+    catalogue.restoration.load(in);
     return catalogue;
   }
 
@@ -78,6 +80,7 @@ public final class Catalogue implements JobStorage {
     inputs.save(out);
     code.save(out);
     puts.save(out);
+    restoration.save(out);
     return out.finish();
   }
 
@@ -113,6 +116,7 @@ public final class Catalogue implements JobStorage {
         + (long) objects.rows() * Footprint.OBJECT
         + names.footprint()
         + puts.footprint()
+        + restoration.footprint()
         + inputs.footprint()
         + footprintBesides.getAsLong();
   }
@@ -187,6 +191,7 @@ public final class Catalogue implements JobStorage {
               .getStoreBuilder()
               .setNotice(new Rights(names).apply(record.getChangeRights(), user));
       case CHANGE_SNAPSHOT -> names.snapshots.apply(record.getChangeSnapshot(), user);
+      case RESTORE_STEP -> restoration.apply(record.getRestoreStep(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
       case DISCARD_UNNAMED -> {
         leases.discardUnknown();
@@ -214,6 +219,11 @@ public final class Catalogue implements JobStorage {
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
+  }
+
+  @Override
+  public void includeInBackups(EndedJobs jobs) {
+    restoration.include(jobs);
   }
 
   @Override

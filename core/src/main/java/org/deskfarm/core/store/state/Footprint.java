@@ -78,6 +78,16 @@ public final class Footprint {
         + chunksToCome * ARRIVED_CHUNK;
   }
 
+  /** One more serialised copy of names that take so much. */
+  public static long ofBackup(long names) {
+    return names / 3;
+  }
+
+  /** With as much parity as data, and the backup's parts beside what is made of them. */
+  public static long ofRestore(long names, long objects, long partBytes) {
+    return names + 2 * objects * OBJECT + partBytes;
+  }
+
   /** While it waits. */
   public static long ofJob(FileList input) {
     return JOB + (long) input.count() * JOB_PER_FILE + (long) input.runs() * JOB_PER_FOLDER;

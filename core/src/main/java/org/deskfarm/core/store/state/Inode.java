@@ -458,7 +458,16 @@ public final class Inode {
       return;
     }
     out.addNode(given == null ? fact(name, out) : fact(name, out).setNaming(given));
-    children.forEach((childName, child) -> child.save(childName, out));
+    children.forEach(
+        (childName, child) -> {
+          if (child.belongsIn(out)) {
+            child.save(childName, out);
+          }
+        });
+  }
+
+  private boolean belongsIn(Snapshot.Writer out) {
+    return out.isOutput == null || !isKeptState();
   }
 
   /** Saves a file that only a running job still has. Whose it was no longer matters. */
@@ -480,6 +489,7 @@ public final class Inode {
       fact.setManifest(manifest.serialised()).setSize(size);
       out.number(name, this);
       out.addColumns(this, fact);
+      fact.setOutput(out.isOutput != null && out.isOutput.test(this));
     }
     if (keptState != null) {
       fact.setKeptState(keptState);
@@ -490,7 +500,11 @@ public final class Inode {
     if (origin != null) {
       fact.setJob(origin.job).setAltered(origin.altered);
     }
-    return fact.setBirth(birth).setPreparation(preparation).setChildren(children.size());
+    long saved =
+        out.isOutput == null
+            ? children.size()
+            : children.values().stream().filter(child -> child.belongsIn(out)).count();
+    return fact.setBirth(birth).setPreparation(preparation).setChildren((int) saved);
   }
 
   static Inode load(Snapshot.Reader in) {
@@ -519,6 +533,9 @@ public final class Inode {
     }
     if (fact.hasManifest()) {
       in.number(fact.getName(), node);
+    }
+    if (fact.getOutput()) {
+      in.outputs.add(node);
     }
     for (int i = 0; i < fact.getChildren(); i++) {
       NodeFact childFact = in.next().getNode();

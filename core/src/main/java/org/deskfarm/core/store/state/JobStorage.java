@@ -103,6 +103,8 @@ public interface JobStorage {
 
   KeptStates states();
 
+  void includeInBackups(EndedJobs jobs);
+
   int openLease();
 
   /** Objects that were written under the lease but never added become garbage. */

@@ -64,6 +64,9 @@ public final class Leases {
 
   private int last;
 
+  /** Objects of leases up to this one may be on their way from a backup. */
+  private int restoring;
+
   int open() {
     do {
       last++;
@@ -89,6 +92,25 @@ public final class Leases {
     }
   }
 
+  /** A backup's objects keep their ids, since those are part of their seals. */
+  void beginRestore(int lastLease) {
+    last = Math.max(last, lastLease);
+    restoring = Math.max(restoring, lastLease);
+  }
+
+  int lastRestoring() {
+    return restoring;
+  }
+
+  boolean isRestoring(long id) {
+    return ObjectIds.lease(id) > 0 && ObjectIds.lease(id) <= restoring;
+  }
+
+  void endRestore() {
+    restoring = 0;
+    discards++;
+  }
+
   /** Whether this object may enter the catalogue. */
   boolean admits(long id) {
     int lease = ObjectIds.lease(id);
@@ -102,7 +124,7 @@ public final class Leases {
   public boolean excludes(long id) {
     int lease = ObjectIds.lease(id);
     boolean shut = isClosed(lease) || (isOpen(lease) && !admits(id));
-    return (shut && !doubted.contains(id)) || isAdopted(id);
+    return ((shut && !doubted.contains(id)) || isAdopted(id)) && !isRestoring(id);
   }
 
   /** Falls whenever the lease comes to exclude more. */
@@ -220,7 +242,7 @@ public final class Leases {
   }
 
   void save(Snapshot.Writer out) {
-    var fact = LeasesFact.newBuilder().setLast(last).addAllOpen(open);
+    var fact = LeasesFact.newBuilder().setLast(last).setRestoring(restoring).addAllOpen(open);
     unknown.forEach((first, end) -> fact.addUnknown(first).addUnknown(end));
     discarded.forEach((first, end) -> fact.addDiscarded(first).addDiscarded(end));
     narrowed.values().forEach(fact::addAllLastAttempts);
@@ -242,6 +264,7 @@ public final class Leases {
   void load(Snapshot.Reader in) {
     LeasesFact fact = in.next().getLeases();
     last = fact.getLast();
+    restoring = fact.getRestoring();
     open.addAll(fact.getOpenList());
     for (long attempt : fact.getLastAttemptsList()) {
       narrowed.computeIfAbsent(ObjectIds.lease(attempt), _ -> new TreeSet<>()).add(attempt);

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -320,6 +321,19 @@ public final class Namespace {
     trash.save(out);
     groups.save(out);
     snapshots.save(out);
+  }
+
+  /** Without the trash, or the names that jobs have reserved. */
+  void backUp(Snapshot.Writer out) {
+    root.save("", namings.state(), out);
+    groups.save(out);
+    snapshots.save(out);
+  }
+
+  /** Takes in all that is at the top of a backup's tree. The names have been checked. */
+  void attachAll(Inode top) {
+    namings.goOnFrom(Objects.requireNonNullElse(top.naming(), Naming.getDefaultInstance()));
+    top.children().forEach((name, node) -> attach(Paths.ROOT + name, node, Inode.SHARED, false));
   }
 
   void load(Snapshot.Reader in) {

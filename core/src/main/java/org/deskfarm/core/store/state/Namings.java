@@ -26,6 +26,11 @@ final class Namings {
     return naming(date);
   }
 
+  /** Names from a backup have counts of their own. */
+  void goOnFrom(Naming state) {
+    serial = Math.max(serial, state.getSerial());
+  }
+
   /** What loses its name may be a whole tree, and so hold anything that has been named. */
   void takeAway() {
     latestTakenAway = latestGiven;

@@ -196,7 +196,7 @@ final class Outputs {
         .orElse(null);
   }
 
-  private boolean writtenByJob(PackedManifest file) {
+  boolean writtenByJob(PackedManifest file) {
     return file.chunkCount() == 0
         || table.kind(file.object(0)) == ObjectPurpose.OUTPUT
         || holdings.deferred.becomes(file.object(0), ObjectPurpose.OUTPUT);

@@ -10,12 +10,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.deskfarm.format.wire.NodeFact;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
+import org.jspecify.annotations.Nullable;
 
 /** The catalogue as a run of facts, cut into parts. */
 final class Snapshot {
@@ -60,6 +64,9 @@ final class Snapshot {
     private final StorePart.Builder part = StorePart.newBuilder();
     private final Map<String, Integer> firstWithColumns = new HashMap<>();
     private int bytes;
+
+    /** Set for a backup, which has no kept states, and no table of objects to tell outputs by. */
+    @Nullable Predicate<Inode> isOutput;
 
     void add(StoreFact.Builder builder) {
       StoreFact fact = builder.build();
@@ -147,6 +154,9 @@ final class Snapshot {
     private final Iterator<ByteString> parts;
     private final Deque<StoreFact> facts = new ArrayDeque<>();
     private int version;
+
+    /** Of a backup's files, those that jobs wrote. */
+    final Set<Inode> outputs = new HashSet<>();
 
     Reader(List<ByteString> parts) {
       this.parts = parts.iterator();

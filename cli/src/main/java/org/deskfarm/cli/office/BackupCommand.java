@@ -1,0 +1,48 @@
+package org.deskfarm.cli.office;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.cli.files.TransferProgress;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.backup.BackupRun;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code deskfarm admin backup}. */
+@Command(
+    name = "backup",
+    description = {
+      "Copy the store to a folder, encrypted. Only what the folder lacks is copied.",
+      "It can be interrupted and run again. Only authority.pem opens it."
+    })
+public final class BackupCommand extends Subcommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FOLDER", description = "It is made if it is new.")
+  private Path folder = Path.of("");
+
+  @Option(
+      names = "--verify",
+      description = "Also read what earlier backups wrote, and replace what is damaged.")
+  private boolean verify;
+
+  @Option(names = "--prune", description = "Then delete all earlier backups from the folder.")
+  private boolean prune;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Cluster cluster = connect();
+        var progress = new TransferProgress(terminal(), "backup")) {
+      BackupRun.Done done = cluster.backup(folder).run(verify, prune, progress);
+      terminal()
+          .message(
+              "backup %s: %s in all, %s copied"
+                  .formatted(
+                      done.moment(), Units.bytes(done.bytes()), Units.bytes(done.copiedBytes())));
+    }
+    return ExitStatus.DONE;
+  }
+}

@@ -1,0 +1,168 @@
+package org.deskfarm.client.backup;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.deskfarm.client.Crew;
+import org.deskfarm.client.Progress;
+import org.deskfarm.client.RetryPacer;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.Replication;
+import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RestoreBegin;
+import org.deskfarm.format.wire.RestoreStep;
+import org.deskfarm.format.wire.RestoredObjects;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.StoredObject;
+import org.deskfarm.net.Authority;
+import org.deskfarm.net.SealOpener;
+import org.deskfarm.transfer.Transfers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One restore: the objects that the cluster lacks, and then the catalogue. It can be cut short and
+ * run again.
+ */
+public final class RestoreRun {
+  private static final int OBJECTS_PER_RECORD = 100;
+
+  /**
+   * {@code damaged} are the files that lack a chunk; for small ones, the first of those that shared
+   * it.
+   */
+  public record Done(String moment, long bytes, long sentBytes, SortedSet<String> damaged) {}
+
+  private final Requests requests;
+  private final Transfers transfers;
+  private final Path path;
+  private final BackupFolder folder;
+  private final long run = new SecureRandom().nextLong() | 1;
+  private final BlockingQueue<StoredObject> unlogged = new LinkedBlockingQueue<>();
+  private final SortedSet<String> damaged = new ConcurrentSkipListSet<>();
+  private final AtomicLong sent = new AtomicLong();
+
+  public RestoreRun(Requests requests, Transfers transfers, Path path) {
+    this.requests = requests;
+    this.transfers = transfers;
+    this.path = path;
+    folder = new BackupFolder(path);
+  }
+
+  /**
+   * Returns once the files have their names.
+   *
+   * @param wanted the moment's name; null for the latest
+   * @param allowDamaged files whose objects the backup has lost get their names too, and can't be
+   *     read
+   */
+  public Done run(Authority old, @Nullable String wanted, boolean allowDamaged, Progress progress)
+      throws IOException, InterruptedException {
+    List<String> moments = folder.moments();
+    if (moments.isEmpty()) {
+      throw new IOException(path + " holds no finished backup");
+    } else if (wanted != null && !moments.contains(wanted)) {
+      throw new IOException(
+          path + " has no moment " + wanted + "; its latest is " + moments.getLast());
+    }
+    String name = wanted == null ? moments.getLast() : wanted;
+    Moment moment = folder.open(name, SealOpener.ofBackups(old));
+    List<Moment.Needed> objects = moment.objects();
+    long partBytes = moment.parts().stream().mapToLong(ByteString::size).sum();
+    log(
+        RestoreStep.newBuilder()
+            .setBegin(
+                RestoreBegin.newBuilder()
+                    .setLastJob(moment.head().getLastJob())
+                    .setLastLease(
+                        objects.stream()
+                            .mapToInt(needed -> ObjectIds.lease(needed.id()))
+                            .max()
+                            .orElse(0))
+                    .setFootprint(
+                        Footprint.ofRestore(
+                            moment.head().getFootprint(), objects.size(), partBytes))));
+    send(lacking(objects), progress);
+    if (!damaged.isEmpty() && !allowDamaged) {
+      throw new IOException(
+          "nothing has its name yet, since the backup's copy of %s is missing or damaged%s. With --allow-damaged, all else is restored"
+              .formatted(
+                  damaged.first(),
+                  damaged.size() == 1 ? "" : ", and " + (damaged.size() - 1) + " more"));
+    }
+    for (ByteString part : moment.parts()) {
+      log(RestoreStep.newBuilder().setPart(part));
+    }
+    log(RestoreStep.newBuilder().setFinish(!damaged.isEmpty()));
+    return new Done(name, Moment.bytesOf(objects), sent.get(), damaged);
+  }
+
+  private List<Moment.Needed> lacking(List<Moment.Needed> objects)
+      throws IOException, InterruptedException {
+    var arrived =
+        LongOpenHashSet.toSet(
+            transfers
+                .locate(objects.stream().map(Moment.Needed::id).toList())
+                .getLocationsList()
+                .stream()
+                .filter(location -> location.getPresentCount() >= Replication.COPIES)
+                .mapToLong(location -> location.getObject().getId()));
+    return objects.stream().filter(needed -> !arrived.contains(needed.id())).toList();
+  }
+
+  private void send(List<Moment.Needed> objects, Progress progress)
+      throws IOException, InterruptedException {
+    long total = Moment.bytesOf(objects);
+    try (var crew = new Crew(Crew.transferBudget())) {
+      for (Moment.Needed needed : objects) {
+        crew.start(
+            needed.object().getSize(),
+            () -> {
+              unlogged.add(send(needed));
+              progress.update(sent.get(), total);
+            });
+        if (unlogged.size() >= OBJECTS_PER_RECORD) {
+          logArrived();
+        }
+      }
+      crew.finish();
+    }
+    logArrived();
+  }
+
+  private StoredObject send(Moment.Needed needed) throws IOException, InterruptedException {
+    ByteBuffer bytes = folder.read(needed);
+    if (bytes == null) {
+      damaged.add(needed.path());
+      return StoredObject.newBuilder().setObject(needed.object()).build();
+    }
+    StoredObject stored =
+        RetryPacer.whileUnavailable(
+            () -> transfers.store(needed.object(), bytes.duplicate(), Purpose.FILE));
+    sent.addAndGet(needed.object().getSize());
+    return stored;
+  }
+
+  private void logArrived() throws IOException, InterruptedException {
+    List<StoredObject> arrived = new ArrayList<>();
+    unlogged.drainTo(arrived);
+    log(RestoreStep.newBuilder().setObjects(RestoredObjects.newBuilder().addAllObjects(arrived)));
+  }
+
+  private void log(RestoreStep.Builder step) throws IOException, InterruptedException {
+    requests.ask(
+        Request.newBuilder().setStore(StoreRequest.newBuilder().setRestoreStep(step.setRun(run))));
+  }
+}
