@@ -28,3 +28,7 @@ The trial starts after 30 s of standing still, so it adds no wait. Doubted holde
 Giving doubted holders no tasks then left an ill floor with no reader to agree about its other PCs, and `aJobOutlastsAWholeFloorOfThem` stalled. Once a floor has failed one trial, the trial alone decides for its runs.
 
 **A wrong guess.** A job that took over 300 s was put down to two ill PCs passing its reduce back and forth. It was slow because they and a PC that had crashed held one run, and a new leader waits two minutes for that PC.
+
+**A large floor.** `aJobOutlastsALargeFloorOfThem` had passed by the luck of its seed: with 20 ill PCs, three of four seeds took 468 to 552 s, where it allows about 425. Backups went from one ill PC to the next, at a minute each, and readers on two floors seldom stood still together.
+Now a floor gets no tasks once five of its PCs have been stuck and one can't read a run that only that floor holds. Its copies count until a trial fails. Ten seeds take 215 to 405 s.
+We first asked instead that another floor had finished work meanwhile. That missed two of eight, in which the other floor had nothing left to do. A floor of four still takes 341 s in one seed of ten, and a lower threshold didn't help it.

@@ -112,7 +112,7 @@ public final class JobExecution implements Winners.Listener {
     planner = new Planner(job, context);
     losses = new LostOutputs(job, context.store);
     liveCopies = new LiveCopies(job, context.store);
-    stalledFetches = new StalledFetchDetector(job, context, this::doWithout);
+    stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
     stallDetector = new JobStallDetector(context.now());
     disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
     base = new BaseReach(job, context);
@@ -552,10 +552,14 @@ public final class JobExecution implements Winners.Listener {
   private void doWithout(List<Session> failing) {
     if (!failing.isEmpty()) {
       losses.doubt(failing, context.now());
-      distrust(
-          failing.stream().map(Session::name).collect(Collectors.toSet()),
-          context.now() + StalledFetchDetector.DOUBT_MILLIS);
+      shun(failing);
     }
+  }
+
+  private void shun(List<Session> peers) {
+    distrust(
+        peers.stream().map(Session::name).collect(Collectors.toSet()),
+        context.now() + StalledFetchDetector.DOUBT_MILLIS);
   }
 
   private void settleDispute(AttemptDone done, String peer) {

@@ -37,6 +37,9 @@ public final class StalledFetchDetector {
 
   private static final long PATIENCE_MILLIS = 60_000;
 
+  /** So many PCs of one floor are not ill by chance. */
+  private static final int MANY_STUCK = 5;
+
   private record Reader(String peer, int band) {}
 
   /** The objects that a reader last asked for in vain. It names only so many. */
@@ -49,6 +52,7 @@ public final class StalledFetchDetector {
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Consumer<List<Session>> doubt;
+  private final Consumer<List<Session>> shun;
   private final Map<Reader, Wants> wants = new HashMap<>();
 
   /** By floor, the PCs on which an attempt has been stuck since one last succeeded there. */
@@ -60,18 +64,25 @@ public final class StalledFetchDetector {
   /** The runs that readers have missed, while other PCs try to copy them. */
   private final Set<Long> disputed = new LinkedHashSet<>();
 
-  /** Some holders there have failed a trial and get no tasks, so it may have no reader to agree. */
+  /** Some PCs there, or all, get no tasks, so it may have no reader to agree. */
   private final Set<String> doubtedFloors = new HashSet<>();
 
   /** The floor of the last attempt that succeeded. */
   private String lastSuccessOn = "";
 
-  /** {@code doubt} is told of PCs that have been found to pass no data. */
+  /**
+   * {@code doubt} is told of PCs that have been found to pass no data, and {@code shun} of those
+   * that should get no tasks, though their copies still count.
+   */
   public StalledFetchDetector(
-      LoggedJob job, SchedulerContext context, Consumer<List<Session>> doubt) {
+      LoggedJob job,
+      SchedulerContext context,
+      Consumer<List<Session>> doubt,
+      Consumer<List<Session>> shun) {
     this.job = job;
     this.context = context;
     this.doubt = doubt;
+    this.shun = shun;
   }
 
   public static boolean stuck(Attempt attempt, long now) {
@@ -85,7 +96,7 @@ public final class StalledFetchDetector {
 
   public void wanted(String peer, int band, List<Long> objects) {
     if (!doubtedFloors.isEmpty()) {
-      objects.stream().filter(this::heldOnDoubtedFloors).forEach(disputed::add);
+      objects.stream().filter(run -> heldOnlyOn(doubtedFloors, run)).forEach(disputed::add);
     }
     var reader = new Reader(peer, band);
     if (objects.isEmpty()) {
@@ -106,16 +117,14 @@ public final class StalledFetchDetector {
     boolean nowhereToStore =
         context.store.outOfRoom() || context.sessionManager.present().size() < Replication.COPIES;
     Map<TaskName, List<Attempt>> byTask = new LinkedHashMap<>();
-    for (Attempt attempt : attempts) {
+    for (Attempt attempt : List.copyOf(attempts)) {
       if (!context.sessionManager.settled()
           || excused.test(attempt)
           || (nowhereToStore && attempt.stage == Stage.STORING)) {
         attempt.excusedAt = now;
       } else if (!attempt.reported && stuck(attempt, now)) {
         byTask.computeIfAbsent(attempt.task, _ -> new ArrayList<>()).add(attempt);
-        stuckOn
-            .computeIfAbsent(attempt.worker.session.floor(), _ -> new HashSet<>())
-            .add(attempt.worker.name());
+        noteStuck(attempt);
       } else if (attempt.task.hasRange() && stillMillis(attempt, now) > PATIENCE_MILLIS / 2) {
         // So that the finding is in by the time that it is needed.
         wantsOf(attempt).objects.stream()
@@ -130,7 +139,8 @@ public final class StalledFetchDetector {
         doubtHolders(rivals, now);
       }
     }
-
+    // Those of a floor that has just been shunned are gone already.
+    makingWay.retainAll(attempts);
     return makingWay;
   }
 
@@ -152,6 +162,24 @@ public final class StalledFetchDetector {
             .map(each -> each.worker.session.floor())
             .filter(floor -> stuckOn.getOrDefault(floor, Set.of()).size() > 1)
             .collect(Collectors.toSet());
+    return presentOn(floors);
+  }
+
+  /** A large floor that can't read its own runs is shunned, or backups would tour its PCs. */
+  private void noteStuck(Attempt attempt) {
+    String floor = attempt.worker.session.floor();
+    Set<String> stuck = stuckOn.computeIfAbsent(floor, _ -> new HashSet<>());
+    stuck.add(attempt.worker.name());
+    if (stuck.size() >= MANY_STUCK
+        && attempt.task.hasRange()
+        && wantsOf(attempt).objects.stream().anyMatch(run -> heldOnlyOn(Set.of(floor), run))
+        && floors(context.eligible.of(job)) > 1
+        && doubtedFloors.add(floor)) {
+      shun.accept(presentOn(Set.of(floor)));
+    }
+  }
+
+  private List<Session> presentOn(Set<String> floors) {
     return context.sessionManager.present().stream()
         .filter(peer -> floors.contains(peer.floor()))
         .toList();
@@ -201,10 +229,10 @@ public final class StalledFetchDetector {
         .flatMap(each -> wantsOf(each).objects.stream());
   }
 
-  private boolean heldOnDoubtedFloors(long run) {
+  private boolean heldOnlyOn(Set<String> floors, long run) {
     List<Session> holders = context.store.presentHolders(run);
     return !holders.isEmpty()
-        && holders.stream().allMatch(holder -> doubtedFloors.contains(holder.floor()));
+        && holders.stream().allMatch(holder -> floors.contains(holder.floor()));
   }
 
   private Wants wantsOf(Attempt reduce) {
