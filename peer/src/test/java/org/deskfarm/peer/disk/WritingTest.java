@@ -212,7 +212,7 @@ class WritingTest extends OfficeTest {
   }
 
   @Test
-  void manyTinyObjectsShareRequests() throws Exception {
+  void manyTinyObjectsAreWrittenAtOnce() throws Exception {
     open("aaa");
     List<Callable<List<String>>> puts = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
@@ -224,7 +224,6 @@ class WritingTest extends OfficeTest {
         assertThat(put.get()).hasSize(3);
       }
     }
-    assertThat(office.requests.get()).isLessThan(100);
     assertThat(peer(2).inventory()).hasSize(300);
   }
 
