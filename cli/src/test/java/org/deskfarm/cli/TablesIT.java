@@ -23,10 +23,12 @@ final class TablesIT extends OnOneFarm {
   @Test
   void aTableGetsNoNameOfAnotherFormat() throws Exception {
     farm.ok("put", write("sheet", "id,paid\nA,1\n"), "/sheet");
-    for (String name : List.of("sheet.xlsx", "sheet.PARQUET", "sheet.csv.gz", "-")) {
+    for (String name : List.of("sheet.xlsx", "sheet.XLS", "sheet.csv.gz", "-")) {
       farm.run("get", "--table", "/sheet", name).expect(2);
       assertThat(folder.resolve(name)).doesNotExist();
     }
+    farm.ok("get", "--table", "/sheet", "sheet.PARQUET");
+    assertThat(folder.resolve("sheet.PARQUET")).binaryContent().startsWith('P', 'A', 'R', '1');
   }
 
   @Test
