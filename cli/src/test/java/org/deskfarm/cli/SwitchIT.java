@@ -18,13 +18,18 @@ class SwitchIT {
   private static final String NEXT = "99.0.0";
   private static final List<String> OTHERS = List.of("second", "third", "owned", "off");
 
+  /** Has the launcher take an empty start-up cache for made, since making four would take minutes. */
+  private static final String SKIP_CACHE =
+      "mkdir -p cache && wc -c <lib/deskfarm.jar >cache/jar && touch -r lib/deskfarm.jar"
+          + " cache/jar && ln -sfn .. cache/home";
+
   @TempDir Path folder;
 
   @Test
   void oneCommandSwitchesAnOfficeThatIsAtWork() throws Exception {
     Path launcher = Rollout.install(folder);
     Path home = launcher.getParent().getParent();
-    doWithoutCache(home);
+    Rollout.shell(home.resolve("lib/.."), SKIP_CACHE);
     Rollout.shell(folder, "cp -al '%s' forgotten".formatted(home));
     Path forgotten = folder.resolve("forgotten/bin/deskfarm");
     buildNext(home);
@@ -123,24 +128,15 @@ class SwitchIT {
         set -e; jdk='%s/bin'; release=releases/%s; jar=next/$release/lib/deskfarm.jar
         mkdir -p next/releases && cp -a '%s/releases/%s' next/$release
         "$jdk/javac" -cp $jar -d classes Releases.java && "$jdk/jar" uf $jar -C classes org
+        (cd next/$release && %s)
         mv next/$release/installed mark && tar cf next.tar next && mv mark next/$release/installed
         ln -s $release/bin $release/lib $release/runtime next
         tar rf next.tar next/$release/installed next/bin next/lib next/runtime && rm -r next
         """
-            .formatted(System.getProperty("java.home"), NEXT, home, NOW));
+            .formatted(System.getProperty("java.home"), NEXT, home, NOW, SKIP_CACHE));
   }
 
   private void installNext(Path home) throws Exception {
     Rollout.shell(folder, "tar xf next.tar -C '%s' --strip-components 1".formatted(home));
-  }
-
-  /**
-   * Has the launcher take an empty start-up cache for made, since making four would take minutes.
-   */
-  private static void doWithoutCache(Path home) throws Exception {
-    Rollout.shell(
-        home.resolve("lib/.."),
-        "mkdir -p cache && wc -c <lib/deskfarm.jar >cache/jar && touch -r lib/deskfarm.jar"
-            + " cache/jar && ln -sfn .. cache/home");
   }
 }
