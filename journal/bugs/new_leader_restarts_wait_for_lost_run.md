@@ -12,4 +12,7 @@ A wrong date can only shorten the wait for a copy that can't be fetched, or leav
 **Its second half.** The same test then took 5 to 27 of the 30 departures that it allows, in 24 runs. The log of the worst showed one map ordered again under four leaders.
 A new leader adopted only attempts at tasks with no winner, so it stopped every rerun, and none could end that took longer than a reign. Orders and reports now name the winner that an attempt replaces.
 
+**And its third.** The worst of the next 24 runs took 26. Eight leaders in a row fell within the 2 s in which they waited for absent peers, so none logged the holders as gone, or reran anything.
+A holder that a reader needs is now logged as absent at once. When that has lasted 2 s under earlier leaders, a new one gives it only 0.3 s more. Repair still waits for a leader that lasts.
+
 **Test.** `ShortReignsTest`.

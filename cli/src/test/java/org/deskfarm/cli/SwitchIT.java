@@ -18,7 +18,9 @@ class SwitchIT {
   private static final String NEXT = "99.0.0";
   private static final List<String> OTHERS = List.of("second", "third", "owned", "off");
 
-  /** Has the launcher take an empty start-up cache for made, since making four would take minutes. */
+  /**
+   * Has the launcher take an empty start-up cache for made, since making four would take minutes.
+   */
   private static final String SKIP_CACHE =
       "mkdir -p cache && wc -c <lib/deskfarm.jar >cache/jar && touch -r lib/deskfarm.jar"
           + " cache/jar && ln -sfn .. cache/home";

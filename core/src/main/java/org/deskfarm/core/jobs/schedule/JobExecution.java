@@ -350,10 +350,8 @@ public final class JobExecution implements Winners.Listener {
       discardAll(each -> overlong.contains(each.task));
     }
     long slack = planner.slackMillis();
-    List<TaskName> due = losses.due(appliedAsOf, slack);
-    boolean lossAwaitsLog = losses.due(now, slack).size() > due.size();
-    // Holders may still be on their way to a leader that is new.
-    List<TaskName> lost = context.sessionManager.settled() ? due : List.of();
+    List<TaskName> lost = dueReruns(appliedAsOf, slack);
+    boolean lossAwaitsLog = dueReruns(now, slack).size() > lost.size();
     Predicate<Attempt> excused = awaitsMaps(losses.anyNeeded());
     for (Attempt stuck : stalledFetches.review(attempts.values(), excused)) {
       planner.madeWay(stuck);
@@ -385,6 +383,12 @@ public final class JobExecution implements Winners.Listener {
     } else {
       takeLeaseIfDue();
     }
+  }
+
+  private List<TaskName> dueReruns(long asOf, long slackMillis) {
+    return context.sessionManager.settled()
+        ? losses.due(asOf, slackMillis)
+        : losses.dueUnderNewLeader(asOf, slackMillis);
   }
 
   /** The reduces that wait for input which no other attempt could get either. */

@@ -33,6 +33,13 @@ public final class LostOutputs {
   /** A peer that still needs an output says so about once a second. */
   private static final long NEED_LASTS_MILLIS = 3_000;
 
+  /**
+   * A holder that stayed away from earlier leaders for so long gets only a moment from this one.
+   */
+  private static final long LONG_ABSENCE_MILLIS = 2_000;
+
+  private static final long MOMENT_MILLIS = 300;
+
   private static final int WINNERS_PER_REVIEW = 3_000;
 
   private static final class Loss {
@@ -209,6 +216,7 @@ public final class LostOutputs {
     losses.values().removeIf(loss -> replaced(loss.winner) || readable(loss.winner, now));
     for (Loss loss : losses.values()) {
       loss.missed = missed(loss, now);
+      awayHolders(loss.missed).forEach(store::awaited);
       loss.restoring =
           loss.winner.getKeptFrom() != 0
               && now - loss.since < Timing.NAP_MILLIS
@@ -222,7 +230,20 @@ public final class LostOutputs {
    * @param slackMillis how long the job's other maps have yet to run
    */
   public List<TaskName> due(long asOf, long slackMillis) {
-    return losses.values().stream()
+    return due(losses.values().stream(), asOf, slackMillis);
+  }
+
+  /** The same while holders may still be on their way, which may be all of a leader's time. */
+  public List<TaskName> dueUnderNewLeader(long asOf, long slackMillis) {
+    Stream<Loss> old =
+        losses.values().stream()
+            .filter(loss -> asOf - loss.since >= MOMENT_MILLIS)
+            .filter(loss -> absenceUnderEarlierLeaders(loss.missed) >= LONG_ABSENCE_MILLIS);
+    return due(old, asOf, slackMillis);
+  }
+
+  private List<TaskName> due(Stream<Loss> candidates, long asOf, long slackMillis) {
+    return candidates
         .filter(loss -> !loss.restoring && !loss.missed.isEmpty())
         .filter(loss -> asOf - loss.since >= grace(loss, slackMillis))
         .map(loss -> loss.winner.getTask())

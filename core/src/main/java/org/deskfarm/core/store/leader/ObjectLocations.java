@@ -37,6 +37,9 @@ public interface ObjectLocations {
    */
   long absenceUnderEarlierLeaders(String peer);
 
+  /** Has the log count a holder's absence from now, if it has yet to come to this leader. */
+  void awaited(String holder);
+
   /** Whether a holder is present, or parity can rebuild it from what is. */
   boolean readable(long object);
 

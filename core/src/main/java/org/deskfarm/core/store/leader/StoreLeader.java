@@ -308,6 +308,13 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
+  public void awaited(String holder) {
+    if (sessionManager.session(holder) == null) {
+      stayedAway(holder, Departure.SILENT);
+    }
+  }
+
+  @Override
   public long absenceUnderEarlierLeaders(String peer) {
     return departureLog.absenceUnderEarlierLeaders(peer);
   }

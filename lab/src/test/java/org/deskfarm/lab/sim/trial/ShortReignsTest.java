@@ -32,4 +32,36 @@ class ShortReignsTest {
         .noneMatch(map -> Books.objects(map).contains(run));
     scene.awaitCommit(job);
   }
+
+  /** Each new leader waits for the sleeping one before it, and falls asleep while it waits. */
+  @EverySeed
+  void orLongEnoughToKnowWhoIsPresent(long seed) {
+    var scene = new Scene(seed, 20);
+    Office office = scene.office;
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 1_000, 1));
+    scene.awaitWinners(job, false, 1);
+    office.pcs.forEach(pc -> pc.slowness = 10);
+    Pc home = scene.awaitAttempt(attempt -> attempt.task.hasReduce()).pc;
+    office.pcs.forEach(pc -> pc.slowness = 1);
+    long run = Books.objects(scene.winners(job, false).getFirst()).getFirst();
+    office.contents.holders(run).forEach(pc -> pc.sleep(false));
+    if (home.awake()) {
+      home.crash();
+      home.start();
+    }
+
+    Runnable alarm = office.leader().sleep(false);
+    for (int reign = 0; reign < 12; reign++) {
+      Pc sleeper = office.leader();
+      office.await("another leads", 30_000, () -> !office.leader().equals(sleeper));
+      office.runFor(1_500);
+      alarm.run();
+      alarm = office.leader().sleep(false);
+    }
+
+    assertThat(office.history.books().jobs.get(job).getStatus().getFigures().getFinishedMapsRerun())
+        .isPositive();
+    alarm.run();
+    scene.awaitCommit(job);
+  }
 }
