@@ -46,7 +46,7 @@ public final class Attempt {
   /** The weight of a map's splits. */
   public long weight;
 
-  /** Of its input, what its peer held. */
+  /** Of its input, what its peer's machine held. */
   public long localBytes;
 
   /** Its floor lacked its input. */

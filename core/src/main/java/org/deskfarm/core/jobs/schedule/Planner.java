@@ -379,7 +379,7 @@ final class Planner {
     attempt.foreign = !costs.near(worker, task);
     attempt.localBytes =
         task.getSplitsList().stream()
-            .filter(split -> index.holders(split).contains(worker.session))
+            .filter(split -> index.onMachineOf(split, worker))
             .mapToLong(job.splits::bytes)
             .sum();
     crossings.started(attempt);
