@@ -35,6 +35,7 @@ final class Arrivals {
   private int expected;
 
   private int arrived;
+  private long steppedAt;
   private long arrivingUntil = Long.MIN_VALUE;
 
   Arrivals(Loop loop, Replica.Log log) {
@@ -60,6 +61,7 @@ final class Arrivals {
             && (arrivingUntil == Long.MIN_VALUE || now < arrivingUntil);
     if (early && present >= arrived + STEP) {
       arrived = present;
+      steppedAt = now;
       arrivingUntil = now + Math.min(LULL_MILLIS_PER_PEER * size(), LONGEST_LULL_MILLIS);
     }
   }
@@ -98,6 +100,16 @@ final class Arrivals {
         && (loop.now() - openedAt < turnsMillis()
             || (loop.now() < arrivingUntil
                 && present < ALMOST_ALL * (expected > 0 ? expected : size())));
+  }
+
+  /**
+   * The same, until none has come for as long as the others took. In an exodus too few ever come,
+   * and a wrong guess here only has some work done twice.
+   */
+  boolean rushing(int present) {
+    long now = loop.now();
+    return crowdArriving(present)
+        && (now - openedAt < turnsMillis() || now - steppedAt < steppedAt - openedAt);
   }
 
   /** Whether a peer that is absent now has really left. */

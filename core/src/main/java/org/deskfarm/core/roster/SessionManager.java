@@ -141,6 +141,11 @@ public final class SessionManager {
     return arrivals.crowdArriving(present.size());
   }
 
+  /** Whether more of them are likely to call at any moment. */
+  public boolean crowdRushing() {
+    return arrivals.rushing(present.size());
+  }
+
   /** From the log, a new leader knows whom to expect, and who could be called. */
   public void recall(Peers logged) {
     this.logged = logged::named;

@@ -6,6 +6,7 @@ import java.util.List;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.quorum.log.FakeLog;
 import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.format.wire.Seating;
 import org.junit.jupiter.api.Test;
 
 class ArrivalsTest {
@@ -27,5 +28,28 @@ class ArrivalsTest {
     arrivals.accountedFor("b");
     assertThat(arrivals.takeMissing(2)).containsExactly("sleeper");
     assertThat(arrivals.takeMissing(2)).isEmpty();
+  }
+
+  @Test
+  void theRushEndsSoonAfterTheLastArrivalThoughAbsenceProvesNothingYet() {
+    var loop = new FakeLoop(1);
+    var log =
+        new FakeLog(loop) {
+          @Override
+          public Seating seating() {
+            return Seating.newBuilder().setSize(100).build();
+          }
+        };
+    var arrivals = new Arrivals(loop, log);
+    for (int present = 1; present <= 70; present++) {
+      loop.run(5);
+      arrivals.joined(present);
+      assertThat(arrivals.rushing(present)).isTrue();
+    }
+
+    loop.run(400);
+
+    assertThat(arrivals.rushing(70)).isFalse();
+    assertThat(arrivals.over(70)).isFalse();
   }
 }

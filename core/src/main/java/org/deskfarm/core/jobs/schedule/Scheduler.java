@@ -298,7 +298,7 @@ public final class Scheduler {
   }
 
   private boolean adopted() {
-    return context.now() - startedAt >= ADOPTION_MILLIS && !context.sessionManager.crowdArriving();
+    return context.now() - startedAt >= ADOPTION_MILLIS && !context.sessionManager.crowdRushing();
   }
 
   private void stirAll() {
