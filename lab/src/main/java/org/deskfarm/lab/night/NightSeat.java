@@ -100,6 +100,10 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
     var _ = accepted(coordinator.apply(entry.build()));
   }
 
+  boolean anyUnplanned() {
+    return coordinator.catalogue().holdings.groups.anyUnplanned();
+  }
+
   StoreRecord.Builder nextParityPlan() {
     return ParityPlanner.nextPlan(coordinator.catalogue());
   }

@@ -205,20 +205,26 @@ final class StoredHistory {
         StoreRecord.newBuilder()
             .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)),
         age);
-    // The plan's parity is under the next lease.
+    // A large put is planned in batches, and each plan's parity is under the next lease.
+    for (int next = lease + 1; seat.anyUnplanned(); next++) {
+      loadParity(seat, next, sizes);
+    }
+    return lease;
+  }
+
+  private void loadParity(NightSeat seat, int lease, long[] sizes) {
     StoreRecord.Builder plan = seat.nextParityPlan();
     seat.load(plan, age);
-    long firstParity = ParityGroups.startOfParity(lease + 1, plan.getParityPlan().getGroupsList());
+    long firstParity = ParityGroups.startOfParity(lease, plan.getParityPlan().getGroupsList());
     int parity =
         plan.getParityPlan().getGroupsList().stream().mapToInt(GroupFact::getParityCount).sum();
     for (int i = 0; i < parity; i++) {
       long id = firstParity + i;
       NightPc holder = any(desktops);
-      write(holder, id, ObjectWriter.paritySize(sizes[i % count]));
+      write(holder, id, ObjectWriter.paritySize(sizes[i % sizes.length]));
       var built = CopiesChanged.newBuilder().setHolder(holder.copy).addGained(id);
       seat.load(StoreRecord.newBuilder().setCopies(built), age);
     }
-    return lease;
   }
 
   private List<NightPc> drawHolders() {
