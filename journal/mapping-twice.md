@@ -41,3 +41,6 @@ A job's zones are its sites if several have a fair part of the PCs, and otherwis
 | **One band on all, if the model finds that no slower than bands on the best eight** | Each byte still crosses once, and every floor reduces |
 
 Shares used to be sought on lines from even shares to one floor alone. That can't take keys from just one slow site of three, so each zone's share is now moved in turn.
+
+**Still open.** In a modelled company of 300 PCs, 7.5 TB and 1.2 Gb/s for each site, one site sent alone for the last 280 s of 1,840. The shares go by what must reach each zone, and not by what must leave it.
+We guessed that this site had spent its link on rebuilt chunks, and left those to the other two. The maps then ended at 1,827 s, so that was dropped. Its link is only 75% busy for the first 900 s, and why is not known.

@@ -41,5 +41,6 @@ Each floor's band was cut in two, and the output for the smaller, **late** band 
 
 Four versions gained nothing, for one reason. The trunk is shared equally between PCs, so a handful of early runs among 900 late ones crawled at the same 2 MB/s, and finished last.
 Only a barrier worked, at the price of an idle trunk for 15 s. It gains nothing once the disks are the limit, and it nearly doubles the runs that the leader tracks.
+A company of 300 PCs in three sites took 2,075 s without it and 2,059 with it. So it was taken out; the commit "Try sending a late band of each zone across last" has it.
 
 Rebuilding lacking chunks on their own floor, with the idle disks, was only worked out: 173 MB through the uplinks to spare the trunk 1.4, for about 8 s.

@@ -51,8 +51,6 @@ final class MapPlanner {
     ALL_BANDS,
     /** Nothing crosses. */
     OWN_BANDS,
-    /** It was exported without some late band, whose turn has come. */
-    LATE_EXPORT,
     /** It is mapped once, and some of its output crosses whichever zone does that. */
     SHARED,
     /** Its readers' zone has it too, but the trunk and this peer have time. */
@@ -110,11 +108,6 @@ final class MapPlanner {
   /** Optional crossings must be over when this part of the remaining maps' time is. */
   private static final double SPARE_SHARE = 0.5;
 
-  /**
-   * Streams share the trunk equally, so late bands that began any sooner would hold the others up.
-   */
-  private static final double LATE_LEAD_SECONDS = 3;
-
   private static final double NEGLIGIBLE_SECONDS = 0.05;
 
   private final LoggedJob job;
@@ -152,8 +145,6 @@ final class MapPlanner {
       int zone,
       int own,
       boolean room,
-      int deferred,
-      boolean lateDue,
       boolean spare,
       boolean imports,
       boolean orphans,
@@ -275,11 +266,6 @@ final class MapPlanner {
     String name = zones.of(worker);
     int zone = zones.bit(name);
     double trunkSeconds = crossings.waitingSeconds(name) + exportSeconds(name, backlog);
-    int late = bands.late();
-    boolean lateDue =
-        late != 0
-            && Tasks.bands(bands.on(bands.workingZones()) & ~late)
-                .allMatch(job.winners::mapsComplete);
     double splitSeconds = crossings.seconds(name, backlog.meanWeight() * sizer.expansion());
     boolean room = crossings.hasRoom(name);
     double mapBytes = sizer.bytes(worker.session, backlog, job.shuffle.allBands());
@@ -298,8 +284,6 @@ final class MapPlanner {
         zone,
         bands.on(zone),
         room,
-        late != 0 && trunkSeconds > secondsLeft(backlog) ? late : 0,
-        lateDue,
         room
             && trunkSeconds + splitSeconds
                 <= SPARE_SHARE * secondsLeft(backlog) / crossings.speedUpToCome()
@@ -399,12 +383,8 @@ final class MapPlanner {
     int stuck = open & ~served & ~own;
     if (own == open) {
       return new Offer(Reason.OWN_BANDS, own);
-    } else if ((stuck & ~outlook.deferred) != 0) {
-      return new Offer(Reason.EXPORT, bands.divisible() ? own | (stuck & ~outlook.deferred) : open);
-    } else if (stuck != 0 && own != 0) {
-      return new Offer(Reason.OWN_BANDS, own);
     } else if (stuck != 0) {
-      return outlook.lateDue ? new Offer(Reason.LATE_EXPORT, stuck) : null;
+      return new Offer(Reason.EXPORT, bands.divisible() ? own | stuck : open);
     } else if (bands.divisible() && own != 0) {
       return outlook.spare && crossings.cheaperThanMappingAgain()
           ? new Offer(Reason.ALL_BANDS, open)
@@ -474,12 +454,6 @@ final class MapPlanner {
   }
 
   private long room(Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
-    if (offer.reason == Reason.LATE_EXPORT) {
-      // A peer has only a few attempts at a time, and must take on all that it holds.
-      // Its first are short, since the trunk is about to run dry.
-      int begun = (int) worker.attempts.stream().filter(each -> each.job == job.id()).count();
-      return sizer.bytesFor(LATE_LEAD_SECONDS * (1 + 2 * begun));
-    }
     double room = sizer.bytes(worker.session, backlog, offer.bands);
     double crossing = sizer.expansion() * job.shuffle.share(offer.bands & ~outlook.own);
     room =

@@ -123,7 +123,7 @@ final class Planner {
     sizes = new RangeSizes(job);
     sampler = new Sampler(job, context, index);
     purity = new PurityCheck(job, context, index);
-    crossings = new Crossings(context, bands);
+    crossings = new Crossings(context, index.zones);
     maps = new MapPlanner(job, context, index, bands, sizer, crossings);
     homes = new ReducerAssignment(job, context, bands, sizes);
     costs = new TaskCosts(job, context, index, bands, blocklist, this::onDuty);

@@ -41,9 +41,6 @@ record BandShares(
 
   private static final double SMALLEST_STEP = 0.002;
 
-  /** About one wave of large reduces, which the late keys need in any case. */
-  private static final double LEAST_OVERLAP_SECONDS = 30;
-
   private static final double LEAST_GAIN = 1e-6;
 
   /** In the order of the zones. From shares by slots, keys are moved for as long as that helps. */
@@ -111,16 +108,6 @@ record BandShares(
     return zones.stream().allMatch(zone -> Double.isFinite(zone.link)) && gathering < mapping;
   }
 
-  /**
-   * The part of each zone's keys whose output should cross last, so that the rest are reduced in
-   * the time that the PCs would else spend waiting for the links. 0 if that gains little.
-   */
-  double lateShare(double[] shares) {
-    double links = linkSeconds(shares, true);
-    double overlap = Math.min(links - localSeconds(shares, true), reduceSeconds(shares));
-    return pure && overlap >= LEAST_OVERLAP_SECONDS ? overlap / links : 0;
-  }
-
   BandShares among(List<Zone> some) {
     return new BandShares(some, inputBytes, shuffleBytes, orphans, pure);
   }
@@ -146,36 +133,20 @@ record BandShares(
     return reducing * shuffleBytes / REDUCED_BYTES_PER_SLOT_SECOND;
   }
 
+  /** Each zone maps all that it holds if {@code twice}, and otherwise its share of the input. */
   private double mapSeconds(double[] shares, boolean twice) {
-    return Math.max(localSeconds(shares, twice), linkSeconds(shares, twice));
-  }
-
-  private double localSeconds(double[] shares, boolean twice) {
     double seconds = 0;
     for (int i = 0; i < shares.length; i++) {
       Zone zone = zones.get(i);
-      double mapped = mapped(zone, shares[i], twice);
-      seconds = Math.max(seconds, computingSeconds(zone, mapped));
-      seconds = Math.max(seconds, diskSeconds(zone, mapped, shares[i]));
-    }
-    return seconds;
-  }
-
-  private double linkSeconds(double[] shares, boolean twice) {
-    double seconds = 0;
-    for (int i = 0; i < shares.length; i++) {
-      Zone zone = zones.get(i);
+      double mapped = shares[i] == 0 ? 0 : Math.min(zone.reach, twice ? 1 : shares[i]);
+      double computing = computingSeconds(zone, mapped);
       // The other zone's part of a rebuild crosses as one chunk's worth.
-      double lacked =
-          (1 - mapped(zone, shares[i], twice)) * shuffleBytes + orphans * inputBytes * STORED_SHARE;
-      seconds = Math.max(seconds, shares[i] * lacked / zone.link);
+      double rebuilding = shares[i] * orphans * inputBytes * STORED_SHARE;
+      double arriving = (shares[i] * (1 - mapped) * shuffleBytes + rebuilding) / zone.link;
+      double disks = diskSeconds(zone, mapped, shares[i]);
+      seconds = Math.max(seconds, Math.max(Math.max(computing, disks), arriving));
     }
     return seconds;
-  }
-
-  /** A zone maps all that it holds if {@code twice}, and otherwise its share of the input. */
-  private static double mapped(Zone zone, double share, boolean twice) {
-    return share == 0 ? 0 : Math.min(zone.reach, twice ? 1 : share);
   }
 
   private double computingSeconds(Zone zone, double mapped) {

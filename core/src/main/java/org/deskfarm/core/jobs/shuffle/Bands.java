@@ -11,7 +11,6 @@ import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.SubmitJob;
-import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
 
 /** Which zones can work for a job just now, and which of its bands each of them reads. */
@@ -73,20 +72,6 @@ public final class Bands {
       mask |= (zones.bit(places.get(band)) & zoneBits) != 0 ? 1 << band : 0;
     }
     return mask;
-  }
-
-  /** A zone's second band is sent across last, while it reduces its first. */
-  public int late() {
-    List<String> places = job.shuffle.floors();
-    int mask = 0;
-    for (int band = 1; band < places.size(); band++) {
-      mask |= places.get(band).equals(places.get(band - 1)) ? 1 << band : 0;
-    }
-    return divisible() ? mask : 0;
-  }
-
-  public boolean allLate(TaskName map) {
-    return (job.shuffle.bandsOf(map) & ~late()) == 0;
   }
 
   public int of(WorkerState worker) {

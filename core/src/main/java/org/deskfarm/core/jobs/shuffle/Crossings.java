@@ -46,7 +46,6 @@ public final class Crossings {
   public boolean yielding;
 
   private final SchedulerContext context;
-  private final Bands bands;
   private final JobZones zones;
   private final Map<String, Long> waiting = new HashMap<>();
   private final long startedAt;
@@ -68,20 +67,15 @@ public final class Crossings {
   /** How many more maps may send output across that needn't. */
   private int optionalMaps;
 
-  public Crossings(SchedulerContext context, Bands bands) {
-    this.bands = bands;
-    zones = bands.zones;
+  public Crossings(SchedulerContext context, JobZones zones) {
+    this.zones = zones;
     this.context = context;
     startedAt = context.now();
     // With no known limit, bands say nothing of whether the job is quick.
     optionalMaps = Double.isFinite(context.trunk.bytesPerSecond()) ? 0 : context.slots();
   }
 
-  /** Late bands are not rationed, since no reduce starts until all their maps have. */
   public void started(Attempt attempt) {
-    if (bands.allLate(attempt.task)) {
-      return;
-    }
     if (runningLeadSeconds == 0 && attempt.crossingBytes > 0) {
       runningLeadSeconds = computingSeconds(List.of(attempt), _ -> true);
     }

@@ -55,21 +55,13 @@ public final class LayoutPlanner {
         && everywhere.secondsWithOneBand() <= model.seconds(shares)) {
       return layout.addBandRanges(ranges).build();
     }
-    // Kept state is mostly read again with few maps, and has no use for late bands.
-    double late =
-        2 * zones.size() <= Shuffle.MOST_BANDS && !job.spec.hasIncremental()
-            ? model.lateShare(shares)
-            : 0;
     double below = 0;
     int first = 0;
     for (int i = 0; i < shares.length; i++) {
       below += shares[i];
       int end = i == shares.length - 1 ? ranges : (int) Math.round(below * ranges);
-      int lateRanges = (int) (late * (end - first));
-      for (int count : List.of(end - first - lateRanges, lateRanges)) {
-        if (count > 0) {
-          layout.addBandRanges(count).addFloors(zones.get(i).name());
-        }
+      if (end > first) {
+        layout.addBandRanges(end - first).addFloors(zones.get(i).name());
       }
       first = end;
     }

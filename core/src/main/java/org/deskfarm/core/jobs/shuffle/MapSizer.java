@@ -159,10 +159,6 @@ public final class MapSizer {
         Math.min(most, Math.max(LEAST_STAGE_BYTES, each / Math.max(1, Math.ceil(each / most))));
   }
 
-  public long bytesFor(double seconds) {
-    return (long) (seconds * bytesPerSecond());
-  }
-
   /** For a map that is wanted within so many seconds, as far as it can be made small. */
   public long promptBytes(Backlog backlog, double seconds) {
     double smallest = Math.max(LEAST_USUAL_BYTES, leastBytes(backlog) / TAPER);
