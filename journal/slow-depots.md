@@ -27,3 +27,8 @@ The same logs showed 1,000 new connections a second from the first seconds of a 
 
 - A run for another floor took any peer there as its first holder, which then chose its depots: up to two new connections for 1.5 MB. A writer now keeps its first holder.
 - A retry or a backup whose floor lacked its chunk rebuilt it there, from 32 peers, to spare an idle trunk 5 MB. It now reads across unless that would take a quarter of a second.
+
+## Afterwards
+
+On the next Fleet run calm maps ended at 13.9 to 14.5 s, against 15.9 at best before, on other machines and with other changes, so this one's share is not known.
+The 99th percentile no longer grows to the end: it was 3.3 to 3.8 s in the last three seconds. But the median rose from 0.3 to 1.3 s, and the maps' rate still tails off over 2 s.
