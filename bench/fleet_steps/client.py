@@ -77,8 +77,9 @@ def risk(options: Namespace, source: str, output: str, *more: object) -> dict[st
             command = [*layout.as_admin(options), *words]
             report = json.loads(subprocess.check_output(command, stderr=log, timeout=options.limit))
         except subprocess.TimeoutExpired:
-            jobs = json.loads(layout.ask(options, "job", "list", "--json"))
+            patiently = ("--timeout", round(options.limit), "job")
+            jobs = json.loads(layout.ask(options, *patiently, "list", "--json"))
             report = next(job for job in jobs if job["output"] == output) | {"state": "stalled"}
-            print(layout.ask(options, "job", "explain", report["id"]), file=log)
-            layout.ask(options, "job", "cancel", report["id"])
+            print(layout.ask(options, *patiently, "explain", report["id"]), file=log)
+            layout.ask(options, *patiently, "cancel", report["id"])
     return dict(report, start=start, client_seconds=time.time() - start)
