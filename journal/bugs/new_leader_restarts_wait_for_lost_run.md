@@ -13,6 +13,6 @@ A wrong date can only shorten the wait for a copy that can't be fetched, or leav
 A new leader adopted only attempts at tasks with no winner, so it stopped every rerun, and none could end that took longer than a reign. Orders and reports now name the winner that an attempt replaces.
 
 **And its third.** The worst of the next 24 runs took 26. Eight leaders in a row fell within the 2 s in which they waited for absent peers, so none logged the holders as gone, or reran anything.
-A holder that a reader needs is now logged as absent at once. When that has lasted 2 s under earlier leaders, a new one gives it only 0.3 s more. Repair still waits for a leader that lasts.
+A holder that a reader needs is now logged as absent at once. When that has lasted 2 s under earlier leaders, a new one gives it only 0.3 s more. Repair still waits for a leader that lasts. The next 24 runs took 5 to 13 departures.
 
 **Test.** `ShortReignsTest`.
