@@ -1,0 +1,35 @@
+# Waking PCs
+
+## The problem
+
+With 54% of the PCs off at night, a job waits for chunks that nobody present can give, and runs on under half of the cores. Keeping every PC on costs about 50 times the power of waking them.
+
+## Whom
+
+| Option | Verdict |
+|---|---|
+| Everyone, at each submit | A query of two seconds would start thousands of PCs |
+| Everyone, at a set hour | Needs no deskfarm, and doesn't know whether the job is late or done |
+| **A greedy cover of the missing chunks, and then by the time left** | Chosen |
+
+A PC is taken to need 90 s, and is worth waking if it would then work as long. With `s` slots and `t` left, that is `s × (t / 90 s − 1)` slots in all, and never more than there are tasks.
+The forecast came too late for this: in one modelled night there was none until 60% was mapped. So the pace so far stands in for it, from 30 s on.
+
+The leader doesn't know which PCs can be woken, and logs nothing. It counts its calls, prefers those called least, and stops at three. A new leader starts afresh, which costs a few packets.
+
+## How
+
+- The packet goes to the sender's own subnet, and only if the sleeper's last address is there. Routers drop directed broadcasts, so the sender is a neighbour.
+- A site's command is in one PC's own file. In the policy, it would let an administrator's profile run any program on every PC, outside a job's confinement.
+- The sleeper's name and address reach it as variables. As arguments, a host that starts with a dash would be an option.
+- Working hours go by each PC's clock, so the neighbour drops the call, and not the leader.
+
+## Results
+
+`tools/wake-check` has eight real peers in namespaces, with all five that store anything switched off. A job woke three, and committed in 13 s.
+Reading its first run showed a mistake: the leader counted PCs towards the three that a write needs, where it should have counted disks.
+
+In eight coarse nights of a twentieth of the company, waking took the median from 45 minutes to 36, and saved the first night. It gains no more since the links are the limit.
+That formula wakes all that it can. The leader's own choice is wired into the night at full size, and has not been measured there.
+
+It is off by default, because it switches on other people's PCs.
