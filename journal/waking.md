@@ -30,6 +30,6 @@ The leader doesn't know which PCs can be woken, and logs nothing. It counts its 
 Reading its first run showed a mistake: the leader counted PCs towards the three that a write needs, where it should have counted disks.
 
 In eight coarse nights of a twentieth of the company, waking took the median from 45 minutes to 36, and saved the first night. It gains no more since the links are the limit.
-That formula wakes all that it can. The leader's own choice is wired into the night at full size, and has not been measured there.
+That formula wakes all that it can. The leader's own choice has been seen in one small night at full size: of 120 PCs, 28 were present until its calls were answered, and 45 at 90 s.
 
 It is off by default, because it switches on other people's PCs.

@@ -26,8 +26,11 @@ final class SitesIT {
     farm = new Farm(folder, 3 * PEERS_PER_SITE);
     farm.ok("local", "up", "cluster", "--peers=9", "--sites=3", "--floors=1", "--slots=1");
     Files.writeString(
-        folder.resolve("links.csv"), "\uFEFFKind,Place,Rate\r\nsite,*,500 Mb/s\r\n,,\r\n");
-    assertThat(farm.ok("admin", "policy", "--links=links.csv").out()).contains("500.0 Mb/s");
+        folder.resolve("links.csv"),
+        "\uFEFFKind,Place,Rate\r\nsite,*,500 Mb/s\r\n,,\r\nfloor,2/1,1Gb/s,\r\nsite,4,1Gb/s");
+    Deskfarm.Result stated = farm.ok("admin", "policy", "--links=links.csv");
+    assertThat(stated.out()).contains("500.0 Mb/s");
+    assertThat(stated.err()).contains("no PC is in site 4").doesNotContain("floor");
     List<String> lines =
         IntStream.range(0, 20_000).mapToObj(row -> row + "\tclaim").sorted().toList();
     Files.write(folder.resolve("claims"), lines);

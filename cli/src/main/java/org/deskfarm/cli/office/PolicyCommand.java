@@ -14,9 +14,13 @@ import java.util.stream.Stream;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.client.Access;
+import org.deskfarm.client.Cluster;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.policy.OfficePolicy.PolicyKey;
+import org.deskfarm.format.topology.Topology;
 import org.deskfarm.format.wire.LinkRate;
+import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.PolicySetting;
 import org.deskfarm.format.wire.Subnet;
@@ -68,14 +72,25 @@ final class PolicyCommand extends AccessCommand implements Callable<Integer> {
       builder.setReplaceLinks(true).addAllLinks(table(links, LINK_LINE, PolicyCommand::link));
     }
     PolicyChange change = checked(() -> OfficePolicy.checked(builder.build()));
-    withAccess(
-        access -> {
-          if (!change.equals(PolicyChange.getDefaultInstance())) {
-            access.changePolicy(change);
-          }
-          var policy = new OfficePolicy(access.policy());
-          format.print(terminal(), () -> json(policy), () -> text(policy));
-        });
+    try (Cluster cluster = connect()) {
+      Access access = access(cluster);
+      if (!change.equals(PolicyChange.getDefaultInstance())) {
+        access.changePolicy(change);
+      }
+      var policy = new OfficePolicy(access.policy());
+      format.print(terminal(), () -> json(policy), () -> text(policy));
+      if (policy.policy().getLinksCount() > 0) {
+        Topology.unused(
+                policy.policy().getLinksList(),
+                cluster.status().getPeersList().stream().map(PeerStatus::getInfo).toList())
+            .forEach(
+                row ->
+                    terminal()
+                        .message(
+                            "warning: no PC is in %s %s yet, so its line has no effect"
+                                .formatted(row.getTier(), row.getPlace())));
+      }
+    }
     return 0;
   }
 
@@ -100,7 +115,7 @@ final class PolicyCommand extends AccessCommand implements Callable<Integer> {
     List<T> table = new ArrayList<>();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index).strip();
-      List<String> fields = Stream.of(line.split(",", -1)).map(String::strip).toList();
+      List<String> fields = Stream.of(line.split(",")).map(String::strip).toList();
       if (fields.stream().allMatch(String::isEmpty) || line.startsWith("#")) {
         continue;
       }

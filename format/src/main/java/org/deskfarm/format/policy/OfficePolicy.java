@@ -36,7 +36,7 @@ public record OfficePolicy(Policy policy) {
     MEMORY_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
     DISK_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
     /**
-     * 4.25 saves over a quarter of the disk. It is not the default, since nights then rebuild more
+     * 4.25 saves about a fifth of the disk. It is not the default, since nights then rebuild more
      * and wait more often. Lower it where disks are the limit (journal/less-disk.md).
      */
     DISK_COPIES("6", OfficePolicy::checkDiskCopies);

@@ -5,6 +5,8 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.deskfarm.format.wire.LinkRate;
 import org.deskfarm.format.wire.PeerInfo;
 
@@ -79,6 +81,20 @@ public final class Topology {
       case SWITCH -> PORTS_PER_UPLINK * bitsPerSecond(Tier.MACHINE, peer);
       case MACHINE -> USUAL_PORT;
     };
+  }
+
+  /** The rows that name a place where none of these peers is, as a misspelt one does. */
+  public static List<LinkRate> unused(List<LinkRate> table, List<PeerInfo> peers) {
+    Map<Tier, Set<String>> places = new EnumMap<>(Tier.class);
+    return table.stream()
+        .filter(row -> !row.getPlace().equals(EVERY))
+        .filter(
+            row ->
+                !places
+                    .computeIfAbsent(
+                        tier(row), tier -> peers.stream().map(tier::of).collect(Collectors.toSet()))
+                    .contains(row.getPlace()))
+        .toList();
   }
 
   private static Tier tier(LinkRate row) {

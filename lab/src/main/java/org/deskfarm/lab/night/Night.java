@@ -169,8 +169,12 @@ public final class Night {
     timeline.runFor(LEAD_IN_MILLIS);
     for (Evening.Change change : evening.dozes()) {
       NightPc pc = site.pcs.get(change.pc());
-      timeline.after(
-          Math.max(0, change.millis() - startMillis), () -> pc.dozes = change.event().bringsBack());
+      Runnable follow = () -> pc.dozes = change.event().bringsBack();
+      if (change.millis() > startMillis) {
+        timeline.after(change.millis() - startMillis, follow);
+      } else {
+        follow.run();
+      }
     }
     for (Evening.Change change : evening.changes()) {
       NightPc pc = site.pcs.get(change.pc());

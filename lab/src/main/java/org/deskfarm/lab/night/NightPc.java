@@ -66,6 +66,10 @@ final class NightPc extends ModelPc {
     return (NightPc) requireNonNull(station.pc);
   }
 
+  boolean couldWork() {
+    return awake() || (dozes && site.scenario.rules().wakes());
+  }
+
   void answerCall() {
     if (dozes && !awake()) {
       undergo(Trace.Event.WAKE);

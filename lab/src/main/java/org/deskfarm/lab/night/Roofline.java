@@ -25,7 +25,7 @@ record Roofline(double seconds, Bottleneck bottleneck) {
     List<Roofline> plans = new ArrayList<>();
     Premises premises = site.scenario.hardware().premises();
     double[] awake = new double[premises.zones()];
-    site.pcs.stream().filter(NightPc::awake).forEach(pc -> awake[premises.zoneOf(pc.floor)]++);
+    site.pcs.stream().filter(NightPc::couldWork).forEach(pc -> awake[premises.zoneOf(pc.floor)]++);
     int steps = STEPS / 2 * awake.length;
     for (int share = Arrays.stream(awake).sum() == awake[0] ? steps : 0; share <= steps; share++) {
       for (int twice = 0; twice <= STEPS; twice++) {
@@ -86,7 +86,7 @@ record Roofline(double seconds, Bottleneck bottleneck) {
   static Roofline ofNextNight(Site site, KeptState state) {
     Hardware hardware = site.scenario.hardware();
     double pcs =
-        Math.max(Double.MIN_NORMAL, (double) site.pcs.stream().filter(NightPc::awake).count());
+        Math.max(Double.MIN_NORMAL, (double) site.pcs.stream().filter(NightPc::couldWork).count());
     double input = (double) site.scenario.job().readBytes();
     double base = (double) StateRuns.objects(state.getBase()).mapToLong(ObjectRef::getSize).sum();
     double recent = Math.max(0, input * RiskCosts.SHUFFLED - base / RiskCosts.FOLDED);
