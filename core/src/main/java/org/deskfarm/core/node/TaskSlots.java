@@ -1,5 +1,6 @@
 package org.deskfarm.core.node;
 
+import org.deskfarm.format.wire.TaskName;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -99,13 +100,19 @@ public final class TaskSlots {
     }
     report.addAllGathering(jobs.values());
     unreported.addAll(tickets.values());
-    describeChanges(report);
+    describe(report, true);
   }
 
   void describeChanges(Report.Builder report) {
+    describe(report, false);
+  }
+
+  /** A map's name lists hundreds of splits, and only a leader that must adopt it needs them. */
+  private void describe(Report.Builder report, boolean named) {
     for (Ticket ticket : unreported) {
       if (ticket.result == null) {
-        report.addProgress(ticket.describe());
+        AttemptProgress progress = ticket.describe();
+        report.addProgress(named ? progress.toBuilder().setTask(ticket.name).build() : progress);
       } else {
         report.addDone(ticket.result);
       }
@@ -190,6 +197,7 @@ public final class TaskSlots {
     private final int priority;
     private final boolean ahead;
     private final long memory;
+    private final TaskName name;
     private final AttemptProgress.Builder progress;
     private Runnable compute = () -> {};
     private boolean hasSlot;
@@ -205,8 +213,8 @@ public final class TaskSlots {
           AttemptProgress.newBuilder()
               .setAttempt(order.getTask().getAttempt())
               .setJob(order.getTask().getJob())
-              .setReplaces(order.getReplaces())
-              .setTask(order.getName());
+              .setReplaces(order.getReplaces());
+      name = order.getName();
     }
 
     /** All the input that has arrived, and all the output that has been sent. */
@@ -257,7 +265,7 @@ public final class TaskSlots {
       result =
           done.setAttempt(progress.getAttempt())
               .setJob(progress.getJob())
-              .setTask(progress.getTask())
+              .setTask(name)
               .setReplaces(progress.getReplaces())
               .build();
       changed();

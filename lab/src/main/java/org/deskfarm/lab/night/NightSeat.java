@@ -1,5 +1,7 @@
 package org.deskfarm.lab.night;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -64,6 +66,8 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   private final Seating seating;
   private Replica.@Nullable Leadership leadership;
   private final Map<Long, Runnable> timers = new HashMap<>();
+  private final Deque<Runnable> ready = new ArrayDeque<>();
+  private boolean working;
   private long lastTimer;
   private long busyUntilNanos;
 
@@ -130,6 +134,7 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
     coordinator = new Coordinator(this);
     leadership = null;
     timers.clear();
+    ready.clear();
   }
 
   /** As a client, which waits for the answer. */
@@ -162,8 +167,11 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
     if (message.hasWhoLeads()) {
       from.send(Message.newBuilder().setSeating(seating).build());
     } else {
-      charge(message.getSerializedSize());
-      execute(() -> requireNonNull(leadership).receive(from, message));
+      execute(
+          () -> {
+            charge(message.getSerializedSize());
+            requireNonNull(leadership).receive(from, message);
+          });
     }
   }
 
@@ -216,22 +224,39 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
 
   @Override
   public void execute(Runnable action) {
-    after(0, action);
+    ready.add(action);
+    workSoon();
   }
 
   @Override
   public void after(long millis, Runnable action) {
     long timer = ++lastTimer;
     timers.put(timer, action);
-    timeline.after(
-        millis,
-        () -> {
-          long before = THREADS.getCurrentThreadCpuTime();
-          requireNonNull(timers.remove(timer)).run();
-          long nanos = THREADS.getCurrentThreadCpuTime() - before;
-          cpuNanos += nanos;
-          longestActionNanos = Math.max(longestActionNanos, nanos);
-        });
+    timeline.after(millis, () -> execute(requireNonNull(timers.remove(timer))));
+  }
+
+  private void workSoon() {
+    if (!working && !ready.isEmpty()) {
+      working = true;
+      timeline.after(busyMillis(), this::work);
+    }
+  }
+
+  /** As on a real loop, an action waits until those before it have had their time. */
+  private void work() {
+    long cpuBefore = THREADS.getCurrentThreadCpuTime();
+    long longest = 0;
+    while (!ready.isEmpty() && busyMillis() == 0) {
+      long before = System.nanoTime();
+      ready.remove().run();
+      longest = Math.max(longest, System.nanoTime() - before);
+    }
+    // The CPU clock is too dear to read for each action, and the other counts any pause.
+    long cpu = THREADS.getCurrentThreadCpuTime() - cpuBefore;
+    cpuNanos += cpu;
+    longestActionNanos = Math.max(longestActionNanos, Math.min(longest, cpu));
+    working = false;
+    workSoon();
   }
 
   @Override

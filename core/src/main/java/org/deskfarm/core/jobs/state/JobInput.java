@@ -168,6 +168,15 @@ public final class JobInput {
     return generators > 0 ? List.of() : Splits.read(unnamed(place(split)).build()).toList();
   }
 
+  /** If so, {@link #chunks} has only the split's own. */
+  public boolean selfContained(int split) {
+    if (generators > 0) {
+      return false;
+    }
+    PackedManifest file = files.manifest(file(split));
+    return file.selfContainedChunks() && !whole(file);
+  }
+
   Split describe(int split) {
     Place place = place(split);
     return unnamed(place)

@@ -33,9 +33,6 @@ public final class Balance {
 
   private static final long SURVEY_MILLIS = Duration.ofMinutes(2).toMillis();
 
-  /** A review looks at every peer, and the more there are, the less a few of them change. */
-  private static final int PEERS_PER_REVIEW_MILLI = 2;
-
   /** The part that a crowded disk gives up is drawn afresh this often. */
   private static final long DRAW_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -58,11 +55,11 @@ public final class Balance {
   }
 
   public void tick(long now) {
-    members.zones.tick(peers, now);
     if (now < reviewAt) {
       return;
     }
-    reviewAt = now + members.reconciledCount() / PEERS_PER_REVIEW_MILLI;
+    members.zones.tick(peers, now);
+    reviewAt = now + members.reviewGapMillis();
     List<Member> present = members.everyReconciled();
     if (now >= surveyAt) {
       survey(now, present);

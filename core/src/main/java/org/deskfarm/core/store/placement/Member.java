@@ -2,9 +2,7 @@ package org.deskfarm.core.store.placement;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.PeerRecord;
@@ -50,7 +48,10 @@ public final class Member {
   List<String> switchName = List.of();
 
   /** How much it has been given to store, in objects weighted by how little room it has. */
-  final Map<Load, Double> loads = new EnumMap<>(Load.class);
+  private double chunksGiven;
+
+  private double runsGiven;
+  private double parityGiven;
 
   /** How many copies it has been ordered to acquire, and has not yet answered for. */
   public int acquiring;
@@ -122,7 +123,19 @@ public final class Member {
   }
 
   double given(Load load) {
-    return loads.getOrDefault(load, 0.0);
+    return switch (load) {
+      case CHUNKS -> chunksGiven;
+      case MAP_OUTPUT -> runsGiven;
+      case PARITY -> parityGiven;
+    };
+  }
+
+  void setGiven(Load load, double amount) {
+    switch (load) {
+      case CHUNKS -> chunksGiven = amount;
+      case MAP_OUTPUT -> runsGiven = amount;
+      case PARITY -> parityGiven = amount;
+    }
   }
 
   public void order(TagOrder.Builder order) {

@@ -91,6 +91,11 @@ public final class Members {
     return reconciledCount;
   }
 
+  /** How long a look at every disk rests, so that it costs no more in a larger office. */
+  public long reviewGapMillis() {
+    return reconciledCount / 2;
+  }
+
   int reconciledOn(String floor) {
     return everyOn(floor).size();
   }
@@ -234,7 +239,10 @@ public final class Members {
     List<Member> floor = reconciledByFloor.computeIfAbsent(member.floor(), _ -> new ArrayList<>());
     if (!floor.isEmpty()) {
       // Level with the others, or it would get every new object until it had caught up.
-      member.loads.putAll(any(floor).loads);
+      Member other = any(floor);
+      for (Member.Load load : Member.Load.values()) {
+        member.setGiven(load, other.given(load));
+      }
     }
     floor.add(member);
     String site = Floors.sitePath(member.floor());

@@ -59,6 +59,7 @@ public final class Placer {
   private final Loop loop;
   private final Peers peers;
   private final Members members;
+  private final Yardsticks yardsticks;
   public final Depots depots;
   public final Balance balance;
   public final Headroom headroom;
@@ -71,6 +72,7 @@ public final class Placer {
     peers = catalogue.peers;
     this.members = members;
     balance = new Balance(catalogue, members);
+    yardsticks = new Yardsticks(members);
     headroom = new Headroom(loop);
   }
 
@@ -127,10 +129,11 @@ public final class Placer {
 
   /** Notes that the peer got an object. The less room it has, the longer it waits for the next. */
   public void charge(Member member, Member.Load load) {
-    long mostFree = members.sample().stream().mapToLong(Member::freeBytes).max().orElse(0);
+    long mostFree = yardsticks.mostFreeBytes();
     double weight =
         Math.clamp((double) member.freeBytes() / Math.max(1, mostFree), LEAST_WEIGHT, 1);
-    member.loads.merge(load, 1 / weight, Double::sum);
+    member.setGiven(load, member.given(load) + 1 / weight);
+    yardsticks.placed();
   }
 
   private static Predicate<Member> fits(long size, Predicate<Member> eligible) {
@@ -148,11 +151,10 @@ public final class Placer {
     var targets = new ArrayList<Member>();
     boolean largeRun = load == Member.Load.MAP_OUTPUT && request.getSize() >= LARGE_RUN_BYTES;
     int lead = Math.clamp(LEAD_BYTES / Math.max(1, request.getSize()), LEAST_LEAD, MOST_LEAD);
-    Map<String, Double> usual = new HashMap<>();
     Predicate<Member> ahead =
         member ->
             member.given(load)
-                > lead + usual.computeIfAbsent(member.floor(), floor -> usualLoad(floor, load));
+                > lead + yardsticks.usualLoad(member.floor(), load);
     boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun || !failing.isEmpty();
     while (holders.size() + targets.size() < COPIES) {
       // A run for another floor has no copy yet. Its first holder then stands in for its writer.
@@ -242,12 +244,6 @@ public final class Placer {
         .forEach(peer -> failures.merge(peer.floor(), 1, Integer::sum));
     failures.values().removeIf(count -> count < FAILURES_PER_FLOOR);
     return failures.keySet();
-  }
-
-  private double usualLoad(String floor, Member.Load load) {
-    double[] loads =
-        members.sample(floor).stream().mapToDouble(each -> each.given(load)).sorted().toArray();
-    return loads[loads.length / 2];
   }
 
   private List<Member> depotsFor(Place request, List<PeerRecord> holders, Set<String> avoid) {

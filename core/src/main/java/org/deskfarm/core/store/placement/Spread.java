@@ -1,50 +1,54 @@
 package org.deskfarm.core.store.placement;
 
-import java.util.HashMap;
+import org.deskfarm.core.store.state.PlaceKeys;
+import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.topology.Floors;
 
 /** Counts where some copies are, to tell how much another would have in common with them. */
 public final class Spread {
-  private final Map<String, Integer> peers = new HashMap<>();
-  private final Map<String, Integer> machines = new HashMap<>();
-  private final Map<List<String>, Integer> switches = new HashMap<>();
-  private final Map<String, Integer> floors = new HashMap<>();
-  private final Map<String, Integer> sites = new HashMap<>();
+  /** By {@link PlaceKeys}. */
+  private final Long2IntOpenHashMap copies = new Long2IntOpenHashMap();
+
+  private final List<String> floors = new ArrayList<>();
+  private int sites;
 
   public Spread(List<PeerRecord> holders) {
     holders.forEach(this::add);
   }
 
   public void add(PeerRecord peer) {
-    peers.merge(peer.name(), 1, Integer::sum);
-    machines.merge(peer.info.getMachine(), 1, Integer::sum);
-    switches.merge(switchOf(peer), 1, Integer::sum);
-    sites.merge(Floors.sitePath(peer.floor()), 1, Integer::sum);
-    floors.merge(peer.floor(), 1, Integer::sum);
+    PlaceKeys keys = peer.placeKeys();
+    copies.addTo(peer.number, 1);
+    copies.addTo(keys.machine(), 1);
+    copies.addTo(keys.networkSwitch(), 1);
+    sites += copies.addTo(keys.site(), 1) == 0 ? 1 : 0;
+    if (copies.addTo(keys.floor(), 1) == 0) {
+      floors.add(peer.floor());
+    }
   }
 
   public int onPeer(PeerRecord peer) {
-    return peers.getOrDefault(peer.name(), 0);
+    return copies.get(peer.number);
   }
 
   public int onMachine(PeerRecord peer) {
-    return machines.getOrDefault(peer.info.getMachine(), 0);
+    return copies.get(peer.placeKeys().machine());
   }
 
   public int onSwitch(PeerRecord peer) {
-    return switches.getOrDefault(switchOf(peer), 0);
+    return copies.get(peer.placeKeys().networkSwitch());
   }
 
   public int onFloor(PeerRecord peer) {
-    return floors.getOrDefault(peer.floor(), 0);
+    return copies.get(peer.placeKeys().floor());
   }
 
   public int onSite(PeerRecord peer) {
-    return sites.getOrDefault(Floors.sitePath(peer.floor()), 0);
+    return copies.get(peer.placeKeys().site());
   }
 
   /** {@link Floors#distance} from the nearest copy. */
@@ -53,11 +57,11 @@ public final class Spread {
   }
 
   public Stream<String> eachFloor() {
-    return floors.keySet().stream();
+    return floors.stream();
   }
 
   public int sites() {
-    return sites.size();
+    return sites;
   }
 
   public int floors() {

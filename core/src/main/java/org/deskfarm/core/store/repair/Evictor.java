@@ -31,6 +31,7 @@ final class Evictor {
   private final Trimmer trimmer;
   private final GroupChecks groupChecks;
   private final Function<Member, Reconciler> reconcilers;
+  private long restsUntil = Long.MIN_VALUE;
 
   Evictor(
       ObjectTable table,
@@ -50,8 +51,14 @@ final class Evictor {
   }
 
   void tick(long now) {
-    members.everyReconciled().stream()
-        .filter(member -> headroom.shortfall(member) > 0 && isKnown(member))
+    if (now < restsUntil) {
+      return;
+    }
+    List<Member> full =
+        members.everyReconciled().stream().filter(member -> headroom.shortfall(member) > 0).toList();
+    restsUntil = full.isEmpty() ? now + members.reviewGapMillis() : now;
+    full.stream()
+        .filter(this::isKnown)
         .sorted(Comparator.comparingLong(member -> member.evictedAt))
         .limit(PEERS_PER_TICK)
         .forEach(member -> evict(member, now));

@@ -44,6 +44,7 @@ public final class PackedManifest {
   private final boolean hasTail;
   private final boolean lineInEveryChunk;
   private final boolean rowInEveryChunk;
+  private final boolean selfContainedChunks;
 
   /** {@code Manifest.unpacked}, which {@link #bytes} leaves out. */
   private final @Nullable PackedManifest unpacked;
@@ -76,14 +77,17 @@ public final class PackedManifest {
     int longest = 0;
     boolean lines = true;
     boolean rows = true;
+    boolean apart = !indivisible && !hasTail && !manifest.getJoined();
     for (Chunk chunk : manifest.getChunksList()) {
       longest = Math.max(longest, chunk.getLength());
       lines &= chunk.getLineStart() >= 0;
       rows &= chunk.getRowStart() >= 0;
+      apart &= chunk.getLineStart() == 0 && chunk.getRowStart() == 0;
     }
     longestChunk = longest;
     lineInEveryChunk = lines;
     rowInEveryChunk = rows;
+    selfContainedChunks = apart;
   }
 
   static PackedManifest parse(ByteString serialised, ByteString columns) {
@@ -134,6 +138,11 @@ public final class PackedManifest {
 
   public boolean recordStartsInEveryChunk(RecordKind kind) {
     return kind == RecordKind.CSV_ROWS ? rowInEveryChunk : lineInEveryChunk;
+  }
+
+  /** Whether each chunk's records can be read without any other chunk. */
+  public boolean selfContainedChunks() {
+    return selfContainedChunks;
   }
 
   public ByteString columns() {

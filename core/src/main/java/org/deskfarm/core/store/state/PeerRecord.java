@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import org.jspecify.annotations.Nullable;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.PeerInfo;
 
@@ -35,6 +36,8 @@ public final class PeerRecord {
   /** And of being present while most peers are away, as they are in working hours. */
   double presentByDay;
 
+  private @Nullable PlaceKeys placeKeys;
+
   PeerRecord(int number, PeerInfo info) {
     this.number = number;
     this.info = info;
@@ -46,6 +49,14 @@ public final class PeerRecord {
 
   public String floor() {
     return info.getContact().getFloor();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public PlaceKeys placeKeys() {
+    if (placeKeys == null || placeKeys.source() != info) {
+      placeKeys = PlaceKeys.of(info);
+    }
+    return placeKeys;
   }
 
   /** Whether the log has seen it come, and not go. */
