@@ -19,7 +19,7 @@ import org.deskfarm.format.wire.StoreFact;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every object and its holders, packed into columns. A snapshot keeps the rows where they are, so
+ * Every object and its holders, packed into rows. A snapshot keeps the rows where they are, so
  * every seat has the same ones.
  */
 public final class ObjectTable {
@@ -35,17 +35,9 @@ public final class ObjectTable {
 
   private final Peers peers;
   private final RowIndex index = new RowIndex();
-  private final ObjectsByPeer objectsByPeer =
-      new ObjectsByPeer((row, peer) -> place(row, peer) >= 0);
+  private final ObjectRows cells = new ObjectRows();
+  private final ObjectsByPeer objectsByPeer = new ObjectsByPeer(cells::heldBy);
   private final BitSet damaged = new BitSet();
-  private long[] sizes = {};
-  private int[] holds = {};
-  private byte[] kinds = {};
-  private @Nullable ParityGroup[] groups = {};
-
-  /** MAX_HOLDERS for each row: peers' numbers plus one, then zeros. */
-  private char[] holders = {};
-
   private long dataBytes;
   private long storedBytes;
   private long pinnedBytes;
@@ -105,9 +97,9 @@ public final class ObjectTable {
       throw new IllegalStateException("object " + ObjectIds.name(object.getId()) + " can't enter");
     }
     int row = index.insert(object.getId());
-    makeRoom(rows());
-    sizes[row] = object.getSize();
-    kinds[row] = kind.code();
+    cells.makeRoom(rows());
+    cells.setSize(row, object.getSize());
+    cells.setKind(row, kind.code());
     countObject(row, 1);
   }
 
@@ -115,10 +107,10 @@ public final class ObjectTable {
     holders(id).forEach(peer -> dropCopy(id, peer));
     int row = row(id);
     countObject(row, -1);
-    sizes[row] = 0;
-    holds[row] = 0;
-    kinds[row] = 0;
-    groups[row] = null;
+    cells.setSize(row, 0);
+    cells.setHolds(row, 0);
+    cells.setKind(row, 0);
+    cells.setGroup(row, null);
     damaged.clear(row);
     index.remove(row);
   }
@@ -128,25 +120,25 @@ public final class ObjectTable {
   }
 
   public long size(long id) {
-    return sizes[row(id)];
+    return cells.size(row(id));
   }
 
   public ObjectPurpose kind(long id) {
-    return ObjectPurpose.of(kinds[row(id)]);
+    return ObjectPurpose.of(cells.kind(row(id)));
   }
 
   void setKind(long id, ObjectPurpose kind) {
     int row = row(id);
     countObject(row, -1);
-    countCopies(row, -copiesIn(row));
-    kinds[row] = kind.code();
+    countCopies(row, -cells.copies(row));
+    cells.setKind(row, kind.code());
     countObject(row, 1);
-    countCopies(row, copiesIn(row));
+    countCopies(row, cells.copies(row));
   }
 
   /** One for each file or put that keeps the object, and {@link #PIN} for each reading job. */
   public int holds(long id) {
-    return holds[row(id)];
+    return cells.holds(row(id));
   }
 
   /** Whether a running job reads the object. */
@@ -155,22 +147,22 @@ public final class ObjectTable {
   }
 
   private long pinnedSize(int row) {
-    return holds[row] >= PIN ? sizes[row] : 0;
+    return cells.holds(row) >= PIN ? cells.size(row) : 0;
   }
 
   void addHolds(long id, int change) {
     int row = row(id);
     pinnedBytes -= pinnedSize(row);
-    holds[row] += change;
+    cells.setHolds(row, cells.holds(row) + change);
     pinnedBytes += pinnedSize(row);
   }
 
   public @Nullable ParityGroup group(long id) {
-    return groups[row(id)];
+    return cells.group(row(id));
   }
 
   void setGroup(long id, @Nullable ParityGroup group) {
-    groups[row(id)] = group;
+    cells.setGroup(row(id), group);
   }
 
   /** Whether a copy failed its check and has not been made up for. */
@@ -183,23 +175,23 @@ public final class ObjectTable {
   }
 
   public int copies(long id) {
-    return copiesIn(row(id));
+    return cells.copies(row(id));
   }
 
   public List<PeerRecord> holders(long id) {
     int row = row(id);
-    int copies = copiesIn(row);
+    int copies = cells.copies(row);
     var found = new ArrayList<PeerRecord>(copies);
     for (int i = 0; i < copies; i++) {
-      found.add(peers.numbered(holders[row * MAX_HOLDERS + i] - 1));
+      found.add(peers.numbered(cells.holder(row, i)));
     }
     return found;
   }
 
   public boolean anyHolder(long id, Predicate<PeerRecord> wanted) {
-    int first = row(id) * MAX_HOLDERS;
-    for (int place = first; place < first + MAX_HOLDERS && holders[place] != 0; place++) {
-      if (wanted.test(peers.numbered(holders[place] - 1))) {
+    int row = row(id);
+    for (int copy = 0, holder; (holder = cells.holder(row, copy)) != ObjectRows.NOBODY; copy++) {
+      if (wanted.test(peers.numbered(holder))) {
         return true;
       }
     }
@@ -209,15 +201,15 @@ public final class ObjectTable {
   /** False too if there is no such object. */
   public boolean heldBy(long id, PeerRecord peer) {
     int row = index.find(id);
-    return row != RowIndex.NONE && place(row, peer.number) >= 0;
+    return row != RowIndex.NONE && cells.heldBy(row, peer.number);
   }
 
   /** Does nothing if the peer holds it already, or if it has {@link #MAX_HOLDERS}. */
   void addCopy(long id, PeerRecord peer) {
     int row = row(id);
-    int copies = copiesIn(row);
-    if (copies < MAX_HOLDERS && place(row, peer.number) < 0) {
-      holders[row * MAX_HOLDERS + copies] = (char) (peer.number + 1);
+    int copies = cells.copies(row);
+    if (copies < MAX_HOLDERS && !cells.heldBy(row, peer.number)) {
+      cells.addHolder(row, peer.number);
       countCopies(row, 1);
       objectsByPeer.add(peer.number, row, id);
     }
@@ -225,11 +217,7 @@ public final class ObjectTable {
 
   void dropCopy(long id, PeerRecord peer) {
     int row = row(id);
-    int place = place(row, peer.number);
-    if (place >= 0) {
-      int last = (row + 1) * MAX_HOLDERS - 1;
-      System.arraycopy(holders, place + 1, holders, place, last - place);
-      holders[last] = 0;
+    if (cells.dropHolder(row, peer.number)) {
       countCopies(row, -1);
       objectsByPeer.remove(peer.number, id);
     }
@@ -263,7 +251,7 @@ public final class ObjectTable {
     return objectsByPeer
         .rows(peer.number)
         .intStream()
-        .filter(row -> kinds[row] == kind.code())
+        .filter(row -> cells.kind(row) == kind.code())
         .mapToLong(index::id);
   }
 
@@ -281,15 +269,15 @@ public final class ObjectTable {
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.ROWS)) {
       RowsFact fact = in.next().getRows();
-      makeRoom(fact.getTotal());
-      index.expect(sizes.length);
+      cells.makeRoom(fact.getTotal());
+      index.expect(fact.getTotal() + fact.getTotal() / 8);
       unpack(fact.getRows().newCodedInput());
     }
     index.finishLoading(in);
     objectsByPeer.makeRoom();
-    for (int place = 0; place < rows() * MAX_HOLDERS; place++) {
-      if (holders[place] != 0) {
-        objectsByPeer.list(holders[place] - 1, place / MAX_HOLDERS);
+    for (int row = 0; row < rows(); row++) {
+      for (int copy = 0, copies = cells.copies(row); copy < copies; copy++) {
+        objectsByPeer.list(cells.holder(row, copy), row);
       }
     }
   }
@@ -298,14 +286,14 @@ public final class ObjectTable {
     var out = CodedOutputStream.newInstance(buffer);
     try {
       for (int row = from; row < to; row++) {
-        int copies = copiesIn(row);
+        int copies = cells.copies(row);
         out.writeSInt64NoTag(index.id(row) - (row == from ? 0 : index.id(row - 1)));
-        out.writeUInt64NoTag(sizes[row]);
-        out.writeUInt32NoTag(holds[row]);
-        out.writeUInt32NoTag(kinds[row] * 2 + (damaged.get(row) ? 1 : 0));
+        out.writeUInt64NoTag(cells.size(row));
+        out.writeUInt32NoTag(cells.holds(row));
+        out.writeUInt32NoTag(cells.kind(row) * 2 + (damaged.get(row) ? 1 : 0));
         out.writeUInt32NoTag(copies);
         for (int i = 0; i < copies; i++) {
-          out.writeUInt32NoTag(holders[row * MAX_HOLDERS + i] - 1);
+          out.writeUInt32NoTag(cells.holder(row, i));
         }
       }
     } catch (IOException e) {
@@ -320,10 +308,10 @@ public final class ObjectTable {
         int row = rows();
         id += in.readSInt64();
         index.appendRow(id);
-        sizes[row] = in.readUInt64();
-        holds[row] = in.readUInt32();
+        cells.setSize(row, in.readUInt64());
+        cells.setHolds(row, in.readUInt32());
         int flags = in.readUInt32();
-        kinds[row] = (byte) (flags / 2);
+        cells.setKind(row, flags / 2);
         if (flags % 2 == 1) {
           damaged.set(row);
         }
@@ -331,7 +319,7 @@ public final class ObjectTable {
         pinnedBytes += pinnedSize(row);
         for (int i = 0, copies = in.readUInt32(); i < copies; i++) {
           int number = in.readUInt32();
-          holders[row * MAX_HOLDERS + i] = (char) (number + 1);
+          cells.addHolder(row, number);
           countCopies(row, 1);
           objectsByPeer.count(number, id);
         }
@@ -342,24 +330,13 @@ public final class ObjectTable {
   }
 
   private void countObject(int row, int change) {
-    dataBytes += kinds[row] == ObjectPurpose.PARITY.code() ? 0 : change * sizes[row];
-    codeBytes += kinds[row] == ObjectPurpose.CODE.code() ? change * sizes[row] : 0;
+    dataBytes += cells.kind(row) == ObjectPurpose.PARITY.code() ? 0 : change * cells.size(row);
+    codeBytes += cells.kind(row) == ObjectPurpose.CODE.code() ? change * cells.size(row) : 0;
   }
 
   private void countCopies(int row, int change) {
-    storedBytes += change * sizes[row];
-    storedCodeBytes += kinds[row] == ObjectPurpose.CODE.code() ? change * sizes[row] : 0;
-  }
-
-  private void makeRoom(int rows) {
-    if (rows > sizes.length) {
-      int capacity = rows + rows / 8 + 64;
-      sizes = Arrays.copyOf(sizes, capacity);
-      holds = Arrays.copyOf(holds, capacity);
-      kinds = Arrays.copyOf(kinds, capacity);
-      groups = Arrays.copyOf(groups, capacity);
-      holders = Arrays.copyOf(holders, capacity * MAX_HOLDERS);
-    }
+    storedBytes += change * cells.size(row);
+    storedCodeBytes += cells.kind(row) == ObjectPurpose.CODE.code() ? change * cells.size(row) : 0;
   }
 
   private int row(long id) {
@@ -368,22 +345,5 @@ public final class ObjectTable {
       throw new IllegalStateException("object " + ObjectIds.name(id) + " isn't in the catalogue");
     }
     return row;
-  }
-
-  private int copiesIn(int row) {
-    int copies = 0;
-    while (copies < MAX_HOLDERS && holders[row * MAX_HOLDERS + copies] != 0) {
-      copies++;
-    }
-    return copies;
-  }
-
-  private int place(int row, int peer) {
-    for (int place = row * MAX_HOLDERS; place < (row + 1) * MAX_HOLDERS; place++) {
-      if (holders[place] == peer + 1) {
-        return place;
-      }
-    }
-    return -1;
   }
 }
