@@ -68,6 +68,9 @@ public final class SessionManager {
   /** Transfers that fail this soon after their peer was called silent tell nothing new. */
   private static final long SILENT_CALL_ECHO_MILLIS = 2_000;
 
+  /** Each looks through all that the peer holds, and a building may go dark at once. */
+  private static final int EVICTIONS_PER_TICK = 100;
+
   private static final int LATENESS_MARGIN = 6;
   private static final long LONGEST_PATIENCE_MILLIS = 6_000;
 
@@ -243,6 +246,7 @@ public final class SessionManager {
     silenceLimit.review(log.seating().getSize(), now);
     dialBacks.tick();
     int silentCalls = 0;
+    int evictions = 0;
     warningsLeft = WARNINGS_PER_TICK;
     missing.addAll(arrivals.takeMissing(present.size()));
     missing.removeIf(present::containsKey);
@@ -252,7 +256,7 @@ public final class SessionManager {
     }
     for (Session session : List.copyOf(present.values())) {
       long silence = now - Math.max(session.heardAt, attentiveSince);
-      if (silence > session.beatMillis + patience) {
+      if (silence > session.beatMillis + patience && evictions++ < EVICTIONS_PER_TICK) {
         evict(session, Departure.SILENT, "it was silent for " + silence + " ms");
         if (silentCalls++ < SILENT_CALLS_PER_TICK) {
           callSilent(session);

@@ -58,6 +58,7 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   private static final long COMMIT_MILLIS = 5;
   private static final long NANOS_PER_MESSAGE = 20_000;
   private static final long NANOS_PER_BYTE = 30;
+  private static final long TURN_NANOS = 1_000_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Timeline timeline;
@@ -238,7 +239,7 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   private void workSoon() {
     if (!working && !ready.isEmpty()) {
       working = true;
-      timeline.after(busyMillis(), this::work);
+      timeline.atMicros(busyUntilNanos / 1_000, this::work);
     }
   }
 
@@ -246,7 +247,7 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   private void work() {
     long cpuBefore = THREADS.getCurrentThreadCpuTime();
     long longest = 0;
-    while (!ready.isEmpty() && busyMillis() == 0) {
+    while (!ready.isEmpty() && busyUntilNanos < 1_000 * timeline.micros() + TURN_NANOS) {
       long before = System.nanoTime();
       ready.remove().run();
       longest = Math.max(longest, System.nanoTime() - before);
