@@ -1,6 +1,5 @@
 package org.deskfarm.core.node;
 
-import org.deskfarm.format.wire.TaskName;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -22,6 +21,7 @@ import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.TaskFailure;
+import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
 
 /**

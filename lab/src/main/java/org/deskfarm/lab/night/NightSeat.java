@@ -1,7 +1,5 @@
 package org.deskfarm.lab.night;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,7 +7,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

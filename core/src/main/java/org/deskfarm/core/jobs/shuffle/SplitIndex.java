@@ -220,7 +220,8 @@ public final class SplitIndex {
   /** Asks the catalogue afresh, and keeps the answer. Returns {@link #reach}. */
   public int check(int split) {
     List<Session> holders = holders(split);
-    note(split, holders, (!holders.isEmpty() && job.splits.selfContained(split)) || readable(split));
+    note(
+        split, holders, (!holders.isEmpty() && job.splits.selfContained(split)) || readable(split));
     return reach(split);
   }
 

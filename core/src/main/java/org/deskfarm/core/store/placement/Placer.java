@@ -152,9 +152,7 @@ public final class Placer {
     boolean largeRun = load == Member.Load.MAP_OUTPUT && request.getSize() >= LARGE_RUN_BYTES;
     int lead = Math.clamp(LEAD_BYTES / Math.max(1, request.getSize()), LEAST_LEAD, MOST_LEAD);
     Predicate<Member> ahead =
-        member ->
-            member.given(load)
-                > lead + yardsticks.usualLoad(member.floor(), load);
+        member -> member.given(load) > lead + yardsticks.usualLoad(member.floor(), load);
     boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun || !failing.isEmpty();
     while (holders.size() + targets.size() < COPIES) {
       // A run for another floor has no copy yet. Its first holder then stands in for its writer.

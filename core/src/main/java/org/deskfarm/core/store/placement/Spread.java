@@ -1,11 +1,11 @@
 package org.deskfarm.core.store.placement;
 
-import org.deskfarm.core.store.state.PlaceKeys;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.PlaceKeys;
 import org.deskfarm.format.topology.Floors;
 
 /** Counts where some copies are, to tell how much another would have in common with them. */

@@ -55,7 +55,9 @@ final class Evictor {
       return;
     }
     List<Member> full =
-        members.everyReconciled().stream().filter(member -> headroom.shortfall(member) > 0).toList();
+        members.everyReconciled().stream()
+            .filter(member -> headroom.shortfall(member) > 0)
+            .toList();
     restsUntil = full.isEmpty() ? now + members.reviewGapMillis() : now;
     full.stream()
         .filter(this::isKnown)

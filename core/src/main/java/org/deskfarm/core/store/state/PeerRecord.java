@@ -1,8 +1,8 @@
 package org.deskfarm.core.store.state;
 
-import org.jspecify.annotations.Nullable;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.PeerInfo;
+import org.jspecify.annotations.Nullable;
 
 /** A PC that has ever joined, as the log knows it. */
 public final class PeerRecord {

@@ -21,6 +21,8 @@ public record PlaceKeys(PeerInfo source, long machine, long networkSwitch, long 
   }
 
   private static long hash(long seed, String name) {
-    return name.chars().asLongStream().reduce(ObjectIds.hash(seed), (sum, letter) -> ObjectIds.hash(sum + letter));
+    return name.chars()
+        .asLongStream()
+        .reduce(ObjectIds.hash(seed), (sum, letter) -> ObjectIds.hash(sum + letter));
   }
 }
