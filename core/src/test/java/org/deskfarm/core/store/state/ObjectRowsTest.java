@@ -53,12 +53,12 @@ class ObjectRowsTest {
         rows.setHolds(row, plain.holds);
       }
       case 2 -> {
-        plain.kind = ObjectPurpose.values()[random.nextInt(ObjectPurpose.values().length)].code();
+        plain.kind = (byte) random.nextInt(8);
         rows.setKind(row, plain.kind);
       }
       default -> {
         Integer peer = PEERS[random.nextInt(PEERS.length)];
-        boolean held = plain.holders.remove(peer);
+        boolean held = plain.holders.remove(/* element */ peer);
         assertThat(rows.heldBy(row, peer)).isEqualTo(held);
         assertThat(rows.dropHolder(row, peer)).isEqualTo(held);
         if (!held) {
