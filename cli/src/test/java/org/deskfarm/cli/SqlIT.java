@@ -95,7 +95,7 @@ final class SqlIT extends OnOneFarm {
 
     assertThat(csv.out()).isEqualTo("n,t,e,z,x\n2.50,x'); --,\"\",,inf\n");
     assertThat(csv.err()).doesNotContain("committed");
-    assertThat(twins.sql(query, "-Dn=1.50", "-Dt=\"", "--format=json"))
+    assertThat(twins.sql("-- Where t = a quote.\n" + query, "-Dn=1.50", "-Dt=\"", "--format=json"))
         .isEqualTo("[{\"n\":2.50,\"t\":\"\\\"\",\"e\":\"\",\"z\":null,\"x\":\"inf\"}]\n");
     assertThat(twins.sql(query, "-Dn=1.50", "-Dt=\033", "--format=table"))
         .isEqualTo("   n  t       e     z    x\n2.50  \\u001b     NULL  inf\n");

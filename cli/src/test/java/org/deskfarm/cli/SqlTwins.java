@@ -65,7 +65,7 @@ final class SqlTwins implements AutoCloseable {
     plain.run(
         "CREATE TABLE \"/claims\" AS FROM "
             + query.group().replace("?", "'" + folder + "/generated/*.csv'"));
-    return "\n" + query.replaceFirst("'/claims'");
+    return query.replaceFirst("'/claims'");
   }
 
   void assertEqual(String statement, boolean inOrder, List<String> options) throws SQLException {

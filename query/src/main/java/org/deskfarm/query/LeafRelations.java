@@ -100,13 +100,17 @@ final class LeafRelations {
     if (partitions > 1) {
       long stretch = Math.ceilDiv(count, partitions);
       String place = "x1 * " + stretch + " + x2";
+      // A join holds its right side in memory.
+      SelectText counted =
+          SelectText.joined(
+                  List.of(
+                      SelectText.of("SELECT * FROM range(" + stretch + ") t(x2)"),
+                      StageChain.route(indexes, index, "x1", partitions).branches().getFirst()),
+                  "CROSS JOIN")
+              .selectFromJoin("x1, x2", " WHERE " + place + " < " + count);
       indexes =
-          StageChain.route(indexes, index, "x1", partitions)
-              .select(
-                  List.of(),
-                  index,
-                  List.of(place),
-                  ", range(" + stretch + ") t(x2) WHERE " + place + " < " + count);
+          new Relation(
+              List.of(counted.select(place + " AS x1", "")), index, Partitioning.ANYWHERE, null);
     }
     String value =
         series.getStep() == 1 ? "x1" : "CAST(x1 AS HUGEINT) * (" + series.getStep() + ")";

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Stack;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -34,13 +35,17 @@ import org.deskfarm.sql.run.DuckDbDatabase;
 import org.deskfarm.sql.run.DuckDbLibrary;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterPreprocessor;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code deskfarm sql}. */
 @Command(
     name = "sql",
+    preprocessor = SqlCommand.LeadingComments.class,
     description = "Run a SELECT on stored tables, and print or store its answer.",
     customSynopsis = {
       "deskfarm sql \"SELECT count(*) FROM '/claims'\" [OPTIONS]",
@@ -88,8 +93,19 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
 
   private boolean printed;
 
+  /** A query may start with the two dashes of a comment. */
+  static final class LeadingComments implements IParameterPreprocessor {
+    @Override
+    public boolean preprocess(
+        Stack<String> words, CommandSpec command, ArgSpec argument, Map<String, Object> notes) {
+      words.replaceAll(word -> word.matches("(?s)--(?![\\w-]+=).*\n.*") ? " " + word : word);
+      return false;
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
+
     require((query == null) != (file == null), "give either a query or -f FILE");
     require(
         output.isEmpty() || format == null,
