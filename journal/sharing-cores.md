@@ -37,7 +37,7 @@ Gaps under 15% mean little. Every job had the same output digest.
 | A large sample ends at three quarters | Not timed. On the Fleet the last quarter had taken about 1.3 s when cold |
 
 **Tried and dropped: keeping the runs' copies on the peers on duty,** where a floor has few of them. Fewer processes wake, and three pieces in five are local: the peers' CPU fell from 4.3 to 3.9 s/GB.
-But with five holders a floor, a storm took three of them together and 71 of 456 maps ran again, against none. It took 2.4 times calm, against 1.7.
+But with five holders a floor, a storm took three of them together and 71 of 456 maps ran again, against none. It took 2.4 times calm, against 1.7. The code is on the branch `trial/runs-on-duty`.
 
 **Not built: choosing gatherers by bytes.** Only peers on duty gather, which gives each 120 MB on both beds. Fewer would leave cores idle in the reduces.
 
@@ -45,6 +45,12 @@ But with five holders a floor, a storm took three of them together and 71 of 456
 
 Peers reach a new leader in any order, and it put the first ones on duty. After one failover eight cold workers started beside the warm ones, for 27 CPU seconds, and the job took 1.49 times calm.
 A peer now says for how long it has been warm. For an inherited job, a cold peer waits until the others have arrived, or 5 s.
+
+In an exodus a new leader also dealt no task for 2 s after the last peer had come, since it waited for four in five of them. It now waits only as long as the others took. Seed 2's exodus, which
+takes the leader, went from 1.52 times calm to 1.27, in one run each.
+
+A leader that is elected during a job may share its machine with depots. On the Fleet one was starved so, and a storm stalled. Gathering, repair and rebuilds now take that machine last. That has not been timed.
+Leaving it out of every answer about locations was tried first, but checks of copies read those answers, and would have called it away.
 
 ## The leader became the limit
 

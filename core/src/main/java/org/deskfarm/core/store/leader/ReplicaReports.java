@@ -13,6 +13,7 @@ import java.util.Map;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.placement.Demands;
+import org.deskfarm.core.store.placement.Depots;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
@@ -44,6 +45,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   private final SessionManager sessionManager;
   private final Recorder recorder;
   private final Members members;
+  private final Depots depots;
   private final Runnable moreCopiesCount;
   private final Map<Member, Reconciler> reconcilers = new HashMap<>();
   private final Deque<Discarded> discarded = new ArrayDeque<>();
@@ -66,6 +68,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
     this.recorder = recorder;
     planner = new ParityPlanner(catalogue, recorder);
     this.members = members;
+    depots = placer.depots;
     this.moreCopiesCount = moreCopiesCount;
     tagger = new Tagger(catalogue, sessionManager, members, recorder, placer, this::copy);
     repairer =
@@ -223,6 +226,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
       var member = new Member(session, peer);
       var reconciler =
           new Reconciler(member, catalogue, recorder, tagger.reader, () -> agreed(member));
+      depots.admit(member, catalogue.peers);
       members.add(member);
       reconcilers.put(member, reconciler);
       reconciler.check();

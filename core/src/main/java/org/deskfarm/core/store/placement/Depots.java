@@ -18,6 +18,7 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.Peers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,6 +179,14 @@ public final class Depots {
     return BEHIND_MILLIS + (delays.length == 0 ? 0 : 2 * delays[delays.length / 2]);
   }
 
+  /** A new leader's machine may have had depots under the last. */
+  public void admit(Member member, Peers all) {
+    String machine = member.peer.info.getMachine();
+    member.onLeadersMachine =
+        spared.test(member)
+            && all.all().stream().filter(any -> any.info.getMachine().equals(machine)).count() > 1;
+  }
+
   private static boolean lopsided(Pair pair, long leastBytes, long size) {
     return pair.bytes > Math.min(FULL_BYTES, LOPSIDED * leastBytes + OUTPUTS_OF_LEEWAY * size);
   }
@@ -197,7 +206,9 @@ public final class Depots {
 
   /** Whether the peer is a depot, or holds enough map output to repay a connection anyway. */
   public boolean includes(Member member) {
-    if (members.reconciledOn(member.floor()) <= Members.SMALL_FLOOR
+    if (member.onLeadersMachine) {
+      return false;
+    } else if (members.reconciledOn(member.floor()) <= Members.SMALL_FLOOR
         || recruited.contains(member.name())) {
       return true;
     }

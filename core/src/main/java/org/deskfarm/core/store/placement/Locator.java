@@ -145,6 +145,7 @@ public final class Locator {
     for (int block = 0; block < group.blocks(); block++) {
       List<Member> holders = nearest(group.id(block), reader, nearer);
       if (group.id(block) != id && !holders.isEmpty()) {
+        holders.subList(1, holders.size()).removeIf(holder -> holder.onLeadersMachine);
         sources.add(new Source(block, group.id(block), holders));
       }
     }
@@ -229,7 +230,8 @@ public final class Locator {
   /** The clock is read once: a sort throws if its order changes under it. */
   private Comparator<Member> nearestTo(Reader reader) {
     long now = loop.now();
-    return Comparator.comparingInt(holder -> distance(holder, reader, now));
+    return Comparator.comparingInt(
+        holder -> 2 * distance(holder, reader, now) + (holder.onLeadersMachine ? 1 : 0));
   }
 
   private static int distance(Member holder, Reader reader, long now) {

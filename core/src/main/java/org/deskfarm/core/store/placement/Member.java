@@ -35,6 +35,9 @@ public final class Member {
   public final Session session;
   public final PeerRecord peer;
 
+  /** It shares the leader's machine with other peers, whose traffic together could starve that. */
+  public boolean onLeadersMachine;
+
   /** Whether the catalogue has been checked against its disk, so that its copies count. */
   public boolean reconciled;
 

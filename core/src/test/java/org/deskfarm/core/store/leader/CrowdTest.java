@@ -50,6 +50,26 @@ class CrowdTest {
   }
 
   @Test
+  void theLeadersCrowdedMachineIsTheLastChoiceButIsNeverHidden() {
+    var fleet = new FakeOffice(0, 1);
+    fleet.floors = List.of("only");
+    fleet.peersPerMachine = 2;
+    fleet.leaderName = "0";
+    fleet.add(128);
+    fleet.run(4_000);
+    fleet.failOver();
+    fleet.run(4_000);
+    List<FakePeer> holders = List.of(fleet.peer("1"), fleet.peer("2"), fleet.peer("4"));
+    List<Long> output = List.of(fleet.store(Purpose.MAP_OUTPUT, holders));
+    assertThat(named(fleet.leader().locate(output, ""))).hasSize(3).endsWith("1");
+
+    holders.subList(1, 3).forEach(FakePeer::leave);
+    fleet.run(10);
+
+    assertThat(fleet.leader().depotHolders(output.getFirst())).hasSize(1);
+  }
+
+  @Test
   void lastCopiesOfMapOutputGoToDepots() {
     var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(5);
     Set<FakePeer> depots = new HashSet<>();

@@ -92,6 +92,9 @@ public final class FakeOffice {
   /** From 100 on, the office is a crowd. */
   public int publishedSize;
 
+  public String leaderName = "";
+  public int peersPerMachine = 1;
+
   /** Applies the same records, and is now and then replaced by a snapshot of itself. */
   public Catalogue follower = new Catalogue();
 
@@ -113,7 +116,7 @@ public final class FakeOffice {
           PeerInfo.newBuilder()
               .setContact(contact)
               .setDisk(1000L * i + 1)
-              .setMachine("pc" + i)
+              .setMachine("pc" + i / peersPerMachine)
               .setSwitchName("switch" + i % switches)
               .setMayHoldSeat(true)
               .setTrunkBitsPerSecond(TRUNK_BITS_PER_SECOND);
@@ -421,7 +424,11 @@ public final class FakeOffice {
 
     @Override
     public Seating seating() {
-      return Seating.newBuilder().setSize(publishedSize).addAllSeats(seats).build();
+      var seating = Seating.newBuilder().setSize(publishedSize).addAllSeats(seats);
+      if (!leaderName.isEmpty()) {
+        seating.getLeaderBuilder().setName(leaderName);
+      }
+      return seating.build();
     }
 
     @Override
