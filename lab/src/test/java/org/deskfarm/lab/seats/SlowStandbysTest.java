@@ -3,12 +3,17 @@ package org.deskfarm.lab.seats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seats under a large job, whose log grows fast and whose snapshots take seconds to load. */
+@Tag("slow")
 class SlowStandbysTest {
   private static final int PROMPT_MICROS = 250;
 
@@ -42,6 +47,30 @@ class SlowStandbysTest {
 
     going.forEach(Pc::crash);
     office.timeline.runFor(6 * gapMillis);
+
+    assertThat(office.seats()).hasSize(9).doesNotContainAnyElementsOf(going);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30})
+  void aNewcomerWhoseAnswersComeLateIsNotFloodedWithParts(int spareParts) {
+    office.spareSnapshotParts = spareParts;
+    logUntilASnapshot();
+    var random = new SplittableRandom(spareParts);
+    Map<String, Integer> sent = new HashMap<>();
+    office.network.transit(
+        (_, to, message) -> {
+          if (message.getSeat().getSnapshotPart().hasContent()) {
+            assertThat(sent.merge(to.name(), 1, Integer::sum)).isLessThan(3 * spareParts);
+          }
+          return message.getSeat().hasSnapshotPull() ? random.nextLong(2_000_000) : PROMPT_MICROS;
+        });
+    List<Pc> going = new ArrayList<>(standbys());
+    going.addAll(office.followers().subList(0, 2));
+
+    going.forEach(Pc::crash);
+    office.timeline.runFor(1_000);
+    office.timeline.runUntil(() -> office.seats().size() == 9, 60_000);
 
     assertThat(office.seats()).hasSize(9).doesNotContainAnyElementsOf(going);
   }

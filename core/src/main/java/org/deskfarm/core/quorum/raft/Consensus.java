@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.SeatDisk;
@@ -42,7 +41,6 @@ public final class Consensus {
   private static final int LOYALTY_SECONDS = 3_600;
 
   private static final int PADDING_ENTRIES = 64;
-  private static final int PARTS_AT_ONCE = 4;
 
   private final Loop loop;
   private final RaftStateMachine machine;
@@ -53,6 +51,7 @@ public final class Consensus {
   private final RaftState state;
   private final FirstCommit firstCommit;
   private final Laggards laggards;
+  private final SnapshotWindows windows = new SnapshotWindows();
 
   /** The library's clock. It moves only when we have given up on a leader. */
   private long clockMillis;
@@ -297,17 +296,11 @@ public final class Consensus {
     }
   }
 
-  /**
-   * The library sends one part of a snapshot for each round trip, and a busy leader's are long. It
-   * heeds only the answer to its latest message, so those to these parts ask for none twice.
-   */
   private void sendPartsAhead(Member member, RaftSnapshotPull pull) {
     FollowerState follower = follower(member);
-    if (follower != null
-        && pull.getIndex() == snapshotIndex()
-        && pull.getNumber() % PARTS_AT_ONCE == 0) {
-      int parts = state.log().snapshotEntry().getSnapshotChunkCount();
-      IntStream.range(pull.getNumber() + 1, Math.min(parts, pull.getNumber() + PARTS_AT_ONCE))
+    if (follower != null && pull.getIndex() == snapshotIndex()) {
+      windows
+          .advance(member, term(), pull, state.log().snapshotEntry().getSnapshotChunkCount())
           .forEach(
               part -> {
                 follower.resetRequestBackoff();
