@@ -178,7 +178,7 @@ final class Fetch<T> {
                   new ResumedSum(holders, requests, plan.resumption(id, terms), object.getSize()),
               receiver));
     } catch (Sum.TermFailed e) {
-      plan.termFailed(recipe, e.failure().getObject());
+      plan.termFailed(recipe, e.failure());
     } catch (DamagedObjectException e) {
       log.warn("Parity did not add up: {}", e.getMessage());
     } finally {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.HolderFailure;
 import org.deskfarm.format.wire.Locate;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
@@ -132,12 +133,17 @@ public final class ReadPlan {
     return new Resumption(object, recipe, failed);
   }
 
-  /** None of the recipe's holders could give this term. */
-  public synchronized void termFailed(Recipe recipe, long object) {
-    for (Term term : recipe.getTermsList()) {
-      if (term.getObject().getId() == object) {
-        term.getHoldersList().forEach(holder -> failed.add(holder.getName()));
-      }
+  /** A term could not be read: one of this recipe's, or of another that it was resumed with. */
+  public synchronized void termFailed(Recipe recipe, HolderFailure failure) {
+    List<Term> terms =
+        recipe.getTermsList().stream()
+            .filter(term -> term.getObject().getId() == failure.getObject())
+            .toList();
+    if (terms.isEmpty() && failure.getObject() != 0) {
+      failed.add(failure.getPeer());
+    }
+    for (Term term : terms) {
+      term.getHoldersList().forEach(holder -> failed.add(holder.getName()));
     }
   }
 

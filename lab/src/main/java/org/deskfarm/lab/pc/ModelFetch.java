@@ -113,7 +113,7 @@ public final class ModelFetch {
               ended.run();
             },
             failure -> {
-              plan.termFailed(location.getRecipe(), failure.getObject());
+              plan.termFailed(location.getRecipe(), failure);
               ended.run();
             });
   }

@@ -50,6 +50,10 @@ final class Office implements Requests, Closeable {
 
   final List<TestPeer> peers = new ArrayList<>();
   final Map<Long, Recipe> recipes = new ConcurrentHashMap<>();
+
+  /** Offered, in this order, in place of a recipe that needs a peer which is to be avoided. */
+  final List<Recipe> spareRecipes = new ArrayList<>();
+
   final AtomicInteger requests = new AtomicInteger();
   final Transfers client;
 
@@ -173,12 +177,23 @@ final class Office implements Requests, Closeable {
             .filter(peer -> !locate.getAvoidList().contains(peer))
             .forEach(peer -> location.addPresent(Integer.parseInt(peer)));
         if (location.getPresentCount() == 0 && recipes.containsKey(id)) {
-          location.setRecipe(recipes.get(id));
+          location.setRecipe(
+              Stream.concat(Stream.of(recipes.get(id)), spareRecipes.stream())
+                  .filter(recipe -> doesWithout(recipe, locate.getAvoidList()))
+                  .findFirst()
+                  .orElse(recipes.get(id)));
         }
         locations.addLocations(location);
       }
     }
     return locations;
+  }
+
+  private static boolean doesWithout(Recipe recipe, List<String> avoided) {
+    return recipe.getTermsList().stream()
+        .allMatch(
+            term ->
+                term.getHoldersList().stream().anyMatch(each -> !avoided.contains(each.getName())));
   }
 
   private Transport transport(Identity.Role role, String name) throws IOException {

@@ -153,6 +153,30 @@ class ParityTest extends OfficeTest {
   }
 
   @Test
+  void andWithAThirdIfTheSecondProvesToBeLost() throws Exception {
+    Sample alone = Sample.of(7, 1_000);
+    office.putOn(alone, 3, 6, 7);
+    for (int holder : new int[] {4, 5, 8}) {
+      peer(holder)
+          .acquire(
+              parityOrder()
+                  .setObject(alone.ref().toBuilder().setId(parityId + holder))
+                  .setRecipe(Recipe.newBuilder().addTerms(term(alone.ref(), 1, 3))));
+      office.spareRecipes.add(
+          Recipe.newBuilder()
+              .addTerms(term(peer(holder).nextEvent().getAcquired(), 1, holder))
+              .build());
+    }
+    office.recipes.put(alone.id(), office.spareRecipes.getFirst());
+    for (int holder : new int[] {3, 6, 7, 4}) {
+      peer(holder).close();
+    }
+    Files.delete(peer(5).fileOf(parityId + 5));
+
+    alone.assertInMemory(office.get(alone.piece(1)), 1);
+  }
+
+  @Test
   void anOrderFallsBackFromSourcesToTheRecipe() throws Exception {
     Recipe recipe = office.recipes.get(lost.id());
 
