@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review from an insurer's side ended in "no for personal data". Every analyst could read every file, and nothing recorded it.
+A model that judged the product from an insurer's side said "no for personal data". Every analyst could read every file, and nothing recorded it.
 Objects are encrypted and only the leader has their keys, so the check needs to be in one place: `Selection`, which turns names into files for reads, jobs and queries alike.
 
 ## Where rights are kept

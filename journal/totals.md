@@ -84,7 +84,7 @@ All 446 files are now judged rightly, but the rule was made with their kinds in 
 | Hard | Totals with an unknown word | 20 / 89 | 12 / 93 | 7.7 / 96 | 2.4 / 100 | 0.4 / 100 |
 
 **The price** is in the rows for a kind of loss. A small table with no other text beside that label is refused nearly as often as by 0.3.0, where sums alone read it.
-`Shell,120` `BP,210` `Total,5` has the bytes of a filtered total, and a refusal costs an option where a misreading costs the answer. Five such cases of `TotalsTest` changed sides, and three are now a known bug.
+`Shell,120` `BP,210` `Total,5` has the bytes of a filtered total, and a refusal costs an option where a misreading costs the answer. Five such cases of `TotalsTest` changed sides, and are now a known bug.
 
 ## Not found
 

@@ -115,11 +115,15 @@ class MisjudgedTotalsTest {
       rank = Rank.BROKEN_PROMISE,
       summary =
           "A record that has only figures beside a label such as `Total` or `Permanent Total` needs"
-              + " `--allow totals`, unless the file has many such rows.",
+              + " `--allow totals`, unless the file has many such rows. So does a large amount"
+              + " with no label.",
       failsWith = "Expecting empty but was")
   void aFirmOrAKindOfLossThatIsCalledTotalIsData() throws IOException {
     assertThat(totalsIn("a,b\nShell,120\nEsso,95\nBP,210\nTotal,5\n")).isEmpty();
     assertThat(totalsIn("a,b\nPartial,100\nPartial,250\nPartial,70\nTotal,9000\n")).isEmpty();
     assertThat(totalsIn("a,b\nPermanent,100\nPermanent Total,100\nFatal,7\n")).isEmpty();
+    assertThat(totalsIn("a,b\nPartial,1\nPartial,2\nTotal,3\nTotal,80\nPartial,4\nTotal,70\n"))
+        .isEmpty();
+    assertThat(totalsIn("a,b\nnorth,312\nsouth,733\n,5000\n")).isEmpty();
   }
 }
