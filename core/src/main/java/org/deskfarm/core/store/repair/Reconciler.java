@@ -39,6 +39,9 @@ public final class Reconciler {
 
   private static final long ANY_MISMATCH_MILLIS = 30_000;
 
+  /** In a large job they never agree, so every peer would send its inventory again and again. */
+  private static final long ANY_MISMATCH_MILLIS_PER_OBJECT = 40;
+
   private final Member member;
   private final Catalogue catalogue;
   private final ObjectTable table;
@@ -100,7 +103,9 @@ public final class Reconciler {
     } else if (!member.reconciled
         || now - mismatchChangedAt
             >= SAME_MISMATCH_MILLIS + MILLIS_PER_OBJECT * table.count(member.peer)
-        || now - agreedAt >= ANY_MISMATCH_MILLIS) {
+        || now - agreedAt
+            >= Math.max(
+                ANY_MISMATCH_MILLIS, ANY_MISMATCH_MILLIS_PER_OBJECT * table.count(member.peer))) {
       askForInventory();
     }
   }
