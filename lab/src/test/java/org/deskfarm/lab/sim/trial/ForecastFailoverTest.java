@@ -27,7 +27,11 @@ class ForecastFailoverTest {
 
   @EverySeed
   void theQuickestTasksAloneMakeNoForecast(long seed) {
-    JobStatus midway = failOver(seed, 120_000, 25_000).midway();
+    var scene = new Scene(seed, 6);
+    // Whatever lengths are drawn, the others have shown a pace by then, and these have not.
+    scene.office.pcs.subList(4, 6).forEach(pc -> pc.slowness = 4);
+
+    JobStatus midway = failOver(scene, 70_000, 25_000);
 
     assertThat(midway.getProgress()).isPositive();
     assertThat(midway.hasMillisLeft()).isFalse();
@@ -35,6 +39,12 @@ class ForecastFailoverTest {
 
   private static Outcome failOver(long seed, long taskMillis, long afterMillis) {
     var scene = new Scene(seed, 6);
+    JobStatus midway = failOver(scene, taskMillis, afterMillis);
+    long job = midway.getJob();
+    return new Outcome(midway, scene.status(job).getElapsedMillis() - midway.getElapsedMillis());
+  }
+
+  private static JobStatus failOver(Scene scene, long taskMillis, long afterMillis) {
     long job = scene.submit(scene.generator(taskMillis, 5));
     scene.office.runFor(afterMillis);
     Pc leader = scene.office.leader();
@@ -44,7 +54,8 @@ class ForecastFailoverTest {
     scene.office.runFor(5_000);
     JobStatus midway = scene.status(job);
 
+    scene.office.runFor(taskMillis);
     scene.awaitCommit(job);
-    return new Outcome(midway, scene.status(job).getElapsedMillis() - midway.getElapsedMillis());
+    return midway;
   }
 }
