@@ -23,6 +23,7 @@ import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.store.repair.ParityPlanner;
+import org.deskfarm.core.store.state.ObjectLifecycle;
 import org.deskfarm.core.store.tags.TagDigests;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyLabel;
@@ -105,8 +106,8 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
     var _ = accepted(coordinator.apply(entry.build()));
   }
 
-  boolean anyUnplanned() {
-    return coordinator.catalogue().holdings.groups.anyUnplanned();
+  ObjectLifecycle holdings() {
+    return coordinator.catalogue().holdings;
   }
 
   StoreRecord.Builder nextParityPlan() {

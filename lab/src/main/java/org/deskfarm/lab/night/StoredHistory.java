@@ -32,6 +32,7 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.TimePassed;
 import org.deskfarm.lab.office.Evening;
 
 /**
@@ -205,8 +206,11 @@ final class StoredHistory {
         StoreRecord.newBuilder()
             .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)),
         age);
+    while (seat.holdings().deferred.pending()) {
+      seat.load(StoreRecord.newBuilder().setTimePassed(TimePassed.getDefaultInstance()), age);
+    }
     // A large put is planned in batches, and each plan's parity is under the next lease.
-    for (int next = lease + 1; seat.anyUnplanned(); next++) {
+    for (int next = lease + 1; seat.holdings().groups.anyUnplanned(); next++) {
       loadParity(seat, next, sizes);
     }
     return lease;
