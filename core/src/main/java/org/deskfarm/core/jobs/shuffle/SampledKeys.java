@@ -34,6 +34,9 @@ public final class SampledKeys {
    */
   private static final int TELLING_DRAWS = 20;
 
+  /** What can't be cut, and is this part of a range, gets no neighbours. */
+  private static final double LEAST_ALONE = 0.75;
+
   /** One order carries all of a group's summaries. */
   private static final int MOST_SEGMENTS = 1_000;
 
@@ -143,9 +146,11 @@ public final class SampledKeys {
     ByteString previous = ByteString.EMPTY;
     double below = 0;
     long passed = 0;
+    boolean afterAlone = false;
     for (Draw place : places) {
       long reached = Math.min(ranges - 1, (long) (ranges * (below + place.bytes / 2) / size));
-      if (reached > passed && below > 0) {
+      boolean alone = place.bytes >= LEAST_ALONE * share;
+      if ((reached > passed || (ranges > 1 && (alone || afterAlone))) && below > 0) {
         var cut = Boundary.newBuilder().setPartition(partition);
         if (!place.group.equals(previous)) {
           cuts.add(cut.setKey(place.group).build());
@@ -156,6 +161,7 @@ public final class SampledKeys {
       passed = Math.max(passed, reached);
       below += place.bytes;
       previous = place.group;
+      afterAlone = alone;
     }
   }
 
