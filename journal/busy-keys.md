@@ -14,7 +14,7 @@ The options that lost were judged on paper.
 | What a segment gives | A `Summary` of a few values | Records for a second `reduce`: every record would need room for a group's totals. The combiner alone: the key's base is still a third of its rows |
 | Where summaries go | Sealed, into the winner's record in the log. No departure can lose one | Stored objects: three copies, a fetch and one more kind of lost output, for 200 bytes. The price is a limit of 4 kB |
 | Who merges | An empty range inside the group. Retries, backups, the audit and the order of a part's lines apply unchanged | The last segment's task: it would start when the others end, and double the tail. A new kind of task: dozens of places ask whether a task has a range |
-| Which groups | Those of 1.25 ranges or more | From 0.75, which was built first: a merge then ended a job whose busiest key would have been done in time anyway |
+| Which groups | Those of 1.25 ranges or more. From 0.75 on, a group gets a range to itself | From 0.75, which was built first: a merge then ended a job whose busiest key would have been done in time anyway |
 
 A merge wins only if its digest is that of its segments' winning summaries, and is put out with them. A segment that runs again and gives the same summary leaves the merge standing.
 

@@ -8,13 +8,17 @@ import org.deskfarm.core.store.state.PeerRecord;
 /**
  * Whether peers are going so fast that a last copy would often go before it could be rescued. Only
  * then are runs renewed while two remain, since that costs the disks far more than the few reruns
- * of a slower exodus do (journal/renewal.md).
+ * of a slower exodus do (journal/renewal.md and shorter-night.md).
  */
 final class ChurnGauge {
   /** Ample to notice that a holder has gone, and to copy what it had the last but one of. */
   private static final long WINDOW_MILLIS = 10_000;
 
   private static final int FAST_AT_ONE_IN = 50;
+
+  // The more runs there are, the rarer must each one's loss be, or some rerun is always under way.
+  private static final int STEADY_DEPARTURES = 10;
+  private static final int STEADY_AT_ONE_IN = 400;
 
   /** When each stopped answering, the earliest first. */
   private final SequencedMap<PeerRecord, Long> recent = new LinkedHashMap<>();
@@ -29,8 +33,13 @@ final class ChurnGauge {
   List<PeerRecord> review(int present, long now) {
     recent.values().removeIf(at -> now - at > WINDOW_MILLIS);
     boolean was = fast;
-    fast = recent.size() * FAST_AT_ONE_IN > present;
+    fast = isFast(recent.size(), present);
     return fast && !was ? List.copyOf(recent.keySet()) : List.of();
+  }
+
+  static boolean isFast(int departures, int present) {
+    return departures * (departures >= STEADY_DEPARTURES ? STEADY_AT_ONE_IN : FAST_AT_ONE_IN)
+        > present;
   }
 
   boolean fast() {
