@@ -65,6 +65,21 @@ With 200 busy slots, a map takes 0.1 to 0.2 s, and the Fleet's leader had to dea
 A deeper queue would make a small job wait longer, and queues used to stop as soon as a second job came. Now a young, small job overtakes them, on its share of the slots.
 Its task may turn out to be long, so maps that have sat behind one for 2 s go elsewhere.
 
+## What is missed
+
+These are single runs, with every change above but for the leader's machine in two of them.
+
+| Measure | Target | Result |
+|---|---|---|
+| CPU s/GB, cold; warm | 12; 6.5 | 11.3; 6.0 to 9.2, with a median of 7.8 |
+| Exodus over calm, seeds 2 to 5 | 1.25 | 1.27, 1.31, 1.36, 1.78 |
+| Sleepers | 1.25 | 1.00, 1.10, 0.88; 1.18 and 1.21 on an earlier build |
+| Storms | 1.4; 2 at worst | 0.94, 1.00, 1.13, 1.27; 1.31 and 1.33 on that build |
+| 200 MB beside the big job, ten runs | 3 s | 1.9 to 4.2 s at a client on the same full cores; 0.8 to 2.2 from submit to commit |
+
+An exodus adds 2 to 3 s, and once 6.7, to a job that is now half as long. Three workers start cold, for about 3 CPU s each, their ranges are gathered again, and runs are renewed.
+Putting the call-up off while most of a pool is still staffed might save a few percent, and was not built.
+
 ## Where the rest goes
 
 | Profile | Finding |
