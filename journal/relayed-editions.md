@@ -29,9 +29,9 @@ A reader that lacks nothing now asks once in each gap between editions, up to fi
 
 ## Figures
 
-- Modelled, 7,500 PCs present and 40 TB: the feed was 60 MB in the first 50 s, of about 640 MB that the leader sent. The rest is in [the leader's cost](leader-cost.md).
+- Modelled, 7,500 PCs present and 40 TB: the feed was 173 MB of the 925 MB that the leader sent. That night had three sites and [other changes](leader-cost.md), and was not played without relays.
 - The fault simulator's offices are too small to relay anything. With both thresholds set to 0, 40 seeds passed, with 2,825 referrals, of which 30 fell back to the leader.
-- What the second hop costs real peers in time has not been measured.
+- Eight real peers with those thresholds made 60 referrals in a risk job, whose output equalled that with one reducer. What the second hop costs them in time has not been measured.
 
 ## Open
 
