@@ -69,6 +69,8 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Opening old logs without old rules](frozen-converter.md)
 - [Why leaders change, and what that costs](leader-changes.md)
 - [PCs that can't be called](dial-backs.md)
+- [Seats in a storm, when standbys take half a minute](slow-standbys.md)
+- [What a large job costs the leader](leader-cost.md)
 
 ## The store
 
@@ -89,6 +91,9 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [The coarse office model](office-model.md): its formula, other policies, and its errors
 - The finer rules of [the scheduler](scheduling-rules.md) and [the seats](seat-rules.md), with their numbers
 - [The leader plans parity](planning-parity.md)
+- [Sites, and a rate for each link](topology.md)
+- [Less disk](less-disk.md)
+- [Using the hour before the job](rescuing-across.md)
 
 ## Moving bytes under churn
 
@@ -111,6 +116,14 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [When to copy a running job's output again](renewal.md)
 - [How long to wait for a run that no holder gives](lost-runs.md)
 - [What a job still waited for in a storm](storm-waits.md)
+- [What only 100 machines could say](fleet-runs.md)
+- [Rebuilds that outlast their sources](resuming-rebuilds.md)
+- [Peers that share a machine's cores](sharing-cores.md)
+- [When both floors should map a split](mapping-twice.md)
+- [Depots on machines of unequal speed](slow-depots.md)
+- [Relayed editions](relayed-editions.md)
+- [Splitting busy keys](busy-keys.md)
+- [The night without its busiest key](shorter-night.md)
 
 ## The engine
 
@@ -132,8 +145,17 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Parquet within a task's memory](parquet-memory.md)
 - [Counting all of a task's memory](task-memory.md)
 - [Diverting /dev/shm without disturbing a script](diverting-shared-memory.md)
+- [Ids and times in the shuffle](serial-fields.md)
+- [Reducing thousands of small pieces](wide-merges.md)
+
+## SQL
+
 - [SQL's front end: whose plan, and how much of the optimiser](sql-front-end.md)
 - [SQL's cutter, and its seam with the runtime](sql-cutter.md)
+- [Running a query's stages from the log](sql-chain.md)
+- [Feeding stored tables to DuckDB](feeding-tables.md)
+- [Reading only the chunks that a query needs](skipping-chunks.md)
+- [How fast SQL is, and why](sql-speed.md)
 
 ## Cold JVMs
 
@@ -162,3 +184,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [What the dashboard may cost the coordinator](dashboard.md)
 - [An S3 gateway](gateway.md) that never mixes two versions
 - [Parquet as an input](parquet.md)
+- [Private by default](rights.md)
+- [Snapshots of folders](folder-snapshots.md)
+- [Backup and restore](backup.md)
+- [Waking PCs](waking.md)

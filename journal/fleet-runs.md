@@ -40,3 +40,26 @@ The storm [lost its quorum again](slow-standbys.md#that-was-not-enough), so the 
 ## 3. Does a cheaper leader, with more standbys, get through?
 
 The model has no seats, and its leader has a core to itself. So it can't say whether eight standbys keep the quorum, or what [resumed rebuilds](resuming-rebuilds.md) and fewer messages gain on machines whose cores are shared.
+
+`c9be3344`, then release 0.3.0, and then `c9be3344` again, on the same machines. Every answer was right.
+
+| Seconds | `c9be3344` | 0.3.0 |
+|---|---|---|
+| Cold | 34.5, 33.4; and 37.6 beside the end of a stalled job | 64.7 |
+| The second job | 22.5, 22.7, 22.3 | 38.9 |
+| Warm | 19.3, 19.9, 19.4, 20.6, 19.8 | 31.7, 37.4, 40.2 |
+| CPU s/GB when warm: workers, peers, machines | 4.0, 4.5, 12.3 | 6.9, 10.0, 24.7 |
+| Exodus | 32.4; 8 maps ran again | |
+| Sleepers | 21.4; none | |
+| 200 MB alone; beside the big job | 1.2 to 1.5; 9.6, 3.7, 2.6, 2.3, 11.3, 3.8, 2.9, 1.0, 6.4, 8.5 | |
+| Storms 2, 3 and 1 | **All stalled,** at limits of 110, 100 and 100 | |
+
+A storm's span is the calm time, so a job that is twice as fast meets departures that are twice as frequent: ten a second, and nearly as many cold starts. The quorum now held through seven leaders.
+But a leader that was elected in the exodus took 2 to 5 s to answer, while the machines that we sampled had 20 to 30 runnable threads. In storm 3 a third of the maps ran again. Two machines were lost in that storm, perhaps for lack of memory.
+
+**These storms had a bug of our own in them.** Sending a snapshot's parts four at a time [flooded any standby that answered late](bugs/late_pulls_multiply_snapshot_parts.md), and swamped its leader. A review found that while these ran.
+It also stopped about one start in three of 100 peers on one machine, for up to a minute.
+
+## 4. And without that flood?
+
+The machines are still there for Spark. The same storms on the mended code will say how much of the stall was the flood. They are also the first real test of [relayed editions](relayed-editions.md), which 100 peers are too few to use.
