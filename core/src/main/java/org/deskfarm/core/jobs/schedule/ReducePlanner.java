@@ -81,7 +81,8 @@ final class ReducePlanner {
                   this::delayMillis,
                   !costs.warmerIdle(worker, true),
                   this::worthImporting);
-          case AHEAD -> speculator.reducesAreShort() ? homes.own(worker) : null;
+          // No other peer can take a range that is queued behind a late reduce.
+          case AHEAD -> speculator.reducesAreShort() && delayMillis(worker) <= 0 ? homes.own(worker) : null;
         };
     return range == null ? null : Tasks.reduce(range);
   }
