@@ -82,7 +82,8 @@ final class ReducePlanner {
                   !costs.warmerIdle(worker, true),
                   this::worthImporting);
           // No other peer can take a range that is queued behind a late reduce.
-          case AHEAD -> speculator.reducesAreShort() && delayMillis(worker) <= 0 ? homes.own(worker) : null;
+          case AHEAD ->
+              speculator.reducesAreShort() && delayMillis(worker) <= 0 ? homes.own(worker) : null;
         };
     return range == null ? null : Tasks.reduce(range);
   }

@@ -35,12 +35,15 @@ class ForecastFailoverTest {
 
     assertThat(midway.getProgress()).isPositive();
     assertThat(midway.hasMillisLeft()).isFalse();
+    scene.office.runFor(70_000);
+    scene.awaitCommit(midway.getJob());
   }
 
   private static Outcome failOver(long seed, long taskMillis, long afterMillis) {
     var scene = new Scene(seed, 6);
     JobStatus midway = failOver(scene, taskMillis, afterMillis);
     long job = midway.getJob();
+    scene.awaitCommit(job);
     return new Outcome(midway, scene.status(job).getElapsedMillis() - midway.getElapsedMillis());
   }
 
@@ -52,10 +55,6 @@ class ForecastFailoverTest {
     scene.office.await("another leads", 30_000, () -> !scene.office.leader().equals(leader));
     wake.run();
     scene.office.runFor(5_000);
-    JobStatus midway = scene.status(job);
-
-    scene.office.runFor(taskMillis);
-    scene.awaitCommit(job);
-    return midway;
+    return scene.status(job);
   }
 }
