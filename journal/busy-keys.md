@@ -46,3 +46,6 @@ So it ends once 32 tasks and 20 draws a range show no group as large as a range.
 On 100 machines the reduces took 7.2 s, for 3.6 s of work. We expected uneven ranges. They were even, but the same work took from 0.6 to 3.6 s, by machine, and each peer had two ranges.
 Nobody took a waiting range from its home unless reduces took 3 s on average. Now an idle peer does if the home's own progress says that this saves more than the fetch.
 In the fault simulator, with four of 16 PCs four times as slow, the reduces went from 8.2, 5.4, 9.0, 8.9 and 8.8 s to 5.3, 5.4, 5.7, 6.9 and 4.9.
+
+That failed whenever the first reduce to end had taken under a second. Reduces then counted as short, so every home was sent its next one to queue, where no other peer could take it.
+Now a home whose reduce is late gets none.

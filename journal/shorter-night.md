@@ -37,7 +37,7 @@ With nobody leaving, the job from 17:00 went from 461 s to 278. The busiest key 
 About 1.7 PCs leave each second, and each one's ranges need every run again. A lost run takes a minute to make again, and meanwhile the next is lost.
 Runs were renewed only if one PC in 50 left within 10 s. What matters is how often any run is lost, and that grows with the office. So they are now renewed also if ten PCs leave, and they are one in 400.
 
-363 s is 1.31 times calm, which **misses the target of 1.15**. The mid exodus took 336 s, or 1.21, and the late one not played. The calm night was played before the last two changes. The maps now end 71 s later than in the calm, and 22 of those are the renewal's.
+363 s is 1.31 times calm, which **misses the target of 1.15**. The mid exodus took 336 s, or 1.21, and the late one 309 s, or 1.11. The calm night was played before the last two changes. The maps now end 71 s later than in the calm, and 22 of those are the renewal's.
 Their tail is the next thing to look at: in the second row, the last 1% took 55 s.
 
 ## With kept state
