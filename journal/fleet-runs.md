@@ -63,3 +63,25 @@ It also stopped about one start in three of 100 peers on one machine, for up to 
 ## 4. And without that flood?
 
 The machines are still there for Spark. The same storms on the mended code will say how much of the stall was the flood. They are also the first real test of [relayed editions](relayed-editions.md), which 100 peers are too few to use.
+
+Spark took 56.1 s cold, and then 75.2, 52.1 and 60.0, on 98 machines, with right answers. `8fda0cba` had 97. The third and fourth questions together cost 211 core-hours.
+
+| Run | Seconds | CPU s/GB: workers, peers, machines | New connections | Repair, GB | Maps run again | Leader changes |
+|---|---|---|---|---|---|---|
+| Cold | 30.9 | 8.0, 8.5, 21.2 | 7,477 | 0 | 0 | 0 |
+| The second job; warm | 20.7; 19.4, 20.3, 19.7 | 3.9, 4.6, 12.4 at best | 1,679 | 0 | 0 | 0 |
+| Storm 2 | **Cancelled after 100,** with 123 of 400 reduces done | 8.7, 36.7, 71.3 | 82,553 | 75 | 1,532 | 1 |
+| Storm 3 | **Cancelled after 100,** with 99% of its maps done | 7.6, 37.3, 71.0 | 90,804 | 28 | 2,083 | 2 |
+
+Relaying costs a calm job nothing that shows.
+
+**A wrong guess:** that the flood, or a change of leader in the exodus, was the stall. Storm 2 kept one leader for 67 s. It finished 8,200 attempts in its first 17 s, and then 50 to 70 a second, mostly reruns,
+each of which fetched for 2 s and stored for 2 more. The four sampled machines were 45% idle over the first 45 s. The model loses 340 runs in such a storm, and the real one 1,500. Standbys still took a median of 10 s to catch up.
+
+What we would try next, none of it measured:
+
+- **Lose fewer runs.** A site now has 24 pairs of depots, so a pair that goes leaves about 200 runs on their mappers alone, and the leader orders each copy singly. A depot could hand its whole stock to a new partner by itself. A fourth copy while churn is fast is the simpler trial.
+- **Make reruns cheap.** A run is lost only if its mapper has gone, and that PC's machine held the input.
+- **Find where a store's 2 s go** while the cores are idle: the leader's answer, a sleeper or a handshake.
+
+The bed has a fault too: `load` gives up if a machine is lost while it waits for everyone.

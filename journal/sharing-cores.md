@@ -37,7 +37,7 @@ Gaps under 15% mean little. Every job had the same output digest.
 | A large sample ends at three quarters | Not timed. On the Fleet the last quarter had taken about 1.3 s when cold |
 
 **Tried and dropped: keeping the runs' copies on the peers on duty,** where a floor has few of them. Fewer processes wake, and three pieces in five are local: the peers' CPU fell from 4.3 to 3.9 s/GB.
-But with five holders a floor, a storm took three of them together and 71 of 456 maps ran again, against none. It took 2.4 times calm, against 1.7. The code is on the branch `trial/runs-on-duty`.
+But with five holders a floor, a storm took three of them together and 71 of 456 maps ran again, against none. It took 2.4 times calm, against 1.7. The code is commit `15a91b46`.
 
 **Not built: choosing gatherers by bytes.** Only peers on duty gather, which gives each 120 MB on both beds. Fewer would leave cores idle in the reduces.
 
@@ -89,3 +89,15 @@ Putting the call-up off while most of a pool is still staffed might save a few p
 | The `run` command | A third each for the main thread, for setting up TLS and its curves, and for the rest. The first two already run side by side |
 | An idle reserve | 1% of a core, in heartbeats and a dozen timers. Ninety of them are a tenth of this bed's job |
 | Peers that move bytes | The network thread has 38%, and nothing else over a fifth |
+
+## In turn, on a quiet machine
+
+`1f8f5ca0` and `bce42845` took turns on 10 cores, with 100 peers and 10 GB. The second has the shuffle's and the reduce's gains too.
+
+| Seconds | Before | After |
+|---|---|---|
+| Cold | 29.7, 29.7, 30.7 | 9.7, 9.2 |
+| Calm | 14.5, 15.5, 14.8 | 8.0, 7.5 |
+| Exodus | 16.3, 16.6, 16.7 | 9.7, 9.2 |
+
+The third run of the new code failed at its start, since its leader didn't answer for 30 s. A like stall showed in one of two more starts, and in none of six once [a flood of snapshot parts](bugs/late_pulls_multiply_snapshot_parts.md) had been fixed.

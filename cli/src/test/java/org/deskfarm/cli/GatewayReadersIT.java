@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +90,30 @@ final class GatewayReadersIT extends OnOneFarm {
         """;
     assertThat(AnalystTools.bash(folder, reader.variables(), script).out())
         .isEqualTo("80\nrefused\n0\n");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "bare_part_loses_first_row",
+      failsWith = "the rows that pandas read",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "Through the gateway, pandas and polars take the first row of an output's part for its"
+              + " header, unless they are given the names or read `.tables/PATH.csv`.")
+  void pandasReadsAllRowsOfAnOutputsParts() throws Exception {
+    AnalystTools.assumeInstalled();
+    commitRegions("/bare", 80);
+    String script =
+        """
+        python - <<'END'
+        import pandas, s3fs
+        parts = s3fs.S3FileSystem().glob("deskfarm/bare/part-*")
+        print(sum(len(pandas.read_table("s3://" + part)) for part in parts))
+        END
+        """;
+    assertThat(AnalystTools.bash(folder, reader.variables(), script).out())
+        .as("the rows that pandas read")
+        .isEqualTo("80\n");
   }
 
   @Test
