@@ -125,7 +125,7 @@ public final class Peer implements Closeable {
             folder.resolve("scratch"));
     var copy = new CopyFile(folder.resolve(SEAT), loop, credentials);
     var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));
-    var started = new Node(describe(config, allowed, storage.diskId()), directory, caller, ports);
+    var started = new Node(describe(config, allowed, storage), directory, caller, ports);
     started.followPolicy(
         policy.version(),
         (heard, missed) -> {
@@ -263,11 +263,12 @@ public final class Peer implements Closeable {
     }
   }
 
-  private static PeerInfo describe(PeerConfig config, Allowances allowed, long disk)
+  private static PeerInfo describe(PeerConfig config, Allowances allowed, PeerStorage storage)
       throws IOException {
     return PeerInfo.newBuilder()
         .setContact(config.contact())
-        .setDisk(disk)
+        .setDisk(storage.diskId())
+.setObjectsFolder(storage.objectsFolder().toString())
         .setRelease(Releases.own())
         .addAllInstalledReleases(ReleaseFollower.installed())
         .setSwitchName(config.switchName())

@@ -25,8 +25,13 @@ public interface Bytes {
 
   /** All of a file that has just been opened. */
   static Bytes of(FileChannel file) throws IOException {
+    return of(file, file.size());
+  }
+
+  /** The next bytes of a file. */
+  static Bytes of(FileChannel file, long length) {
     return inBlocks(
-        file.size(),
+        length,
         BLOCK_BYTES,
         block -> {
           while (block.hasRemaining()) {

@@ -1,5 +1,11 @@
 package org.deskfarm.transfer;
 
+import org.deskfarm.format.object.ByteSource;
+import org.deskfarm.format.object.ObjectIndex;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Location;
+import java.nio.channels.FileChannel;
+import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,6 +70,12 @@ final class Fetch<T> {
         arrived(id, local);
       }
     }
+    for (Location location : known.getLocationsList()) {
+      long id = location.getObject().getId();
+      if (!location.getNearestFolder().isEmpty() && !found.keySet().containsAll(piecesOf(id))) {
+        readFromFile(id, new File(location.getNearestFolder(), ObjectIds.name(id)));
+      }
+    }
     use(known);
     for (Locate question; (question = plan.nextQuestion()) != null; ) {
       use(locate(requests, question.getObjectsList(), question.getAvoidList()));
@@ -114,6 +126,28 @@ final class Fetch<T> {
     } catch (DamagedObjectException e) {
       plan.lacks(share, e.object());
       holders.reportDamage(share.holder(), e);
+    }
+  }
+
+  /** A neighbour on this machine is one more source, with no connection between. */
+  private void readFromFile(long id, File copy) {
+    if (!copy.isFile()) {
+      return;
+    }
+    try (FileChannel file = FileChannel.open(copy.toPath())) {
+      ObjectIndex index = ObjectIndex.read(id, ByteSource.of(file), file.size());
+      Map<ObjectSlice, T> pieces = new LinkedHashMap<>();
+      for (ObjectSlice piece : piecesOf(id)) {
+        long length = index.length(piece.first(), piece.count());
+        Bytes bytes =
+            Bytes.of(file.position(index.position(piece.first())), length)
+                .checkedBy(ObjectVerifier.ofSections(id, piece.first(), piece.count()));
+        pieces.put(piece, destination.receive(piece, length, bytes.countedBy(progress)));
+      }
+      arrived(id, pieces);
+    } catch (IOException e) {
+      // Its holder is asked next, and so hears of any damage.
+      log.debug("A read falls over: {}", e.getMessage());
     }
   }
 

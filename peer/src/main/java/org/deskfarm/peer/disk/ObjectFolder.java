@@ -28,7 +28,7 @@ final class ObjectFolder implements Closeable {
   private static final Pattern OBJECT_NAME = Pattern.compile("[0-9a-f]{16}");
 
   private final Path root;
-  private final Path objects;
+  final Path objects;
   private final Path incoming;
   private final Path damaged;
   private final Volume volume;

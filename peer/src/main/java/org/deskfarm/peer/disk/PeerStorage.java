@@ -122,6 +122,10 @@ public final class PeerStorage implements Storage, Closeable {
     holdings.allow(bytes);
   }
 
+  public Path objectsFolder() {
+    return folder.objects;
+  }
+
   /** Random, drawn when the folder was first used. */
   public long diskId() {
     return folder.diskId();
@@ -197,7 +201,7 @@ public final class PeerStorage implements Storage, Closeable {
    * the copies are ordered deleted. Null if one of them has gone already.
    */
   public LocalStore.@Nullable Use keepFilesOf(Stream<Extent> extents) {
-    String objects = folder.fileOf(0).getParent() + File.separator;
+    String objects = folder.objects + File.separator;
     Set<Long> own =
         extents
             .filter(extent -> extent.getFile().startsWith(objects))

@@ -259,6 +259,34 @@ class ReadingTest extends OfficeTest {
   }
 
   @Test
+  void aNeighboursFileIsReadWithoutAskingItUnlessThatIsDamagedOrGone() throws Exception {
+    open("aaaa");
+    List<Sample> samples = List.of(Sample.of(9, 900), Sample.of(9, 900), Sample.of(9, 900));
+    var known = Locations.newBuilder();
+    for (Sample sample : samples) {
+      office.putOn(sample, 0, 1, 2);
+      known
+          .addLocationsBuilder()
+          .setNearestFolder(peer(0).storage.objectsFolder().toString())
+          .getObjectBuilder()
+          .setId(sample.id());
+    }
+    peer(0).rot(samples.get(1).id(), 500);
+    Files.delete(peer(0).fileOf(samples.get(2).id()));
+    Transfers transfers = peer(3).storage.transfers(office);
+
+    for (Sample sample : samples) {
+      office.peers.forEach(peer -> peer.callers.clear());
+      sample.assertInFiles(
+          transfers.fetchToFiles(
+              List.of(sample.piece(1)), known.build(), _ -> folder.resolve("pieces"), _ -> {}),
+          1);
+      assertThat(office.peers.stream().allMatch(peer -> peer.callers.isEmpty()))
+          .isEqualTo(sample.equals(samples.getFirst()));
+    }
+  }
+
+  @Test
   void aFetchCanBeInterrupted() throws Exception {
     open("aaa");
     Sample sample = Sample.of(4_000_000);

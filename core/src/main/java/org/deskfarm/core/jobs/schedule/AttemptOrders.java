@@ -79,6 +79,7 @@ final class AttemptOrders {
     }
     Locations.Builder known = start.getRecipesBuilder();
     Location.Builder location = known.addLocationsBuilder().setNearest(known.getPeersCount());
+    location.setNearestFolder(holders.getFirst().info().getObjectsFolder());
     location.getObjectBuilder().setId(object);
     for (Session holder : holders.subList(0, Math.min(2, holders.size()))) {
       location.addPresent(known.getPeersCount());
