@@ -39,6 +39,9 @@ public final class Session {
   final Complaints.Standing complaints = new Complaints.Standing();
   final List<String> silentPeers = new ArrayList<>();
 
+  /** Set by the scheduler: other peers fill the cores that this one shares with them. */
+  public boolean reserve;
+
   private final PeerInfo info;
   private final String name;
 

@@ -98,11 +98,11 @@ public final class CoreSharing {
 
   /** The reserves that work for a job in place of the peers on duty that aren't fit for it. */
   public Set<WorkerState> substitutes(Predicate<WorkerState> fit) {
-    if (crowded.stream().allMatch(worker -> worker.reserve || fit.test(worker))) {
+    if (crowded.stream().allMatch(worker -> worker.session.reserve || fit.test(worker))) {
       return Set.of();
     }
     Set<WorkerState> chosen = choose(fit);
-    chosen.removeIf(worker -> !worker.reserve);
+    chosen.removeIf(worker -> !worker.session.reserve);
     return chosen;
   }
 
@@ -160,8 +160,8 @@ public final class CoreSharing {
   }
 
   private void setReserve(WorkerState worker, boolean reserve) {
-    reserveSlots += worker.slots() * ((reserve ? 1 : 0) - (worker.reserve ? 1 : 0));
-    worker.reserve = reserve;
+    reserveSlots += worker.slots() * ((reserve ? 1 : 0) - (worker.session.reserve ? 1 : 0));
+    worker.session.reserve = reserve;
   }
 
   private boolean isCrowded(WorkerState worker) {

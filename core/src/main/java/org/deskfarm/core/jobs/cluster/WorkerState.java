@@ -13,9 +13,6 @@ public final class WorkerState {
   public final Session session;
   public final List<Attempt> attempts = new ArrayList<>();
 
-  /** See {@link CoreSharing}. */
-  boolean reserve;
-
   /** Its tasks leave their cores to others. */
   boolean waiting;
 
@@ -35,7 +32,7 @@ public final class WorkerState {
 
   /** False while other peers fill the cores that it shares with them. */
   public boolean onDuty() {
-    return !reserve;
+    return !session.reserve;
   }
 
   List<CorePool> pools() {

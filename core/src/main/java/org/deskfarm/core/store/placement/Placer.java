@@ -147,7 +147,11 @@ public final class Placer {
         member ->
             member.given(load)
                 > lead + usual.computeIfAbsent(member.floor(), floor -> usualLoad(floor, load));
-    boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun || !failing.isEmpty();
+    List<Member> readers =
+        load == Member.Load.MAP_OUTPUT
+            ? fewReaders(request.hasFloor() ? request.getFloor() : writerFloor)
+            : List.of();
+    boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun || !failing.isEmpty() || !readers.isEmpty();
     while (holders.size() + targets.size() < COPIES) {
       // A run for another floor has no copy yet. Its first holder then stands in for its writer.
       if (!depotsTried && holders.size() + targets.size() > 0) {
@@ -167,10 +171,10 @@ public final class Placer {
                   failing.contains(member.floor())
                       ? Integer.MAX_VALUE
                       : placeCost(request, writerFloor, spread, member),
-                  ahead.test(member) ? 1 : 0,
+                  (readers.isEmpty() ? ahead.test(member) : member.session.reserve) ? 1 : 0,
                   Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
-      List<Member> nominees =
+      List<Member> nominees = !readers.isEmpty() ? readers :
           beside
               ? members.sampleBeside(
                   holders.isEmpty() ? targets.getFirst().peer : holders.getFirst())
@@ -212,6 +216,14 @@ public final class Placer {
     return members.zones.slowBetween(writerFloor, member.floor())
         ? Zones.BEYOND_COSTS + spread.distance(member.peer)
         : members.zones.cost(spread, member, balance.avoided(member));
+  }
+
+  /** The peers on duty, where they are so few of their floor that they need no depots. */
+  private List<Member> fewReaders(String floor) {
+    List<Member> all = members.everyReconciled().stream().filter(m -> m.floor().equals(floor)).toList();
+    List<Member> onDuty =
+        all.stream().filter(each -> !each.session.reserve).limit(Members.SMALL_FLOOR + 1).toList();
+    return onDuty.size() <= Math.min(Members.SMALL_FLOOR, all.size() - 1) ? onDuty : List.of();
   }
 
   private Set<String> failingFloors(Set<String> avoid) {
