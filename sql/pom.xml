@@ -22,6 +22,12 @@
       <artifactId>gson</artifactId>
     </dependency>
     <dependency>
+      <!-- Only the headers of Arrow's messages. -->
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>19.0.0</version>
+    </dependency>
+    <dependency>
       <!-- Its 80 MB of native libraries stay out of the one jar that every build packs and every command opens. -->
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>

@@ -1,10 +1,19 @@
 package org.deskfarm.sql.plan;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
+import java.util.EnumSet;
 import java.util.regex.Pattern;
 import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.PlanExpression.Form;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.query.ExpressionPrinter;
 import org.deskfarm.query.PlanExpressions;
 import org.deskfarm.query.SqlTypes;
 
@@ -27,6 +36,55 @@ public final class QueryParameters {
     boolean quoted = written.length() > 1 && written.startsWith("'") && written.endsWith("'");
     return PlanExpressions.constant(
         SqlTypes.of(Kind.VARCHAR), quoted ? written.substring(1, written.length() - 1) : written);
+  }
+
+  /**
+   * A value in JSON. An array is a list, and {@code {"type": "DATE", "value": "2024-12-31"}} has a
+   * type that JSON lacks.
+   *
+   * @throws RefusedStatementException if it is any other object
+   */
+  public static PlanExpression of(JsonElement value) {
+    // A NULL and a list have no type until the statement gives them one.
+    var untyped = PlanExpression.newBuilder();
+    if (value instanceof JsonArray list) {
+      list.forEach(each -> untyped.addArguments(of(each)));
+      return untyped.setForm(Form.NESTED).build();
+    } else if (value instanceof JsonObject spelled) {
+      return spelled(spelled);
+    } else if (value instanceof JsonPrimitive plain) {
+      String text = plain.getAsString();
+      if (plain.isNumber() && NUMBER.matcher(text).matches()) {
+        return PlanExpressions.constant(type(new BigDecimal(text)), text);
+      }
+      Kind kind = plain.isNumber() ? Kind.DOUBLE : plain.isBoolean() ? Kind.BOOLEAN : Kind.VARCHAR;
+      return PlanExpressions.constant(SqlTypes.of(kind), text);
+    }
+    return untyped.setForm(Form.NULL).build();
+  }
+
+  static String print(PlanExpression value) {
+    if (value.hasType()) {
+      return ExpressionPrinter.print(value);
+    }
+    return value.getForm() == Form.NULL
+        ? "NULL"
+        : value.getArgumentsList().stream()
+            .map(QueryParameters::print)
+            .collect(joining(", ", "[", "]"));
+  }
+
+  private static PlanExpression spelled(JsonObject value) {
+    for (Kind kind : EnumSet.range(Kind.BOOLEAN, Kind.BLOB)) {
+      if (kind != Kind.DECIMAL
+          && new JsonPrimitive(kind.name()).equals(value.get("type"))
+          && value.get("value") instanceof JsonPrimitive text) {
+        return PlanExpressions.constant(SqlTypes.of(kind), text.getAsString());
+      }
+    }
+    throw new RefusedStatementException(
+        "A parameter must be text, a number, true, false, null, a list, or like"
+            + " {\"type\": \"DATE\", \"value\": \"2024-12-31\"}.");
   }
 
   private static SqlType type(BigDecimal number) {

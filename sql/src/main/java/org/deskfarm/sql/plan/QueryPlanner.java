@@ -13,7 +13,6 @@ import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
-import org.deskfarm.query.ExpressionPrinter;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.SqlText;
 import org.deskfarm.sql.TextDatabase;
@@ -126,7 +125,7 @@ public final class QueryPlanner implements AutoCloseable {
                     ? "$" + name + " has two values."
                     : "The statement has no $" + written + ".");
           }
-          run("SET VARIABLE " + SqlText.identifier(name) + " = " + ExpressionPrinter.print(value));
+          run("SET VARIABLE " + SqlText.identifier(name) + " = " + QueryParameters.print(value));
         });
     if (!missing.isEmpty()) {
       throw new RefusedStatementException("$" + missing.getFirst() + " has no value.");
