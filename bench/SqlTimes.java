@@ -1,19 +1,26 @@
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.deskfarm.cli.jobs.JobWatch;
 import org.deskfarm.cli.text.Terminal;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.table.Queries;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.query.Cutter;
 import org.deskfarm.sql.block.BlockCsv;
+import org.deskfarm.sql.block.RowBlock;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.run.DuckDbDatabase;
 import org.deskfarm.sql.run.DuckDbLibrary;
@@ -22,19 +29,24 @@ import org.deskfarm.testing.TpcH;
 import org.deskfarm.testing.TpcTexts;
 
 /**
- * For bench/sql. With a folder and a scale, it writes TPC-H's tables and queries there. With a
- * folder and a profile, it is a client that stays: it runs each file that standard input names,
- * checks the answer, and prints its seconds, DuckDB's on Parquet, and the query's figures.
+ * For bench/sql, which has a folder of tables in Parquet. It writes TPC-H there, runs a statement
+ * in plain DuckDB, or is a client that stays. That one starts the files that each line of its input
+ * names, five a second, and prints an empty line once all have answered. After the next line it
+ * checks each answer, and prints its seconds, DuckDB's, and the query's figures.
  */
 final class SqlTimes {
+  private static final Duration GAP = Duration.ofMillis(200);
+
+  private record TimedAnswer(String statement, String csv, double seconds, JobStatus job) {}
+
   private SqlTimes() {}
 
   public static void main(String[] args) throws Exception {
     try (var plain = new PlainDuckDb()) {
-      if (args[0].equals("generate")) {
-        generate(plain, Path.of(args[1]), Double.parseDouble(args[2]));
-      } else {
-        time(plain, Path.of(args[1]), Path.of(args[2]));
+      switch (args[0]) {
+        case "generate" -> generate(plain, Path.of(args[1]), Double.parseDouble(args[2]));
+        case "run" -> plain.run(args[1]);
+        default -> time(plain, Path.of(args[1]), Path.of(args[2]));
       }
     }
     System.exit(0);
@@ -42,10 +54,8 @@ final class SqlTimes {
 
   private static void generate(PlainDuckDb plain, Path folder, double scale) throws Exception {
     for (var table : TpcH.generate(scale, folder).entrySet()) {
-      for (String kind : List.of(".csv", ".parquet")) {
-        plain.run(
-            "COPY (" + table.getValue() + ") TO '" + folder.resolve(table.getKey() + kind) + "'");
-      }
+      plain.run(
+          "COPY (%s) TO '%s.parquet'".formatted(table.getValue(), folder.resolve(table.getKey())));
       Files.delete(folder.resolve(table.getKey()));
     }
     for (int query = 1; query <= TpcH.QUERIES; query++) {
@@ -70,41 +80,65 @@ final class SqlTimes {
     try (Cluster cluster = Cluster.connect(profile, Duration.ofMinutes(3));
         var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()));
         var watch = new JobWatch(Terminal.standard())) {
-      for (String file; (file = IO.readln()) != null; ) {
-        String text = Files.readString(Path.of(file));
-        var answer = new ByteArrayOutputStream();
-        long start = System.nanoTime();
-        JobStatus job = ask(cluster, planner, watch, text, answer);
-        long answered = System.nanoTime();
-        plain.requireAnswer(text, answer.toString(StandardCharsets.UTF_8), false);
-        IO.println(
-            "%.3f %.3f %d %d %d"
-                .formatted(
-                    (answered - start) / 1e9,
-                    (System.nanoTime() - answered) / 1e9,
-                    job.getQuery().getStagesDone(),
-                    job.getFigures().getAttempts(),
-                    job.getFigures().getShuffleBytes()));
+      for (String line; (line = IO.readln()) != null; ) {
+        List<Future<TimedAnswer>> answers = new ArrayList<>();
+        try (var analysts = Executors.newCachedThreadPool()) {
+          for (String file : line.split("\t", -1)) {
+            Thread.sleep(answers.isEmpty() ? Duration.ZERO : GAP);
+            answers.add(
+                analysts.submit(
+                    () -> ask(cluster, planner, watch, Files.readString(Path.of(file)))));
+          }
+        }
+        IO.println();
+        IO.readln();
+        for (Future<TimedAnswer> answer : answers) {
+          check(plain, answer.get());
+        }
       }
     }
   }
 
-  private static JobStatus ask(
-      Cluster cluster,
-      QueryPlanner planner,
-      JobWatch watch,
-      String text,
-      ByteArrayOutputStream answer)
+  private static void check(PlainDuckDb plain, TimedAnswer answer) throws Exception {
+    long start = System.nanoTime();
+    plain.requireAnswer(answer.statement, answer.csv, false);
+    IO.println(
+        "%.3f %.3f %d %d %d"
+            .formatted(
+                answer.seconds,
+                (System.nanoTime() - start) / 1e9,
+                answer.job.getQuery().getStagesDone(),
+                answer.job.getFigures().getAttempts(),
+                answer.job.getFigures().getShuffleBytes()));
+  }
+
+  private static TimedAnswer ask(Cluster cluster, QueryPlanner planner, JobWatch watch, String text)
       throws Exception {
+    long start = System.nanoTime();
     SubmitJob job = Jobs.newSubmit("timed").build();
     var statement =
         new Queries.Statement(
             text, Map.of(), Cutter.usualLimits(job.getProgram().getMemoryBytes()));
-    var query = cluster.queries().submit(planner, statement, job, watch);
-    JobStatus ended = cluster.jobs().await(query.job(), watch);
-    answer.write((",".repeat(query.columns().size() - 1) + "\n").getBytes(StandardCharsets.UTF_8));
+    var answer = new ByteArrayOutputStream();
     var csv = new BlockCsv();
-    cluster.queries().read(ended, query.columns().size(), rows -> csv.write(rows, answer));
-    return cluster.jobs().cancel(ended.getJob());
+    var sink =
+        new Queries.AnswerSink() {
+          @Override
+          public void start(List<SqlColumn> columns) {
+            answer.writeBytes(
+                (",".repeat(columns.size() - 1) + "\n").getBytes(StandardCharsets.UTF_8));
+          }
+
+          @Override
+          public void accept(RowBlock rows) throws IOException {
+            csv.write(rows, answer);
+          }
+        };
+    JobStatus ended = cluster.queries().ask(planner, statement, job, watch, sink);
+    if (ended.getState() != JobState.COMMITTED) {
+      throw new IOException(ended.getFailure());
+    }
+    return new TimedAnswer(
+        text, answer.toString(StandardCharsets.UTF_8), (System.nanoTime() - start) / 1e9, ended);
   }
 }

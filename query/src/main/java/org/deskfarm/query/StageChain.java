@@ -154,7 +154,7 @@ final class StageChain {
     int number = nextNumber;
     nextNumber += plan.getNodesCount();
     if (!committed.containsKey(number)) {
-      var program = SqlProgram.newBuilder().setAnswer(answer);
+      var program = SqlProgram.newBuilder().setAnswer(answer).setTyped(plan.getTypedAnswer());
       if (rows.isReduce()) {
         program.setReduce(fragment(rows.branches().getFirst(), columns, program));
       } else {

@@ -55,7 +55,7 @@ public final class Waiting {
   public int follow(
       Terminal terminal, Jobs jobs, JobStatus submitted, boolean detach, String advice)
       throws IOException, InterruptedException {
-    terminal.message(JobText.leftOut(submitted));
+    tellLeftOut(terminal, submitted);
     if (detach) {
       printId(terminal, jobs, submitted);
       return ExitStatus.DONE;
@@ -68,18 +68,15 @@ public final class Waiting {
   }
 
   /** For a query whose answer is printed, and so says nothing more if it commits. */
-  public JobStatus awaitAnswer(Terminal terminal, Jobs jobs, JobStatus submitted)
-      throws IOException, InterruptedException {
-    terminal.message(JobText.leftOut(submitted));
-    JobStatus job;
-    try (var watch = new JobWatch(terminal)) {
-      job = jobs.await(submitted, watch);
-    }
+  public void answered(Terminal terminal, JobStatus job) throws IOException {
     if (job.getState() != JobState.COMMITTED) {
       terminal.message(JobText.outcome(job));
     }
     writeReport(job);
-    return job;
+  }
+
+  public static void tellLeftOut(Terminal terminal, JobStatus job) {
+    terminal.message(JobText.leftOut(job));
   }
 
   private void writeReport(JobStatus job) throws IOException {

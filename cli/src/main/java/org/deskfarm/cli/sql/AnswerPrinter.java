@@ -14,7 +14,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.cli.text.TextTable;
-import org.deskfarm.client.table.Queries;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.Fragments;
@@ -23,12 +22,14 @@ import org.deskfarm.sql.block.BlockCsv;
 import org.deskfarm.sql.block.RowBlock;
 
 /** Prints an answer, block by block. Nothing is printed before the first block, or the end. */
-interface AnswerPrinter extends Queries.AnswerSink {
+interface AnswerPrinter {
   enum Format {
     TABLE,
     CSV,
     JSON
   }
+
+  void accept(RowBlock rows) throws IOException;
 
   void finish() throws IOException;
 

@@ -26,8 +26,10 @@ import org.deskfarm.client.table.Queries;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.query.QueryExplanation;
+import org.deskfarm.sql.block.RowBlock;
 import org.deskfarm.sql.plan.QueryParameters;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.RefusedStatementException;
@@ -91,8 +93,6 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   @Mixin private Waiting waiting = new Waiting();
   @Mixin private CutOptions cut = new CutOptions();
 
-  private boolean printed;
-
   /** A query may start with the two dashes of a comment. */
   static final class LeadingComments implements IParameterPreprocessor {
     @Override
@@ -153,7 +153,7 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   private int run(
       Cluster cluster, Future<QueryPlanner> planner, Queries.Statement statement, SubmitJob job)
       throws IOException, InterruptedException, ExecutionException {
-    Queries.SubmittedQuery submitted;
+    JobStatus submitted;
     try (var watch = new JobWatch(terminal())) {
       if (explain) {
         SubmitJob planned = cluster.queries().plan(planner.get(), statement, job, watch);
@@ -164,46 +164,53 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
       for (long earlier : job.getAfterList()) {
         var _ = cluster.jobs().await(cluster.jobs().status(earlier), watch);
       }
-      submitted = cluster.queries().submit(planner.get(), statement, job, watch);
-    }
-    if (!output.isEmpty()) {
-      return waiting.follow(terminal(), cluster.jobs(), submitted.job(), options.detaches(), "");
-    }
-    try {
-      return answer(cluster, submitted);
-    } catch (Queries.AnswerOutOfReach lost) {
-      if (printed) {
-        throw lost;
+      if (output.isEmpty()) {
+        var printing = new Printing(watch);
+        if (cluster.queries().ask(planner.get(), statement, job, watch, printing).getState()
+            != JobState.COMMITTED) {
+          return ExitStatus.FAILED;
+        }
+        requireNonNull(printing.printer).finish();
+        return ExitStatus.DONE;
       }
-      terminal().message(lost.getMessage() + "; running the query again");
-      return run(cluster, planner, statement, job);
+      submitted = cluster.queries().submit(planner.get(), statement, job, watch).job();
+    } catch (IOException e) {
+      if (output.isEmpty() && Causes.isClosedPipe(e)) {
+        return ExitStatus.DONE;
+      }
+      throw e;
     }
+    return waiting.follow(terminal(), cluster.jobs(), submitted, options.detaches(), "");
   }
 
-  private int answer(Cluster cluster, Queries.SubmittedQuery submitted)
-      throws IOException, InterruptedException {
-    try (var _ = new AnswerClaim(cluster.jobs(), submitted.job().getJob())) {
-      JobStatus ended = waiting.awaitAnswer(terminal(), cluster.jobs(), submitted.job());
-      if (ended.getState() != JobState.COMMITTED) {
-        return ExitStatus.FAILED;
-      }
-      var printer = AnswerPrinter.of(chosenFormat(), submitted.columns(), terminal().bytes());
-      cluster
-          .queries()
-          .read(
-              ended,
-              submitted.columns().size(),
-              rows -> {
-                printed = true;
-                printer.accept(rows);
-              });
-      printer.finish();
-    } catch (IOException e) {
-      if (!Causes.isClosedPipe(e)) {
-        throw e;
-      }
+  private final class Printing implements Queries.AnswerSink {
+    private final JobWatch watch;
+    private @Nullable AnswerPrinter printer;
+
+    Printing(JobWatch watch) {
+      this.watch = watch;
     }
-    return ExitStatus.DONE;
+
+    @Override
+    public void submitted(JobStatus query) {
+      Waiting.tellLeftOut(terminal(), query);
+    }
+
+    @Override
+    public void ended(JobStatus query) throws IOException {
+      watch.close();
+      waiting.answered(terminal(), query);
+    }
+
+    @Override
+    public void start(List<SqlColumn> columns) throws IOException {
+      printer = AnswerPrinter.of(chosenFormat(), columns, terminal().bytes());
+    }
+
+    @Override
+    public void accept(RowBlock rows) throws IOException {
+      requireNonNull(printer).accept(rows);
+    }
   }
 
   @SuppressWarnings("SystemConsoleNull") // From Java 25 it is null again without a terminal.

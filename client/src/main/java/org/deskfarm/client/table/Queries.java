@@ -17,6 +17,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.CutLimits;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PlanExpression;
@@ -35,13 +36,36 @@ import org.deskfarm.sql.plan.QueryTables;
 
 /** Plans statements on this PC, submits them, and reads the answers of those with no output. */
 public final class Queries {
-  /** Takes a block of an answer, all of whose columns are text. It holds until the call returns. */
+  /** Hears of a query that is asked, and takes its answer. */
   public interface AnswerSink {
+    /** Called again if the query has to run again. */
+    default void submitted(JobStatus query) {}
+
+    /** Whether or not it has committed. */
+    default void ended(JobStatus query) throws IOException {}
+
+    /** Called once, before any rows, and only if there is an answer. */
+    void start(List<SqlColumn> columns) throws IOException;
+
+    /** The block holds until the call returns. */
     void accept(RowBlock rows) throws IOException;
   }
 
-  /** A statement, with the values of its parameters by their names. */
-  public record Statement(String text, Map<String, PlanExpression> parameters, CutLimits limits) {}
+  /**
+   * A statement, with the values of its parameters by their names.
+   *
+   * @param typed its answer's blocks have the columns' own types, and not text
+   */
+  public record Statement(
+      String text, Map<String, PlanExpression> parameters, CutLimits limits, boolean typed) {
+    public Statement(String text, Map<String, PlanExpression> parameters, CutLimits limits) {
+      this(text, parameters, limits, false);
+    }
+
+    public Statement withTypedAnswer() {
+      return new Statement(text, parameters, limits, true);
+    }
+  }
 
   private static final int READ_BYTES = 1 << 20;
 
@@ -90,7 +114,12 @@ public final class Queries {
         throw new NotATable(String.valueOf(e.getMessage()), e);
       }
     }
-    QueryPlan.Builder skipping = query.getProgramBuilder().setQuery(plan).getQueryBuilder();
+    QueryPlan.Builder skipping =
+        query
+            .getProgramBuilder()
+            .setQuery(plan)
+            .getQueryBuilder()
+            .setTypedAnswer(statement.typed());
     try (RangeReader chunks = store.rangeReader()) {
       for (int place = 0; place < described.size(); place++) {
         DescribedTable table = described.get(place);
@@ -140,8 +169,36 @@ public final class Queries {
     }
   }
 
-  /** Reads the answer of a query that {@link Jobs#await} has seen commit, in its order. */
-  public void read(JobStatus committed, int columns, AnswerSink sink) throws IOException {
+  /**
+   * Runs a query with no output, and gives its answer to the sink, in order. Many threads may ask
+   * at once. Whatever ends the call also cancels the query.
+   *
+   * @return its last status. Unless that is COMMITTED, the sink has not been started
+   */
+  public JobStatus ask(
+      QueryPlanner planner,
+      Statement statement,
+      SubmitJob job,
+      Jobs.Watcher watcher,
+      AnswerSink sink)
+      throws IOException, InterruptedException {
+    while (true) {
+      SubmittedQuery query = submit(planner, statement, job, watcher);
+      try (var _ = new AnswerClaim(jobs, query.job().getJob())) {
+        sink.submitted(query.job());
+        JobStatus ended = jobs.await(query.job(), watcher);
+        sink.ended(ended);
+        if (ended.getState() != JobState.COMMITTED
+            || read(ended, query.columns(), statement.typed(), sink)) {
+          return ended;
+        }
+      }
+    }
+  }
+
+  /** Gives false, and nothing to the sink, if the answer's PCs have left since the commit. */
+  private boolean read(JobStatus committed, List<SqlColumn> columns, boolean typed, AnswerSink sink)
+      throws IOException {
     if (!committed.getQuery().hasAnswer()) {
       throw new IOException(
           "the answer of job "
@@ -153,26 +210,27 @@ public final class Queries {
             .setPath("the answer")
             .setManifest(committed.getQuery().getAnswer())
             .build();
+    boolean started = false;
     try (RangeReader chunks = store.rangeReader()) {
       var in = new BufferedInputStream(new FetchedBytes(file, chunks).asStream(), READ_BYTES);
       var blocks = new BlockStream();
-      RowBlock rows = RowBlock.of(Fragments.texts(columns));
-      while (blocks.next(in)) {
+      RowBlock rows = RowBlock.of(typed ? columns : Fragments.texts(columns.size()));
+      boolean more = blocks.next(in);
+      started = true;
+      sink.start(columns);
+      for (; more; more = blocks.next(in)) {
         blocks.unpack(rows);
         sink.accept(rows);
       }
-    } catch (TaskException e) {
-      throw new AnswerOutOfReach(e);
+      return true;
+    } catch (TaskException outOfReach) {
+      if (started) {
+        throw new IOException(outOfReach.getMessage(), outOfReach);
+      }
+      return false;
     }
   }
 
   /** A query's status at its submit, and the columns of its answer. */
   public record SubmittedQuery(JobStatus job, List<SqlColumn> columns) {}
-
-  /** The PCs that hold a part of an answer have left since the commit. */
-  public static final class AnswerOutOfReach extends IOException {
-    AnswerOutOfReach(TaskException cause) {
-      super(cause.getMessage(), cause);
-    }
-  }
 }

@@ -122,9 +122,9 @@ final class StageTask {
       chains.add(rows);
     }
     try {
-      boolean answers = program.getAnswer() && !routes();
+      boolean spelled = program.getAnswer() && !routes() && (publishes() || !program.getTyped());
       runner.run(
-          answers ? Fragments.asText(fragment) : fragment,
+          spelled ? Fragments.asText(fragment) : fragment,
           routes(),
           sources,
           block -> give(map, block));
@@ -170,9 +170,11 @@ final class StageTask {
     if (routes()) {
       return new ExchangeWriter(numbered.build());
     }
-    return workload.getTask().getProgram().getStage().getPublishes()
-        ? new CsvPart(numbered.build())
-        : new BlockChunks(numbered.build());
+    return publishes() ? new CsvPart(numbered.build()) : new BlockChunks(numbered.build());
+  }
+
+  private boolean publishes() {
+    return workload.getTask().getProgram().getStage().getPublishes();
   }
 
   private boolean routes() {

@@ -1,15 +1,15 @@
-package org.deskfarm.cli.sql;
+package org.deskfarm.client.table;
 
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.deskfarm.client.Jobs;
 
 /**
- * Nobody else reads an answer that is printed. So when the command ends, even by Ctrl-C, its query
+ * Nobody else reads an answer that is printed. So when its reader leaves, even by Ctrl-C, its query
  * is cancelled, or its answer is given up.
  */
 final class AnswerClaim implements AutoCloseable {
-  /** After this the command ends anyway, and the answer is left to expire. */
+  /** After this the reader leaves anyway, and the answer is left to expire. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final Jobs jobs;
