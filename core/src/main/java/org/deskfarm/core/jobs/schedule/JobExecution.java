@@ -2,11 +2,8 @@ package org.deskfarm.core.jobs.schedule;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -65,26 +62,21 @@ public final class JobExecution implements Winners.Listener {
   final JobStallDetector stallDetector;
 
   private final SchedulerContext context;
-  private final Runnable changed;
   private final Runnable roomMade;
   private final MapDisagreements disputes;
   private final LiveCopies liveCopies;
   private final BaseReach base;
   private final AttemptLease lease;
+  private final JobLogWriter records;
+  private final RunningAttempts attempts;
+  private final Tally.Builder tally;
 
   private final AttemptOrders orders;
   private final StalledFetchDetector stalledFetches;
   private final List<MapOutputFeed> feeds = new ArrayList<>();
 
-  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
-  private final Set<Attempt> pastComputing = new HashSet<>();
-
-  /** The attempts whose orders may still be on their way. */
-  private final Set<Long> unheard = new HashSet<>();
-
   private final Set<Long> rerun = new LinkedHashSet<>();
   private final Counters counters = new Counters();
-  private final Tally.Builder tally = Tally.newBuilder();
   private final long begunAt;
   private boolean awaitingLog;
   private boolean layingOut;
@@ -93,10 +85,6 @@ public final class JobExecution implements Winners.Listener {
   private boolean mapsComplete;
   private long servedAt = Long.MIN_VALUE;
   private long tickedAt;
-  private long loggedAt;
-
-  /** Whatever this leader had been told by then is in the catalogue, such as a rescued copy. */
-  private long appliedAsOf;
 
   private String taskStatus = "";
 
@@ -108,7 +96,8 @@ public final class JobExecution implements Winners.Listener {
     this.roomMade = roomMade;
     this.job = job;
     this.context = context;
-    this.changed = changed;
+    records = new JobLogWriter(job.id(), context, changed);
+    tally = records.tally;
     planner = new Planner(job, context);
     losses = new LostOutputs(job, context.store);
     liveCopies = new LiveCopies(job, context.store);
@@ -117,15 +106,14 @@ public final class JobExecution implements Winners.Listener {
     disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
     base = new BaseReach(job, context);
     lease = new AttemptLease(job, context);
-    commit = new JobCommit(job, context, losses, this::append);
+    commit = new JobCommit(job, context, losses, records::append);
+    attempts = new RunningAttempts(job, context, planner, this::discarded);
     orders = new AttemptOrders(job, context, planner);
     hadBase = job.kept.hasBase();
     openFeeds();
     job.winners.watch(this);
     tickedAt = context.now();
     begunAt = tickedAt;
-    loggedAt = tickedAt;
-    appliedAsOf = tickedAt;
   }
 
   @Override
@@ -149,7 +137,7 @@ public final class JobExecution implements Winners.Listener {
       throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
     }
     MapOutputFeed feed = feeds.get(request.getBand());
-    boolean trusted = planner.trusted(reader, context.now());
+    boolean trusted = planner.crew.trusted(reader, context.now());
     feed.noteWanted(request)
         .forEach(winner -> losses.wanted(winner, request.getBand(), trusted, context.now()));
     if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
@@ -168,8 +156,8 @@ public final class JobExecution implements Winners.Listener {
     ShuffleLayout layout = layingOut ? null : planner.dueLayout();
     if (layout != null) {
       layingOut = true;
-      List.copyOf(attempts.values()).forEach(this::remove);
-      append(
+      attempts.clear();
+      records.append(
           JobRecord.newBuilder().setLayout(layout),
           () -> {
             planner.laidOut();
@@ -187,12 +175,12 @@ public final class JobExecution implements Winners.Listener {
   }
 
   public Collection<Attempt> attempts() {
-    return attempts.values();
+    return attempts.all();
   }
 
   /** The attempts that have a slot or will need one. */
   int demand() {
-    return attempts.size() - pastComputing.size();
+    return attempts.demand();
   }
 
   int priority() {
@@ -214,7 +202,7 @@ public final class JobExecution implements Winners.Listener {
   }
 
   boolean mayOrder() {
-    return leased() && unheard.size() < JobWeight.mostOrdersOnTheWay(job.spec);
+    return leased() && attempts.unheard() < JobWeight.mostOrdersOnTheWay(job.spec);
   }
 
   boolean hasWork() {
@@ -224,9 +212,10 @@ public final class JobExecution implements Winners.Listener {
   void start(TaskName task, WorkerState worker, boolean ahead) {
     servedAt = context.now();
     Winner old = task.getSample() ? null : job.winners.of(task);
-    Attempt attempt = enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt());
+    Attempt attempt =
+        attempts.enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt());
     attempt.ahead = ahead;
-    unheard.add(attempt.id);
+    attempts.ordered(attempt);
     if (job.spec.getProgram().hasStage()) {
       worker.noteQueryOf(job.history.user(), servedAt);
     }
@@ -244,12 +233,12 @@ public final class JobExecution implements Winners.Listener {
       order(attempt);
     } else {
       // The count is logged first, so that it can't fall with this leader.
-      append(JobRecord.newBuilder(), () -> order(attempt));
+      records.append(JobRecord.newBuilder(), () -> order(attempt));
     }
   }
 
   private void order(Attempt attempt) {
-    if (attempts.containsKey(attempt.id)) {
+    if (attempts.get(attempt.id) != null) {
       attempt.worker.order(JobOrder.newBuilder().setStart(orders.start(attempt)));
     }
   }
@@ -270,7 +259,7 @@ public final class JobExecution implements Winners.Listener {
       attempt.update(progress, context.now());
       worker.waiting = progress.getWaiting();
       if (attempt.stage == Stage.STORING) {
-        pastComputing.add(attempt);
+        attempts.computed(attempt);
       }
       taskStatus = progress.getStatus().isEmpty() ? taskStatus : progress.getStatus();
     }
@@ -289,12 +278,12 @@ public final class JobExecution implements Winners.Listener {
       if (done.getResult().hasFailure() && !PurityCheck.blamesMap(done.getResult())) {
         fail(attempt, done.getResult());
       }
-      remove(attempt);
+      attempts.remove(attempt);
       reviewKeptRuns();
     } else if (attempt.task.getSample()) {
       planner.sampled(attempt, done.getResult().getOutput().getSample());
       attempt.reported = true;
-      remove(attempt);
+      attempts.remove(attempt);
     } else if (done.getResult().hasOutput()
         && job.shuffle.fits(attempt.task, done.getResult().getOutput())) {
       propose(attempt, done);
@@ -302,7 +291,7 @@ public final class JobExecution implements Winners.Listener {
       fail(attempt, done.getResult());
     } else {
       planner.gaveUp(attempt);
-      discard(attempt);
+      attempts.discard(attempt);
     }
   }
 
@@ -329,7 +318,7 @@ public final class JobExecution implements Winners.Listener {
         tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
         attempt.setback = Span.Outcome.DEPARTED;
         lease.voidWork.departed(attempt);
-        discard(attempt);
+        attempts.discard(attempt);
       }
     }
   }
@@ -338,27 +327,27 @@ public final class JobExecution implements Winners.Listener {
     long now = context.now();
     commit.advance();
     stallDetector.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
-    stallDetector.idle(attempts.isEmpty() && JobStatusView.couldStart(this, context), now);
+    stallDetector.idle(attempts.all().isEmpty() && JobStatusView.couldStart(this, context), now);
     if (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS) {
       losses.restart(now);
     }
     losses.review(now);
-    discardAll(each -> each.replaces != 0 && losses.recovered(each.replaces));
-    discardAll(each -> each.overtaken(now));
-    Set<TaskName> overlong = planner.sizer.overlong(attempts.values());
+    attempts.discardAll(each -> each.replaces != 0 && losses.recovered(each.replaces));
+    attempts.discardAll(each -> each.overtaken(now));
+    Set<TaskName> overlong = planner.sizer.overlong(attempts.all());
     if (!overlong.isEmpty()) {
-      discardAll(each -> overlong.contains(each.task));
+      attempts.discardAll(each -> overlong.contains(each.task));
     }
     long slack = planner.slackMillis();
-    List<TaskName> lost = dueReruns(appliedAsOf, slack);
+    List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
     boolean lossAwaitsLog = dueReruns(now, slack).size() > lost.size();
     Predicate<Attempt> excused = awaitsMaps(losses.anyNeeded());
-    for (Attempt stuck : stalledFetches.review(attempts.values(), excused)) {
+    for (Attempt stuck : stalledFetches.review(attempts.all(), excused)) {
       planner.madeWay(stuck);
-      discard(stuck);
+      attempts.discard(stuck);
     }
-    planner.review(attempts.values(), lost, excused);
-    if ((attempts.isEmpty() && !planner.stranded().isEmpty())
+    planner.review(attempts.all(), lost, excused);
+    if ((attempts.all().isEmpty() && !planner.stranded().isEmpty())
         || (context.sessionManager.settled() && !JobStatusView.obstacle(this, context).isEmpty())) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
     }
@@ -370,16 +359,17 @@ public final class JobExecution implements Winners.Listener {
     BandMove move = planner.dueMove();
     if (move != null) {
       awaitingLog = true;
-      append(
+      records.append(
           JobRecord.newBuilder().setMove(move),
           () -> {
             awaitingLog = false;
             planner.homes.moved();
           });
     } else if (leased()
-        && (lossAwaitsLog || (now - loggedAt > TALLY_MILLIS && tally.getStalledMillis() > 0))) {
+        && (lossAwaitsLog
+            || (now - records.appendedAt() > TALLY_MILLIS && tally.getStalledMillis() > 0))) {
       awaitingLog = true;
-      append(JobRecord.newBuilder(), () -> awaitingLog = false);
+      records.append(JobRecord.newBuilder(), () -> awaitingLog = false);
     } else {
       takeLeaseIfDue();
     }
@@ -401,18 +391,18 @@ public final class JobExecution implements Winners.Listener {
   }
 
   private void takeLeaseIfDue() {
-    JobRecord.Builder record = lease.dueRecord(attempts.values());
+    JobRecord.Builder record = lease.dueRecord(attempts.all());
     if (record == null) {
       return;
     }
     awaitingLog = true;
-    append(
+    records.append(
         record,
         () -> {
           awaitingLog = false;
           lease.logged();
           // Those that were adopted while the record was on its way.
-          discardAll(each -> !job.mayWin(each.id));
+          attempts.discardAll(each -> !job.mayWin(each.id));
           roomMade.run();
         });
   }
@@ -422,7 +412,7 @@ public final class JobExecution implements Winners.Listener {
     job.winners.watch(null);
     commit.close();
     liveCopies.close();
-    List.copyOf(attempts.values()).forEach(this::remove);
+    attempts.clear();
     context.everyWorker().forEach(worker -> worker.forget(job.id(), begunAt));
   }
 
@@ -430,7 +420,7 @@ public final class JobExecution implements Winners.Listener {
     if (hadBase && !job.kept.hasBase()) {
       // They would wait for all the maps, and then read a base that no longer counts.
       hadBase = false;
-      discardAll(each -> each.task.hasRange());
+      attempts.discardAll(each -> each.task.hasRange());
     }
     if (judging) {
       return;
@@ -445,7 +435,7 @@ public final class JobExecution implements Winners.Listener {
       return;
     }
     judging = true;
-    append(
+    records.append(
         record,
         () -> {
           judging = false;
@@ -466,7 +456,7 @@ public final class JobExecution implements Winners.Listener {
       long id, TaskName task, long replaces, WorkerState worker, boolean joining) {
     Attempt attempt = attempts.get(id);
     if (attempt != null) {
-      unheard.remove(id);
+      attempts.heardOf(attempt);
       // One that has reported may be heard of again, in its host's next session.
       attempt.worker = worker;
       return attempt.reported ? null : attempt;
@@ -476,30 +466,21 @@ public final class JobExecution implements Winners.Listener {
       if (open || (replaces != 0 && losses.stillLost(task, replaces, context.now()))) {
         lease.voidWork.adopted(id);
         rerun.add(replaces);
-        return enter(id, task, worker, open ? 0 : replaces);
+        return attempts.enter(id, task, worker, open ? 0 : replaces);
       }
     }
     worker.retire(id);
     return null;
   }
 
-  private Attempt enter(long id, TaskName task, WorkerState worker, long replaces) {
-    var attempt =
-        new Attempt(id, job.id(), job.taskMemory(), task, worker, replaces, context.now());
-    attempts.put(id, attempt);
-    worker.attempts.add(attempt);
-    planner.started(attempt);
-    return attempt;
-  }
-
   /** The host keeps the result until it is retired, in case this leader falls before the commit. */
   private void propose(Attempt attempt, AttemptDone done) {
     attempt.reported = true;
-    pastComputing.add(attempt);
+    attempts.computed(attempt);
     attempt.worker.attempts.remove(attempt);
     planner.succeeded(attempt, done);
     losses.stored(done.getStoredList());
-    doWithout(stalledFetches.failingFloors(attempt, attempts.values()));
+    doWithout(stalledFetches.failingFloors(attempt, attempts.all()));
     // Nearly every rival is a backup, and those are far quicker to find.
     discardRivals(attempt, TaskName::equals);
     discardRivals(attempt, Tasks::overlap);
@@ -507,10 +488,8 @@ public final class JobExecution implements Winners.Listener {
       tally.setLargestRangeBytes(planner.sizes.bytes(attempt.task.getRange()));
     }
     String peer = attempt.worker.name();
-    boolean moreToCome =
-        attempts.values().stream()
-            .anyMatch(other -> !other.reported && other.task.hasRange() == attempt.task.hasRange());
-    append(
+    boolean moreToCome = attempts.anyUnreportedLike(attempt);
+    records.append(
         JobRecord.newBuilder().setWon(WinnerRecords.of(job, attempt, done)),
         moreToCome,
         () -> {
@@ -519,7 +498,7 @@ public final class JobExecution implements Winners.Listener {
             lease.voidWork.arose();
           }
           settleDispute(done, peer);
-          remove(attempt);
+          attempts.remove(attempt);
           feeds.forEach(MapOutputFeed::publishIfDue);
           commit.advance();
           if (planner.merges.follow(attempt.task)) {
@@ -530,7 +509,7 @@ public final class JobExecution implements Winners.Listener {
 
   private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {
     if (planner.contested(attempt.task)) {
-      discardAll(other -> rivals.test(other.task, attempt.task));
+      attempts.discardAll(other -> rivals.test(other.task, attempt.task));
     }
   }
 
@@ -539,17 +518,17 @@ public final class JobExecution implements Winners.Listener {
     stallDetector.failed(result.getFailure().getMessage());
     FailureClassifier.Verdict verdict = planner.failed(attempt, result);
     waste(attempt);
-    remove(attempt);
-    append(JobRecord.newBuilder().setFailed(verdict.failed()), () -> {});
+    attempts.remove(attempt);
+    records.append(JobRecord.newBuilder().setFailed(verdict.failed()), () -> {});
     Ousting ousting = verdict.ousting();
     if (ousting != null) {
-      append(JobRecord.newBuilder().setRevoke(ousting), () -> {});
+      records.append(JobRecord.newBuilder().setRevoke(ousting), () -> {});
     }
   }
 
   private void distrust(Collection<String> peers, long until) {
     peers.forEach(peer -> planner.distrust(peer, until));
-    discardAll(each -> peers.contains(each.worker.name()));
+    attempts.discardAll(each -> peers.contains(each.worker.name()));
   }
 
   /** These PCs answer, but pass no data. */
@@ -572,31 +551,22 @@ public final class JobExecution implements Winners.Listener {
             ? null
             : disputes.settle(done, peer);
     if (ousting != null) {
-      append(
+      records.append(
           JobRecord.newBuilder().setRevoke(ousting),
-          () -> discardAll(each -> job.shuffle.mapsOnce() && each.task.getBands() != 0));
+          () -> attempts.discardAll(each -> job.shuffle.mapsOnce() && each.task.getBands() != 0));
     }
   }
 
   /** Its slot goes to another job. That is nobody's failure. */
   void preempt(Attempt attempt) {
-    discard(attempt);
+    attempts.discard(attempt);
   }
 
-  /** Those that have reported are the log's to judge. */
-  private void discardAll(Predicate<Attempt> doomed) {
-    attempts.values().stream()
-        .filter(each -> !each.reported && doomed.test(each))
-        .toList()
-        .forEach(this::discard);
-  }
-
-  private void discard(Attempt attempt) {
+  private void discarded(Attempt attempt) {
     if (!attempt.task.getSample()) {
       tally.setDiscardedAttempts(tally.getDiscardedAttempts() + 1);
       waste(attempt);
     }
-    remove(attempt);
   }
 
   private void waste(Attempt attempt) {
@@ -605,40 +575,5 @@ public final class JobExecution implements Winners.Listener {
       stallDetector.lostAttempt();
     }
     tally.setWastedTaskMillis(tally.getWastedTaskMillis() + context.now() - attempt.startedAt);
-  }
-
-  private void remove(Attempt attempt) {
-    if (attempts.remove(attempt.id) == null) {
-      return;
-    }
-    attempt.worker.attempts.remove(attempt);
-    pastComputing.remove(attempt);
-    unheard.remove(attempt.id);
-    planner.ended(attempt);
-    context.attemptTimeline.ended(attempt);
-    if (attempt.reported) {
-      attempt.worker.session.orderWithNext(JobOrder.newBuilder().setRetire(attempt.id).build());
-    } else {
-      attempt.worker.retire(attempt.id);
-    }
-  }
-
-  private void append(JobRecord.Builder record, Runnable applied) {
-    append(record, false, applied);
-  }
-
-  private void append(JobRecord.Builder record, boolean mayWait, Runnable applied) {
-    record.setJob(job.id()).setTally(tally.build());
-    tally.clear();
-    long appendedAt = context.now();
-    loggedAt = appendedAt;
-    context.records.append(
-        record,
-        mayWait,
-        _ -> {
-          appliedAsOf = appendedAt;
-          applied.run();
-          changed.run();
-        });
   }
 }

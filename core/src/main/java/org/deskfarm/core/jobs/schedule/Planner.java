@@ -27,7 +27,6 @@ import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.KeySample;
 import org.deskfarm.format.wire.ShuffleLayout;
-import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
@@ -45,29 +44,10 @@ final class Planner {
     AHEAD
   }
 
-  /** Bounds the attempts that wait for input or for their copies on one peer. */
-  private static final int ATTEMPTS_PER_SLOT = 3;
-
-  private static final int SHORT_ATTEMPTS_PER_SLOT = 5;
-
-  /** Very short maps go on through a pause this long in their holders' syncs. */
-  private static final long BRIDGED_MILLIS = 1_200;
-
-  private static final long LEAST_MAP_MILLIS = 100;
-
-  /** A slot has this much queued, so that it outlasts a busy leader's answer. */
-  private static final long QUEUED_MILLIS = 600;
-
-  private static final int DEEPEST_QUEUE = 5;
-  private static final long ARRIVALS_MILLIS = 5_000;
-
   /** A job this young, with this little for each slot, is expected to be gone in a moment. */
   private static final long PASSING_MILLIS = 5_000;
 
   private static final long PASSING_BYTES_PER_SLOT = 64_000_000;
-
-  /** A peer that is fetching this much takes no other task that it must fetch. */
-  private static final long BUSY_PORT_BYTES = 100_000_000;
 
   /** A map this large was not sized for rebuilding, which reads up to 32 times as much. */
   private static final long UNREBUILT_BYTES = 600_000_000;
@@ -89,6 +69,7 @@ final class Planner {
   final PurityCheck purity;
   final RangeSizes sizes;
   final MapSizer sizer;
+  final JobCrew crew;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -102,23 +83,22 @@ final class Planner {
   private final FailureClassifier failures;
   private final TaskCosts costs;
   private final Speculator speculator;
+  private final AttemptQuota quota;
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
   private final long startedAt;
-  private final long arrivalsUntil;
-  private Set<WorkerState> substitutes = Set.of();
   private Backlog backlog;
   private long progressedAt;
 
   Planner(LoggedJob job, SchedulerContext context) {
     this.job = job;
     this.context = context;
-    arrivalsUntil = context.now() + (job.winners.mapped() > 0 ? ARRIVALS_MILLIS : 0);
+    crew = new JobCrew(job, context, blocklist);
     backlog = new Backlog(job);
     index = new SplitIndex(job, context);
     index.survey(backlog, FIRST_SURVEY);
     bands = new Bands(job, context, index.zones);
-    bands.review(onDuty(context.eligible.of(job)));
+    bands.review(crew.onDuty(context.eligible.of(job)));
     sizer = new MapSizer(job, context);
     sizes = new RangeSizes(job);
     sampler = new Sampler(job, context, index);
@@ -126,13 +106,14 @@ final class Planner {
     crossings = new Crossings(context, index.zones);
     maps = new MapPlanner(job, context, index, bands, sizer, crossings);
     homes = new ReducerAssignment(job, context, bands, sizes);
-    costs = new TaskCosts(job, context, index, bands, blocklist, this::onDuty);
+    costs = new TaskCosts(job, context, index, bands, blocklist, crew::onDuty);
     failures = new FailureClassifier(job, context, blocklist);
     job.winners
         .all()
         .filter(winner -> winner.getKeptFrom() == 0)
         .forEach(winner -> blocklist.succeeded(Tasks.key(winner.getTask()), winner.getPeer()));
     speculator = new Speculator(sizer, this::bytes);
+    quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
     merges = new DueMerges(job);
     reduces = new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
@@ -154,7 +135,7 @@ final class Planner {
 
   void laidOut() {
     backlog = new Backlog(job);
-    bands.review(onDuty(context.eligible.of(job)));
+    bands.review(crew.onDuty(context.eligible.of(job)));
     homes.invalidate();
     homes.review(false);
   }
@@ -272,29 +253,29 @@ final class Planner {
     long now = context.now();
     if (blocklist.barred(worker.name(), now)) {
       return null;
-    } else if (!onDuty(worker)) {
+    } else if (!crew.onDuty(worker)) {
       return search == Search.LOCAL && job.shuffle.laidOut() ? forReserve(worker) : null;
     } else if (!job.shuffle.laidOut()) {
       return search == Search.AHEAD ? null : sampler.next(worker, backlog, search == Search.LOCAL);
     }
     if (search == Search.LOCAL) {
       TaskName urgent = urgent(worker, _ -> true);
-      urgent = urgent == null && trusted(worker.name(), now) ? purity.next(worker) : urgent;
+      urgent = urgent == null && crew.trusted(worker.name(), now) ? purity.next(worker) : urgent;
       if (urgent != null) {
         return urgent;
       }
     }
     // Reduces may be waiting for the very maps that are pending or late, so they keep neither out.
-    if (search == Search.ANYWHERE && reducing() && trusted(worker.name(), now)) {
+    if (search == Search.ANYWHERE && reducing() && crew.trusted(worker.name(), now)) {
       TaskName map = backup(worker, late -> !late.task.hasRange());
       if (map != null) {
         return map;
       }
     }
-    if (hasItsFill(worker) || !trusted(worker.name(), now)) {
+    if (quota.isFilled(worker, reducing()) || !crew.trusted(worker.name(), now)) {
       return null;
     }
-    if (search == Search.ANYWHERE && fetchingBytes(worker) > BUSY_PORT_BYTES) {
+    if (search == Search.ANYWHERE && quota.portIsBusy(worker, reducing())) {
       return null;
     }
     TaskName task =
@@ -302,12 +283,8 @@ final class Planner {
     return task == null && search == Search.ANYWHERE ? backup(worker, _ -> true) : task;
   }
 
-  /** How many short tasks a slot may have, with the one that it runs. Near the end, only two. */
   int queueDepth() {
-    long depth = 1 + QUEUED_MILLIS / Math.max(1, speculator.maps.meanMillis());
-    return depth > 2 && speculator.mapsAreShort() && slackMillis() > 2 * QUEUED_MILLIS
-        ? (int) Math.min(depth, DEEPEST_QUEUE)
-        : 2;
+    return quota.queueDepth();
   }
 
   boolean passing() {
@@ -315,34 +292,10 @@ final class Planner {
         && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
   }
 
-  private long attemptsPerSlot() {
-    if (reducing()) {
-      return SHORT_ATTEMPTS_PER_SLOT;
-    }
-    long bridging = BRIDGED_MILLIS / Math.max(LEAST_MAP_MILLIS, speculator.maps.meanMillis());
-    return speculator.mapsAreShort()
-        ? Math.max(SHORT_ATTEMPTS_PER_SLOT, bridging) + queueDepth() - 2
-        : ATTEMPTS_PER_SLOT;
-  }
-
-  /** False for a peer whose cores are filled by others that can work for this job. */
-  boolean onDuty(WorkerState worker) {
-    // The warm peers of its machine may still be on their way to a new leader.
-    boolean early =
-        context.now() < arrivalsUntil
-            && worker.coldAmongOthers()
-            && !context.sessionManager.settled();
-    return !early && (worker.onDuty() || substitutes.contains(worker));
-  }
-
-  private List<WorkerState> onDuty(Collection<WorkerState> workers) {
-    return workers.stream().filter(this::onDuty).toList();
-  }
-
   /** Only what it has gathered, and what needs another peer than those on duty. */
   private @Nullable TaskName forReserve(WorkerState worker) {
     TaskName task = blocklist.anyFailure() ? urgent(worker, costs::hasFailed) : null;
-    if (task != null || !trusted(worker.name(), context.now())) {
+    if (task != null || !crew.trusted(worker.name(), context.now())) {
       return task;
     }
     task = purity.anyFailure() ? purity.next(worker) : null;
@@ -354,7 +307,7 @@ final class Planner {
             worker,
             late ->
                 zoneOf(late.worker).equals(zone)
-                    && onDuty(late.worker)
+                    && crew.onDuty(late.worker)
                     && bands.slots(zone) <= late.worker.slots());
   }
 
@@ -510,11 +463,8 @@ final class Planner {
 
   /** Looks again at which outputs must be made again, and who is late. */
   void review(Collection<Attempt> attempts, List<TaskName> lost, Predicate<Attempt> excused) {
-    long now = context.now();
-    Set<WorkerState> fit = new LinkedHashSet<>(context.eligible.of(job));
-    fit.removeIf(worker -> !trusted(worker.name(), now));
-    substitutes = context.sharing.substitutes(fit::contains);
-    bands.review(onDuty(fit));
+    Set<WorkerState> fit = crew.review();
+    bands.review(crew.onDuty(fit));
     if (!job.shuffle.laidOut()) {
       return;
     }
@@ -523,7 +473,7 @@ final class Planner {
     reduces.review(attempts);
     homes.review(!backlog.isEmpty());
     if (job.winners.mapped() > 0) {
-      homes.settle(fit, new LinkedHashSet<>(onDuty(fit)));
+      homes.settle(fit, new LinkedHashSet<>(crew.onDuty(fit)));
     }
     for (TaskName retry : List.copyOf(retries)) {
       if (!job.winners.open(retry) && retries.remove(retry)) {
@@ -575,32 +525,6 @@ final class Planner {
 
   private long bytes(Attempt attempt) {
     return attempt.task.hasRange() ? sizes.bytes(attempt.task.getRange()) : attempt.weight;
-  }
-
-  /**
-   * Whether it counts against its peer's room for the next task. A reduce never keeps a map out.
-   */
-  private boolean keepsOut(Attempt attempt) {
-    return attempt.job == job.id() && (reducing() || !attempt.task.hasRange());
-  }
-
-  private boolean hasItsFill(WorkerState worker) {
-    long room = attemptsPerSlot() * worker.slots();
-    return worker.attempts.size() >= room
-        && worker.attempts.stream().filter(this::keepsOut).count() >= room;
-  }
-
-  private long fetchingBytes(WorkerState worker) {
-    return worker.attempts.stream()
-        .filter(each -> keepsOut(each) && each.stage == Stage.FETCHING)
-        .mapToLong(each -> bytes(each) - each.localBytes)
-        .sum();
-  }
-
-  /** When every peer is banned, the fault is not theirs. */
-  boolean trusted(String peer, long now) {
-    return !blocklist.banned(peer, now)
-        || context.eligible.of(job).stream().allMatch(any -> blocklist.banned(any.name(), now));
   }
 
   private @Nullable TaskName map(WorkerState worker, Search search, long now) {

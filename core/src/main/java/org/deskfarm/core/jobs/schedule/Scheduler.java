@@ -433,7 +433,7 @@ public final class Scheduler {
     }
     for (Search search : searches) {
       boolean rationed = search == Search.ANYWHERE;
-      if (rationed && (vainLooks >= VAIN_LOOKS_PER_TICK || !run.planner.onDuty(worker))) {
+      if (rationed && (vainLooks >= VAIN_LOOKS_PER_TICK || !run.planner.crew.onDuty(worker))) {
         continue;
       }
       TaskName task = run.mayOrder() ? run.planner.next(worker, search) : null;

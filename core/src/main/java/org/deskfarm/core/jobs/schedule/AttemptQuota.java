@@ -1,0 +1,79 @@
+package org.deskfarm.core.jobs.schedule;
+
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.format.wire.Stage;
+
+/** How many of one job's attempts a peer may have at once. */
+final class AttemptQuota {
+  /** Bounds the attempts that wait for input or for their copies on one peer. */
+  private static final int ATTEMPTS_PER_SLOT = 3;
+
+  private static final int SHORT_ATTEMPTS_PER_SLOT = 5;
+
+  /** Very short maps go on through a pause this long in their holders' syncs. */
+  private static final long BRIDGED_MILLIS = 1_200;
+
+  private static final long LEAST_MAP_MILLIS = 100;
+
+  /** A slot has this much queued, so that it outlasts a busy leader's answer. */
+  private static final long QUEUED_MILLIS = 600;
+
+  private static final int DEEPEST_QUEUE = 5;
+
+  /** A peer that is fetching this much takes no other task that it must fetch. */
+  private static final long BUSY_PORT_BYTES = 100_000_000;
+
+  private final long job;
+  private final Speculator speculator;
+  private final ToLongFunction<Attempt> inputBytes;
+  private final LongSupplier slackMillis;
+
+  AttemptQuota(
+      long job,
+      Speculator speculator,
+      ToLongFunction<Attempt> inputBytes,
+      LongSupplier slackMillis) {
+    this.slackMillis = slackMillis;
+    this.job = job;
+    this.speculator = speculator;
+    this.inputBytes = inputBytes;
+  }
+
+  /** How many short tasks a slot may have, with the one that it runs. Near the end, only two. */
+  int queueDepth() {
+    long depth = 1 + QUEUED_MILLIS / Math.max(1, speculator.maps.meanMillis());
+    return depth > 2 && speculator.mapsAreShort() && slackMillis.getAsLong() > 2 * QUEUED_MILLIS
+        ? (int) Math.min(depth, DEEPEST_QUEUE)
+        : 2;
+  }
+
+  boolean isFilled(WorkerState worker, boolean reducing) {
+    long room = (reducing ? SHORT_ATTEMPTS_PER_SLOT : mapsPerSlot()) * worker.slots();
+    return worker.attempts.size() >= room && counted(worker, reducing).count() >= room;
+  }
+
+  boolean portIsBusy(WorkerState worker, boolean reducing) {
+    return counted(worker, reducing)
+            .filter(each -> each.stage == Stage.FETCHING)
+            .mapToLong(each -> inputBytes.applyAsLong(each) - each.localBytes)
+            .sum()
+        > BUSY_PORT_BYTES;
+  }
+
+  private long mapsPerSlot() {
+    long bridging = BRIDGED_MILLIS / Math.max(LEAST_MAP_MILLIS, speculator.maps.meanMillis());
+    return speculator.mapsAreShort()
+        ? Math.max(SHORT_ATTEMPTS_PER_SLOT, bridging) + queueDepth() - 2
+        : ATTEMPTS_PER_SLOT;
+  }
+
+  /** A reduce never keeps a map out. */
+  private Stream<Attempt> counted(WorkerState worker, boolean reducing) {
+    return worker.attempts.stream()
+        .filter(each -> each.job == job && (reducing || !each.task.hasRange()));
+  }
+}
