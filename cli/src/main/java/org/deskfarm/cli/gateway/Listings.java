@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.deskfarm.client.s3.SignatureV4;
 import org.deskfarm.format.wire.Entry;
 
 /** Answers ListObjects, in both its versions. */
@@ -48,7 +49,7 @@ final class Listings {
     Page page = page(view, query, most);
 
     boolean encoded = request.parameter("encoding-type").equals("url");
-    UnaryOperator<String> shown = encoded ? S3Request::encodePath : key -> key;
+    UnaryOperator<String> shown = encoded ? SignatureV4::encodePath : key -> key;
     var xml = new Xml("ListBucketResult").add("Name", request.bucket());
     xml.add("Prefix", shown.apply(query.prefix())).add("MaxKeys", most);
     addIfGiven(xml, "Delimiter", shown.apply(query.delimiter()));

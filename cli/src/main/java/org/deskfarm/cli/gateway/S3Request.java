@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import java.net.URI;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,18 +21,6 @@ record S3Request(String method, String path, Map<String, String> query, Headers 
       }
     }
     return new S3Request(method, Objects.toString(target.getPath(), ""), query, headers);
-  }
-
-  /** As S3 signs a query, and as it encodes keys in a listing. */
-  static String encode(String text) {
-    return URLEncoder.encode(text, UTF_8)
-        .replace("+", "%20")
-        .replace("*", "%2A")
-        .replace("%7E", "~");
-  }
-
-  static String encodePath(String path) {
-    return encode(path).replace("%2F", "/");
   }
 
   /** Empty if the request is about all buckets. */

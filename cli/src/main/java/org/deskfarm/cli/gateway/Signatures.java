@@ -3,32 +3,26 @@ package org.deskfarm.cli.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.deskfarm.client.Secrets;
-import org.deskfarm.format.Digests;
+import org.deskfarm.client.s3.SignatureV4;
 
 /** Checks AWS Signature Version 4, in a header or in a presigned link, for any region. */
 record Signatures(String accessKey, String secretKey) {
-  private static final String ALGORITHM = "AWS4-HMAC-SHA256";
   private static final Pattern HEADER =
       Pattern.compile(
-          ALGORITHM + " +Credential=([^,]+), *SignedHeaders=([^,]+), *Signature=(\\p{XDigit}+)");
-  private static final DateTimeFormatter TIME =
-      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+          SignatureV4.ALGORITHM
+              + " +Credential=([^,]+), *SignedHeaders=([^,]+), *Signature=(\\p{XDigit}+)");
   private static final Duration SKEW = Duration.ofMinutes(15);
   private static final HexFormat HEX = HexFormat.of();
 
@@ -55,14 +49,8 @@ record Signatures(String accessKey, String secretKey) {
           "InvalidAccessKeyId",
           "Unknown key. The gateway prints new ones whenever it starts.");
     }
-    String scope = credential[1];
-    byte[] key = ("AWS4" + secretKey).getBytes(UTF_8);
-    for (String part : scope.split("/", -1)) {
-      key = hmac(key, part);
-    }
-    String signed =
-        String.join("\n", ALGORITHM, claim.time, scope, hash(canonical(request, claim)));
-    byte[] expected = HEX.formatHex(hmac(key, signed)).getBytes(UTF_8);
+    byte[] expected =
+        signed(request, claim).sign(secretKey, credential[1], claim.time).getBytes(UTF_8);
     if (!MessageDigest.isEqual(expected, claim.signature.getBytes(UTF_8))) {
       throw new S3Exception(403, "SignatureDoesNotMatch", "The signature is not the secret key's.");
     }
@@ -82,8 +70,8 @@ record Signatures(String accessKey, String secretKey) {
           header.group(3),
           request.header("x-amz-date"),
           SKEW,
-          payloadHash.isEmpty() ? hash("") : payloadHash);
-    } else if (request.parameter("X-Amz-Algorithm").equals(ALGORITHM)
+          payloadHash.isEmpty() ? SignatureV4.NO_PAYLOAD : payloadHash);
+    } else if (request.parameter("X-Amz-Algorithm").equals(SignatureV4.ALGORITHM)
         && request.parameter("X-Amz-Expires").matches("\\d{1,6}")) {
       return new Claim(
           request.parameter("X-Amz-Credential"),
@@ -97,49 +85,25 @@ record Signatures(String accessKey, String secretKey) {
         "Sign requests with version 4, and the keys that the gateway printed.");
   }
 
-  private static String canonical(S3Request request, Claim claim) {
-    Map<String, String> query = new TreeMap<>();
-    request.query().forEach((name, value) -> query.put(S3Request.encode(name), value));
+  private static SignatureV4 signed(S3Request request, Claim claim) {
+    Map<String, String> query = new TreeMap<>(request.query());
     query.remove("X-Amz-Signature");
-    var headers = new StringBuilder();
+    Map<String, String> headers = new LinkedHashMap<>();
     for (String name : claim.headers.split(";", -1)) {
-      String values =
+      headers.put(
+          name,
           request.headers().getOrDefault(name, List.of()).stream()
               .map(value -> value.strip().replaceAll(" +", " "))
-              .collect(joining(","));
-      headers.append(name).append(':').append(values).append('\n');
+              .collect(joining(",")));
     }
-    return String.join(
-        "\n",
-        request.method(),
-        S3Request.encodePath(request.path()),
-        query.entrySet().stream()
-            .map(pair -> pair.getKey() + "=" + S3Request.encode(pair.getValue()))
-            .collect(joining("&")),
-        headers,
-        claim.headers,
-        claim.payloadHash);
+    return new SignatureV4(request.method(), request.path(), query, headers, claim.payloadHash);
   }
 
   private static Instant parse(String time) {
     try {
-      return TIME.parse(time, Instant::from);
+      return SignatureV4.TIME.parse(time, Instant::from);
     } catch (DateTimeParseException e) {
       throw S3Exception.denied("The request has no x-amz-date.");
-    }
-  }
-
-  private static String hash(String text) {
-    return HEX.formatHex(Digests.sha256().digest(text.getBytes(UTF_8)));
-  }
-
-  private static byte[] hmac(byte[] key, String text) {
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(key, "HmacSHA256"));
-      return mac.doFinal(text.getBytes(UTF_8));
-    } catch (GeneralSecurityException e) {
-      throw new AssertionError("every Java platform has HmacSHA256", e);
     }
   }
 }

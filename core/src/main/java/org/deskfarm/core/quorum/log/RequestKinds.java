@@ -22,6 +22,7 @@ public final class RequestKinds {
                 SHOW_RIGHTS,
                 BACKUP,
                 LIST_SNAPSHOTS,
+                LIST_STAMPS,
                 KIND_NOT_SET ->
                 false;
             default -> true;

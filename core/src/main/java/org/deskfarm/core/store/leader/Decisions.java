@@ -108,7 +108,13 @@ final class Decisions {
     } catch (Refused refused) {
       // The record stays in every seat's memory for a while, so it keeps only what names it.
       if (asked.hasCommitPut()) {
-        asked.getCommitPutBuilder().clearFiles().clearEmptyFolders().clearReading();
+        asked
+            .getCommitPutBuilder()
+            .clearFiles()
+            .clearEmptyFolders()
+            .clearRemoved()
+            .clearKept()
+            .clearReading();
       } else if (asked.hasRemove()) {
         asked.getRemoveBuilder().clearMatches();
       } else if (asked.hasAddChunks()) {

@@ -23,6 +23,7 @@ import org.deskfarm.core.store.repair.ParityPlanner;
 import org.deskfarm.core.store.repair.Reconciler;
 import org.deskfarm.core.store.repair.Repairer;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.ObjectLifecycle;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.PeerRecord;
@@ -148,8 +149,8 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   }
 
   @Override
-  public void published(String path) {
-    tagger.confirmations.published(path);
+  public void published(CommitDraft commit) {
+    tagger.confirmations.published(commit);
   }
 
   /** Frees garbage at once on the peers that are here. Reconciling finds all that this misses. */

@@ -163,6 +163,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case ARRIVED -> queries.arrived(request.getArrived(), call);
       case LIST -> queries.list(request.getList(), call);
       case OPEN -> queries.open(request.getOpen(), call);
+      case LIST_STAMPS -> queries.stamps(request.getListStamps(), call);
       case SHOW_RIGHTS -> queries.showRights(request.getShowRights(), call);
       case LIST_SNAPSHOTS -> queries.snapshots(request.getListSnapshots(), call);
       case BACKUP -> queries.backUp(call, memory);

@@ -82,6 +82,10 @@ final class StoreQueries {
         () -> pages.first(Reads.open(request, catalogue.names, call.caller()), call.caller()));
   }
 
+  void stamps(String typed, Call call) {
+    call.read(() -> pages.first(Reads.stamps(typed, catalogue, call.caller()), call.caller()));
+  }
+
   void showRights(String typed, Call call) {
     call.read(
         () ->

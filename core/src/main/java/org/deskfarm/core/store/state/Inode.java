@@ -49,6 +49,9 @@ public final class Inode {
   /** Of a file, the number under which it was tagged before its commit; otherwise 0. */
   public long preparation;
 
+  /** Of a file that a sync stored or compared: see {@code StampedFile.stamp}. It is in no tag. */
+  long stamp;
+
   /** How many jobs have pinned this file. */
   int readers;
 
@@ -303,7 +306,7 @@ public final class Inode {
     return hashed(id, name);
   }
 
-  private static long hashed(long seed, String name) {
+  static long hashed(long seed, String name) {
     long id = seed;
     for (int i = 0; i < name.length(); i++) {
       id = ObjectIds.hash(id) + name.charAt(i);
@@ -480,6 +483,7 @@ public final class Inode {
                     .clearSharing()
                     .clearCreatedMillis()
                     .clearBirth()
+                    .clearStamp()
                     .clearPreparation()));
   }
 
@@ -504,7 +508,10 @@ public final class Inode {
         out.isOutput == null
             ? children.size()
             : children.values().stream().filter(child -> child.belongsIn(out)).count();
-    return fact.setBirth(birth).setPreparation(preparation).setChildren((int) saved);
+    return fact.setStamp(stamp)
+        .setBirth(birth)
+        .setPreparation(preparation)
+        .setChildren((int) saved);
   }
 
   static Inode load(Snapshot.Reader in) {
@@ -522,6 +529,7 @@ public final class Inode {
             fact.hasManifest() ? PackedManifest.parse(fact.getManifest(), in.columns(fact)) : null);
     node.countColumns(fact.hasColumns()).birth = fact.getBirth();
     node.preparation = fact.getPreparation();
+    node.stamp = fact.getStamp();
     if (fact.hasSharing()) {
       node.setSharing(fact.getSharing().toBuilder());
     }

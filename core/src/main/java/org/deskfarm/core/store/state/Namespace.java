@@ -197,6 +197,10 @@ public final class Namespace {
     Paths.tidy(Paths.join(output, LONGEST_PART));
   }
 
+  void moveToTrash(String path) {
+    trash.add(path, detach(path), false, new Rights(this).closuresAbove(path));
+  }
+
   /** Gives up what has this name, if anything has, with no stay in the trash. */
   void purge(String path) {
     if (find(path) != null) {
@@ -258,11 +262,10 @@ public final class Namespace {
     trash.inOneSweep(
         paths,
         path -> {
-          Inode node = detach(path);
           if (remove.getPurge()) {
-            trash.destroy(node);
+            purge(path);
           } else {
-            trash.add(path, node, false, new Rights(this).closuresAbove(path));
+            moveToTrash(path);
           }
         });
   }

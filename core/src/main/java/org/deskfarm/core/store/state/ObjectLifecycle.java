@@ -2,6 +2,7 @@ package org.deskfarm.core.store.state;
 
 import static org.deskfarm.format.Replication.COPIES;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +32,7 @@ public final class ObjectLifecycle {
     void discarded(long object, List<PeerRecord> holders);
 
     /** A commit that was prepared has been made. */
-    void published(String path);
+    void published(CommitDraft commit);
   }
 
   private final ObjectTable table;
@@ -83,12 +84,14 @@ public final class ObjectLifecycle {
     deferred.protect(chunks, kind);
   }
 
-  /** Numbers a put or an output that has just been given this name. */
-  void published(String path, Inode node, Preparation preparation) {
+  /** Numbers a put or an output that has just been given its names. */
+  void published(CommitDraft commit, Preparation preparation) {
     long number = eras.count();
-    node.forEachNode(each -> each.birth = each.isFolder() ? each.birth : number);
+    for (Inode node : commit.nodes().values()) {
+      node.forEachNode(each -> each.birth = each.isFolder() ? each.birth : number);
+    }
     if (watcher != null && preparation.getNumber() != 0) {
-      watcher.published(path);
+      watcher.published(commit);
     }
   }
 
@@ -125,6 +128,12 @@ public final class ObjectLifecycle {
     return group == null
         || IntStream.range(0, group.blocks()).filter(block -> hasCopy(group.id(block))).count()
             < group.width();
+  }
+
+  boolean hasLostChunk(PackedManifest file) {
+    var chunks = new LongArrayList();
+    file.forEachObject(chunks::add);
+    return chunks.longStream().anyMatch(this::isLost);
   }
 
   void hold(long id) {

@@ -109,14 +109,14 @@ final class Outputs {
   }
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {
-    Inode folder = draft(path, submitter, files, preparation).node();
+    Inode folder = draft(path, submitter, files, preparation).nodeAt(path);
     String ownerOfPlace = names.reservations.remove(path).getOwner();
     var chunks = new LongArrayList();
     folder.files().forEach(file -> file.packed().forEachObject(chunks::add));
     chunks.forEach(holdings::hold);
     holdings.protect(chunks, ObjectPurpose.OUTPUT);
     names.attach(path, folder, folder.origin == null ? Inode.SHARED : ownerOfPlace, true);
-    holdings.published(path, folder, preparation);
+    holdings.published(new CommitDraft(path, folder), preparation);
   }
 
   boolean holds(String path, long job) {
@@ -125,9 +125,7 @@ final class Outputs {
   }
 
   boolean hasLostChunks(String path) {
-    var chunks = new LongArrayList();
-    names.get(path).files().forEach(file -> file.packed().forEachObject(chunks::add));
-    return chunks.longStream().anyMatch(holdings::isLost);
+    return names.get(path).files().map(Inode::packed).anyMatch(holdings::hasLostChunk);
   }
 
   long writerOf(String path) {

@@ -102,6 +102,13 @@ public final class Put {
     return whole;
   }
 
+  /** For a merge, which takes the tree apart, so that it can't be used again. */
+  PutTree takeTree(CommitPut last) {
+    PutTree whole = finish(last);
+    tree = null;
+    return whole;
+  }
+
   void chunksChanged() {
     tree = null;
   }

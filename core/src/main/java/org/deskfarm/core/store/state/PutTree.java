@@ -13,6 +13,7 @@ import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.StampedFile;
 
 /**
  * The file or folder that a put makes. It grows with each part of the commit, so that no step stops
@@ -27,7 +28,12 @@ final class PutTree {
   private final List<ByteString> columns = new ArrayList<>();
   private final BitSet unpacked = new BitSet();
 
+  private final BitSet leftOut = new BitSet();
   private int names;
+
+  // Of a merge.
+  final List<StampedFile> removed = new ArrayList<>();
+  final List<StampedFile> kept = new ArrayList<>();
 
   PutTree(BeginPut request, NavigableSet<PutChunk> chunks) {
     this.request = request;
@@ -45,12 +51,17 @@ final class PutTree {
       throw new Refused(INVALID, "the put of " + path() + " has chunks that belong to no file");
     }
     for (PutFile file : part.getFilesList()) {
-      if (names == 1 && !part.getPart() && file.getName().isEmpty()) {
+      if (file.getLeftOut()) {
+        leftOut.set(columns.size());
+        columns.add(ByteString.EMPTY);
+      } else if (names == 1 && !part.getPart() && file.getName().isEmpty() && !request.getMerge()) {
         top = file(file, part);
       } else {
         attach(file.getName(), file(file, part));
       }
     }
+    removed.addAll(part.getRemovedList());
+    kept.addAll(part.getKeptList());
     for (String name : part.getEmptyFoldersList()) {
       if (!name.isEmpty()) {
         attach(name, Inode.folder(Inode.SHARED, 0));
@@ -63,9 +74,9 @@ final class PutTree {
     return top;
   }
 
-  /** Whether it is of an unpacked copy that the client gave up. */
+  /** Whether it is of a file or an unpacked copy that the client gave up. */
   boolean isAbandoned(PutChunk chunk) {
-    return chunk.getUnpacked() && !unpacked.get(chunk.getFile());
+    return leftOut.get(chunk.getFile()) || (chunk.getUnpacked() && !unpacked.get(chunk.getFile()));
   }
 
   private String path() {
@@ -81,7 +92,9 @@ final class PutTree {
       throw new Refused(INVALID, "the put of " + path() + " takes columns from no earlier file");
     }
     Manifest manifest = manifest(number, file, part).setColumns(columns.get(source)).build();
-    return Inode.file(Inode.SHARED, 0, manifest).countColumns(file.hasColumns());
+    Inode node = Inode.file(Inode.SHARED, 0, manifest).countColumns(file.hasColumns());
+    node.stamp = file.getStamp();
+    return node;
   }
 
   private void attach(String name, Inode node) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts in progress. A put doesn't reserve its name, so one that was interrupted never blocks its
- * own repeat; of several puts to one name, the first to commit wins.
+ * own repeat; of several puts to one name, the first to commit wins. Merges have no rivals.
  */
 public final class Puts {
   /** How long a put that has gone silent can be resumed. */
@@ -47,6 +47,9 @@ public final class Puts {
   private static final int MOST_CHUNKS_IN_ANSWER = 16;
 
   private static final int CHUNKS_PER_PAGE = 10_000;
+
+  /** A commit that nothing stands in the way of. */
+  private record Assembly(PutTree tree, CommitDraft draft, Runnable naming) {}
 
   private final StoreClock clock;
   private final Leases leases;
@@ -146,7 +149,7 @@ public final class Puts {
   /** For the leader: what this last part of a commit would name. Changes nothing. */
   public CommitDraft draft(CommitPut request, Identity user, Preparation preparation) {
     Put put = awaiting(request, user);
-    return new CommitDraft(put.path(), assemble(put, put.finish(request), user, preparation));
+    return assemble(put, request, user, preparation).draft;
   }
 
   private Put awaiting(CommitPut request, Identity user) {
@@ -158,17 +161,12 @@ public final class Puts {
   }
 
   /** Refuses whatever the commit would. */
-  private Inode assemble(Put put, PutTree whole, Identity user, Preparation preparation) {
+  private Assembly assemble(Put put, CommitPut last, Identity user, Preparation preparation) {
+    PutTree whole = put.request.getMerge() ? put.takeTree(last) : put.finish(last);
     checkVacant(put.request, user);
     Inode node = whole.top();
     Inode old = names.find(put.path());
-    if (old != null && old.isFolder() != node.isFolder()) {
-      throw new Refused(
-          INVALID,
-          put.path()
-              + (old.isFolder() ? " is a folder, and a file" : " is a file, and a folder")
-              + " can't replace it");
-    }
+    requireSameKind(put.path(), old, node);
     if (put.request.getCode() && node.isFolder()) {
       throw new Refused(INVALID, "job code must be one file");
     }
@@ -185,11 +183,28 @@ public final class Puts {
               + put.path()
               + " have fewer than three copies; put again with --resume");
     }
-    return node.draftedAs(
-            names.ownerAt(put.path(), put.owner),
-            clock.dateOf(preparation),
-            preparation.getNumber())
+    long date = clock.dateOf(preparation);
+    if (put.request.getMerge()) {
+      var merge = new FolderMerge(names, put.path(), whole, user);
+      return new Assembly(
+          whole, merge.draft(put.owner, date, preparation.getNumber()), merge::apply);
+    }
+    node.draftedAs(names.ownerAt(put.path(), put.owner), date, preparation.getNumber())
         .sharedLike(old);
+    return new Assembly(
+        whole,
+        new CommitDraft(put.path(), node),
+        () -> names.attach(put.path(), node, node.owner, false));
+  }
+
+  static void requireSameKind(String path, @Nullable Inode old, Inode node) {
+    if (old != null && old.isFolder() != node.isFolder()) {
+      throw new Refused(
+          INVALID,
+          path
+              + (old.isFolder() ? " is a folder, and a file" : " is a file, and a folder")
+              + " can't replace it");
+    }
   }
 
   void commit(CommitPut request, Identity user, Preparation preparation) {
@@ -199,21 +214,20 @@ public final class Puts {
       put.heard = clock.elapsed;
       return;
     }
-    PutTree whole = put.finish(request);
-    Inode node = assemble(put, whole, user, preparation);
-    put.chunks.stream().filter(whole::isAbandoned).toList().forEach(chunk -> drop(put, chunk));
+    Assembly whole = assemble(put, request, user, preparation);
+    put.chunks.stream().filter(whole.tree::isAbandoned).toList().forEach(chunk -> drop(put, chunk));
     byLease.remove(put.lease);
     leases.close(put.lease);
     if (put.request.getCode()) {
-      code.add(put.request, node.manifest());
+      code.add(put.request, whole.tree.top().manifest());
     } else {
-      names.attach(put.path(), node, node.owner, false);
+      whole.naming.run();
       holdings.protect(
           LongArrayList.toList(put.chunks.stream().mapToLong(Put::id)), ObjectPurpose.PUT);
-      holdings.published(put.path(), node, preparation);
+      holdings.published(whole.draft, preparation);
     }
     for (Put rival : byLease.values()) {
-      if (rival.path().equals(put.path())) {
+      if (rival.path().equals(put.path()) && !put.request.getMerge()) {
         rival.beaten = true;
         empty(rival);
       }
@@ -323,6 +337,7 @@ public final class Puts {
         && earlier.owner.equals(user.name())
         && earlier.path().equals(request.getPath())
         && earlier.request.getReplace() == request.getReplace()
+        && earlier.request.getMerge() == request.getMerge()
         && earlier.request.getFingerprint().equals(request.getFingerprint());
   }
 
@@ -334,7 +349,7 @@ public final class Puts {
   private void checkVacant(BeginPut request, Identity user) {
     if (request.getCode()) {
       code.checkVacant(request, user);
-    } else if (request.getReplace()) {
+    } else if (request.getReplace() || request.getMerge()) {
       names.checkReplaceable(request.getPath(), user);
     } else {
       names.checkVacant(request.getPath(), user);

@@ -1,22 +1,28 @@
 package org.deskfarm.core.store.state;
 
 import static java.util.Objects.requireNonNull;
+import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Listing;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.OpenedFiles;
+import org.deskfarm.format.wire.StampedFile;
+import org.deskfarm.format.wire.StampedFiles;
 import org.deskfarm.format.wire.StoreReply;
 
 /** Opens and lists names and patterns, as they are at the moment of the call. */
@@ -78,6 +84,46 @@ public final class Reads {
         }
         var page = StoreReply.newBuilder().setOpened(opened);
         opened.clear();
+        return page;
+      }
+    };
+  }
+
+  /** The files under a folder, without their keys. There are none if nothing has the name. */
+  public static PagedAnswers.Answer stamps(String typed, Catalogue catalogue, Identity user) {
+    String folder = catalogue.spelling(Paths.tidy(typed));
+    catalogue.names.checkReplaceable(folder, user);
+    Inode node = catalogue.names.find(folder);
+    if (node != null && !node.isFolder()) {
+      throw new Refused(INVALID, folder + " is a file, not a folder");
+    }
+    FileList files = TreeWalk.files(node == null ? Map.of() : Map.of(folder, node), (_, _) -> true);
+    var listed = StampedFiles.newBuilder();
+    return new FilePages(files) {
+      private int count;
+
+      @Override
+      protected void add(String path, PackedManifest manifest, int from, int to) {
+        if (from == 0) {
+          StampedFile.Builder file =
+              listed
+                  .addFilesBuilder()
+                  .setName(path.substring(Paths.prefix(folder).length()))
+                  .setStart(manifest.start())
+                  .setStamp(files.node(count++).stamp)
+                  .setSize(manifest.size())
+                  .setLost(catalogue.holdings.hasLostChunk(manifest));
+          Manifest.Builder head = manifest.head();
+          if (head.hasReading()) {
+            file.setReading(head.getReading());
+          }
+        }
+      }
+
+      @Override
+      protected StoreReply.Builder page() {
+        var page = StoreReply.newBuilder().setStamps(listed);
+        listed.clear();
         return page;
       }
     };

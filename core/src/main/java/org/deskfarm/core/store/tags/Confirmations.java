@@ -158,7 +158,7 @@ public final class Confirmations {
   }
 
   /** Tells the holders that a prepared commit was made, sooner than a sweep would. */
-  public void published(String path) {
+  public void published(CommitDraft commit) {
     var wait =
         new Wait(
             over -> {
@@ -166,7 +166,7 @@ public final class Confirmations {
               release(over);
             });
     announcing.put(wait, new ArrayList<>());
-    deliver(wait, NamedFiles.at(path, catalogue.names), _ -> true, 1);
+    deliver(wait, NamedFiles.of(commit, catalogue.names), _ -> true, 1);
     loop.after(LONGEST_HOLD_MILLIS, () -> release(wait));
   }
 

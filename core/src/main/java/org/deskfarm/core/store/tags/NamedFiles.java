@@ -3,8 +3,10 @@ package org.deskfarm.core.store.tags;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.deskfarm.core.store.state.CommitDraft;
@@ -82,31 +84,41 @@ final class NamedFiles {
     this.wanted = wanted;
   }
 
-  /** As they would be named if the commit were made now. */
+  /** As they would be named if the commit were made now, or as they just have been. */
   static Deque<Named> of(CommitDraft draft, Namespace names) {
-    Inode node = draft.node();
-    var folder = new Folder(null, "", names.get(Paths.ROOT));
-    for (String name : Paths.names(Paths.parent(draft.path()))) {
-      Inode there = folder.node.children().get(name);
-      folder =
-          new Folder(
-              folder, name, there == null ? Inode.folder(node.owner, node.createdMillis) : there);
-      folder.drafted = there == null;
-    }
     var found = new NamedFiles(_ -> true);
-    if (node.isFolder()) {
-      var top = new Folder(folder, Paths.name(draft.path()), node);
-      top.drafted = true;
-      found.addChildren(top);
-    } else {
-      found.add(folder, Paths.name(draft.path()), node);
-    }
+    Map<String, Folder> folders = new HashMap<>();
+    folders.put(Paths.ROOT, new Folder(null, "", names.get(Paths.ROOT)));
+    draft
+        .nodes()
+        .forEach(
+            (path, node) -> {
+              Folder folder = folderAt(Paths.parent(path), node, folders);
+              if (node.isFolder()) {
+                var top = new Folder(folder, Paths.name(path), node);
+                top.drafted = true;
+                found.addChildren(top);
+              } else {
+                found.add(folder, Paths.name(path), node);
+              }
+            });
     return found.files;
   }
 
-  /** Those of a commit that has just been made. */
-  static Deque<Named> at(String path, Namespace names) {
-    return of(new CommitDraft(path, names.get(path)), names);
+  private static Folder folderAt(String path, Inode drafted, Map<String, Folder> known) {
+    Folder folder = known.get(path);
+    if (folder == null) {
+      Folder parent = folderAt(Paths.parent(path), drafted, known);
+      Inode there = parent.node.children().get(Paths.name(path));
+      folder =
+          new Folder(
+              parent,
+              Paths.name(path),
+              there == null ? Inode.folder(drafted.owner, drafted.createdMillis) : there);
+      folder.drafted = there == null;
+      known.put(path, folder);
+    }
+    return folder;
   }
 
   /** What is left of these files' commits. The ring of a part would pass for the whole. */

@@ -1,0 +1,109 @@
+package org.deskfarm.core.store.state;
+
+import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.StampedFile;
+
+/**
+ * The commit of a sync: files join a folder, and others leave it, in one step. All that it doesn't
+ * name stays, so any number of clients can merge into one folder.
+ */
+final class FolderMerge {
+  private final Namespace names;
+  private final String folder;
+  private final Identity user;
+  private final List<StampedFile> kept;
+
+  /** By path: each file, and each folder that the tree lacks. */
+  private final NavigableMap<String, Inode> added = new TreeMap<>();
+
+  private final NavigableSet<String> removed = new TreeSet<>();
+
+  /** Refuses whatever {@link #apply} couldn't do, and changes nothing. */
+  FolderMerge(Namespace names, String folder, PutTree tree, Identity user) {
+    this.names = names;
+    this.folder = folder;
+    this.user = user;
+    kept = tree.kept;
+    for (StampedFile file : kept) {
+      if (!isInPlace(file)) {
+        throw new Refused(
+            CHANGED, pathOf(file) + " was changed in the store meanwhile; sync again");
+      }
+    }
+    place(folder, tree.top());
+    tree.removed.stream()
+        .filter(this::isInPlace)
+        .map(this::pathOf)
+        .filter(path -> !added.containsKey(path))
+        .forEach(removed::add);
+    removeEmptiedFolders();
+  }
+
+  CommitDraft draft(String maker, long date, long number) {
+    added.forEach(
+        (path, node) -> {
+          node.draftedAs(names.ownerAt(path, maker), date, number).sharedLike(names.find(path));
+          // The new folders of one commit need ids of their own.
+          node.birth = node.birth == 0 ? 0 : Inode.hashed(node.birth, path);
+        });
+    return new CommitDraft(added);
+  }
+
+  /** After {@link #draft}. */
+  void apply() {
+    kept.forEach(file -> names.get(pathOf(file)).stamp = file.getStamp());
+    removed.forEach(names::moveToTrash);
+    added.forEach((path, node) -> names.attach(path, node, node.owner, false));
+  }
+
+  private void place(String path, Inode node) {
+    Inode old = names.find(path);
+    Puts.requireSameKind(path, old, node);
+    if (old != null && old.isFolder()) {
+      node.children().forEach((name, child) -> place(Paths.join(path, name), child));
+    } else {
+      names.checkReplaceable(path, user);
+      added.put(path, node);
+    }
+  }
+
+  /** Such a folder goes to the trash as one thing, and can be restored as one. */
+  private void removeEmptiedFolders() {
+    NavigableSet<String> parents = new TreeSet<>();
+    removed.forEach(path -> parents.add(Paths.parent(path)));
+    // A folder sorts before all that is in it.
+    for (String path = parents.pollLast();
+        path != null && !path.equals(folder);
+        path = parents.pollLast()) {
+      String prefix = Paths.prefix(path);
+      List<String> children =
+          names.get(path).children().keySet().stream().map(prefix::concat).toList();
+      if (removed.containsAll(children)
+          && added.subMap(prefix, prefix + Character.MAX_VALUE).isEmpty()) {
+        children.forEach(removed::remove);
+        removed.add(path);
+        parents.add(Paths.parent(path));
+      }
+    }
+  }
+
+  private boolean isInPlace(StampedFile file) {
+    Inode node = names.find(pathOf(file));
+    return node != null
+        && !node.isFolder()
+        && !node.isKeptState()
+        && node.packed().start() == file.getStart();
+  }
+
+  private String pathOf(StampedFile file) {
+    return Paths.tidy(Paths.join(folder, file.getName()));
+  }
+}
