@@ -24,7 +24,10 @@ That makes rights the hard part, since someone else may take the name.
 |---|---|
 | Those at its making | `unshare` would leave every old quarter open |
 | Those at the path now | Removing a closed subfolder, or the folder, opens the snapshot |
-| **Those to all of the folder now, if its owner is the same, less whatever closed the parts that have left** | A limit from a part that has left can't be lifted |
+| Those to all of the folder now, if its owner is the same, less whatever closed the parts that have left | Built first, and [it leaked](bugs/share_opens_purged_files.md) |
+| Those at its making and now (not built) | A new colleague is shut out of a snapshot that has nothing but today's files |
+| Each reader sees the files that are still in the folder (not built) | A part would pass for last quarter |
+| **Those to all of the folder now; once anything of it has left, its readers can only become fewer** | The owner must share it by name |
 
 ## Versions
 

@@ -21,8 +21,11 @@ final class SnapshotsIT extends OnOneFarm {
     farm.ok("snapshot", "create", "/data/claims", "2026Q4");
     farm.ok("snapshot", "create", "/rate", "old");
     farm.ok("put", write("rate", "8\n"), "/rate", "--replace");
-    farm.ok("rm", "-r", "--purge", "/data");
-    farm.ok("trash", "empty");
+    assertThat(farm.ok("rm", "-r", "--purge", "/data").err()).contains("/data/claims@2026Q4");
+    assertThat(farm.ok("trash", "empty").err()).contains("/rate@old");
+    assertThat(farm.ok("share", "/rate", "--with=everyone").err()).contains("closed", "/rate@old");
+    farm.ok("share", "/rate@old", "--with=everyone");
+    assertThat(farm.ok("share", "/rate@old").out()).containsPattern("everyone +read +/rate@old");
 
     farm.peer(farm.leader()).crash();
     farm.up();

@@ -54,10 +54,11 @@ public final class Names {
     ask(StoreRequest.newBuilder().setMove(move));
   }
 
-  public void remove(String path, boolean recursive, boolean purge)
+  /** Returns, for people, which snapshots still hold what was purged; it is empty if none does. */
+  public String remove(String path, boolean recursive, boolean purge)
       throws Unreachable, InterruptedException {
     var remove = Remove.newBuilder().setPath(path).setRecursive(recursive).setPurge(purge);
-    pages(StoreRequest.newBuilder().setRemove(remove));
+    return pages(StoreRequest.newBuilder().setRemove(remove)).getLast().getNotice();
   }
 
   public void createSnapshot(String path, String name) throws Unreachable, InterruptedException {
@@ -88,9 +89,13 @@ public final class Names {
     ask(StoreRequest.newBuilder().setRestore(restore));
   }
 
-  /** Discards what was removed from this path or from under it. Live files are never touched. */
-  public void emptyTrash(String path) throws Unreachable, InterruptedException {
-    ask(StoreRequest.newBuilder().setEmptyTrash(EmptyTrash.newBuilder().setPath(path)));
+  /**
+   * Discards what was removed from this path or from under it. Live files are never touched.
+   * Returns what {@link #remove} does.
+   */
+  public String emptyTrash(String path) throws Unreachable, InterruptedException {
+    return ask(StoreRequest.newBuilder().setEmptyTrash(EmptyTrash.newBuilder().setPath(path)))
+        .getNotice();
   }
 
   public FsckReport fsck(String path) throws Unreachable, InterruptedException {

@@ -22,9 +22,10 @@ public final class Shares {
     this.requests = requests;
   }
 
-  public void share(String path, String name, boolean write)
+  /** Returns, for people, which snapshots stay closed; it is empty if none does. */
+  public String share(String path, String name, boolean write)
       throws Unreachable, InterruptedException {
-    change(RightsChange.Kind.SHARE, path, name, write);
+    return change(RightsChange.Kind.SHARE, path, name, write);
   }
 
   /** Returns, for people, how they can still read there; it is empty if they can't. */

@@ -26,7 +26,7 @@ public final class RemoveCommand extends Subcommand implements Callable<Integer>
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      cluster.names().remove(remote, recursive, purge);
+      terminal().notice(cluster.names().remove(remote, recursive, purge));
     }
     return ExitStatus.DONE;
   }

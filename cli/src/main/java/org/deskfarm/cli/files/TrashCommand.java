@@ -51,7 +51,7 @@ public final class TrashCommand extends Subcommand {
       throws IOException, InterruptedException {
     require(!remote.isEmpty(), "REMOTE is empty");
     try (Cluster cluster = connect()) {
-      cluster.names().emptyTrash(remote);
+      terminal().notice(cluster.names().emptyTrash(remote));
     }
   }
 }

@@ -46,7 +46,7 @@ public final class ShareCommand extends Subcommand implements Callable<Integer> 
     require(name == null || !format.wanted(), "--json is for showing rights, without --with");
     try (Cluster cluster = connect()) {
       if (name != null) {
-        cluster.shares().share(remote, name, write);
+        terminal().notice(cluster.shares().share(remote, name, write));
       } else {
         RightsReport report = cluster.shares().rightsTo(remote);
         format.print(terminal(), () -> json(report), () -> table(report));

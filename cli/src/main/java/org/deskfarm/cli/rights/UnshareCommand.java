@@ -27,10 +27,7 @@ public final class UnshareCommand extends Subcommand implements Callable<Integer
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
-      String notice = cluster.shares().unshare(remote, name);
-      if (!notice.isEmpty()) {
-        terminal().message(notice);
-      }
+      terminal().notice(cluster.shares().unshare(remote, name));
     }
     return ExitStatus.DONE;
   }

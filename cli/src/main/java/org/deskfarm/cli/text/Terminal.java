@@ -61,6 +61,13 @@ public final class Terminal {
     result(toJson(document));
   }
 
+  /** The coordinator's, which is empty if it has nothing to say. */
+  public void notice(String text) {
+    if (!text.isEmpty()) {
+      message(text);
+    }
+  }
+
   public synchronized void message(String text) {
     eraseLiveLine();
     err.print(printable(text));

@@ -14,10 +14,12 @@ import java.util.stream.Collectors;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.Rights;
+import org.deskfarm.core.store.state.TaggedTree;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AddUser;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.GroupChange;
@@ -27,10 +29,13 @@ import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.RightsChange;
+import org.deskfarm.format.wire.Salvage;
+import org.deskfarm.format.wire.SalvagedFiles;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreRequest;
@@ -38,6 +43,9 @@ import org.deskfarm.format.wire.UserGroup;
 import org.deskfarm.format.wire.WatchJob;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of sharing, on a real leader. RightsIT has those that need a job to run. */
 final class RightsTest {
@@ -324,6 +332,120 @@ final class RightsTest {
     assertThat(refusal(BOB, open("/claims@q/medical"))).contains("not shared");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"removed", "purged", "moved", "replaced"})
+  void sharingAFolderOpensNothingThatHadLeftIt(String how) {
+    seat.have(ANN, share("/claims", "eve", false));
+    seat.have(ANN, snapshot("/claims", false));
+    switch (how) {
+      case "removed" -> seat.have(ANN, Asks.remove("/claims/medical"));
+      case "purged" -> seat.have(ANN, purge("/claims/medical/a"));
+      case "moved" -> seat.have(ANN, Asks.move("/claims/medical", "/private"));
+      default -> putClaims(ANN);
+    }
+    String notice = notice(ANN, share("/claims", "bob", false));
+    seat.coordinator.restore(seat.coordinator.snapshot());
+    seat.failOver();
+
+    for (var way :
+        List.of(
+            open("/claims@q/medical/a"),
+            list("/claims@q"),
+            Asks.store(StoreRequest.newBuilder().setShowRights("/claims@q")),
+            Asks.store(StoreRequest.newBuilder().setFsck(Fsck.newBuilder().setPath("/claims@q"))),
+            share("/claims@q", "bob", false),
+            Asks.submit(Asks.job("/out").addInputs("/claims@q/*/a")))) {
+      assertThat(refusal(BOB, way)).as("%s", way).contains("not shared with bob");
+    }
+    assertThat(notice).contains("stay closed to bob", "/claims@q");
+    seat.have(EVE, open("/claims@q"));
+    assertThat(refusal(EVE, share("/claims@q", "bob", false))).contains("only its owner");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/claims,everyone", "/claims/motor,team", "/claims@q,everyone", "/claims@q,bob"})
+  void aSnapshotThatWasClosedIsNotOpenedAgainWithItsFolder(String closed, String name) {
+    seat.have(ADMIN, group(false, "bob"));
+    seat.have(ANN, share("/claims", name, false));
+    seat.have(ANN, share("/claims", "eve", false));
+    seat.have(ANN, snapshot("/claims", false));
+    seat.have(ANN, purge("/claims/medical"));
+    seat.have(BOB, open("/claims@q"));
+    seat.have(ANN, unshare(closed, name));
+    seat.have(ANN, purge("/claims/motor"));
+    seat.have(ANN, share("/claims", "bob", false));
+    assertThat(refusal(BOB, open("/claims@q"))).contains("not shared");
+    seat.have(EVE, open("/claims@q"));
+  }
+
+  @Test
+  void aSnapshotIsSharedByItsNameUntilThatRightIsTakenAway() {
+    seat.have(ADMIN, group(false, "bob"));
+    seat.have(ANN, snapshot("/claims", false));
+    for (var end : List.of(unshare("/claims@q", "team"), unshare("/claims", "team"), group(true))) {
+      seat.have(ANN, share("/claims@q", "team", false));
+      seat.have(BOB, open("/claims@q"));
+      assertThat(refusal(BOB, open("/claims"))).contains("not shared");
+      assertThat(notice(ANN, unshare("/claims", "bob"))).startsWith("bob can still read /claims@q");
+      assertThat(
+              new Rights(seat.coordinator.catalogue().names)
+                  .report("/claims@q", BOB)
+                  .getRightsList())
+          .extracting(right -> right.getGrant().getPrincipal())
+          .containsExactly("ann", "@team");
+      seat.have(ADMIN, end);
+      seat.have(ADMIN, group(false, "bob"));
+      assertThat(refusal(BOB, open("/claims@q"))).contains("not shared");
+    }
+  }
+
+  @Test
+  void aPurgeNamesTheSnapshotsThatStillHoldItsFiles() {
+    for (String path : List.of("/claims", "/claims/medical", "/claims/motor")) {
+      seat.have(ANN, snapshot(path, false));
+    }
+    Asks.put(seat, ANN, "/claims/later");
+    assertThat(notice(ANN, purge("/claims/later"))).isEmpty();
+    seat.have(ANN, Asks.move("/claims/medical/a", "/moved"));
+    assertThat(notice(ANN, Asks.remove("/moved"))).isEmpty();
+    var empty = StoreRequest.newBuilder().setEmptyTrash(EmptyTrash.newBuilder().setPath("/"));
+    assertThat(notice(ANN, Asks.store(empty))).contains(": /claims/medical@q, /claims@q. ");
+    seat.have(ANN, share("/claims", "bob", true));
+    assertThat(notice(BOB, purge("/claims/motor/*"))).contains(": /claims/motor@q and 1 more. ");
+  }
+
+  @Test
+  void whatOnlyASnapshotHadIsNotOpenedByComingBackFromTags() {
+    var found = SalvagedFiles.newBuilder();
+    found
+        .addFoldersBuilder()
+        .setId(2)
+        .setName("/data")
+        .getSharingBuilder()
+        .addGrantsBuilder()
+        .setPrincipal("bob");
+    found.addFoldersBuilder().setId(3).setName("/data/claims@q");
+    for (var folder : found.getFoldersBuilderList()) {
+      folder.setParent(TaggedTree.TRASH).setOwner("ann");
+      found.addFilesBuilder().setName("a").setParent(folder.getId()).setOwner("ann");
+    }
+    seat.have(
+        ADMIN,
+        Asks.store(StoreRequest.newBuilder().setSalvage(Salvage.newBuilder().addFound(found))));
+    seat.have(ANN, open("/recovered-trash/data/claims@q/a"));
+    assertThat(refusal(BOB, open("/recovered-trash/data/claims@q/a"))).contains("not shared");
+  }
+
+  private String notice(Identity user, Request.Builder request) {
+    return seat.have(user, request).getStore().getNotice();
+  }
+
+  private static Request.Builder purge(String path) {
+    return Asks.store(
+        StoreRequest.newBuilder()
+            .setRemove(Remove.newBuilder().setPath(path).setRecursive(true).setPurge(true)));
+  }
+
   @Test
   void whoeverTakesAFoldersNameGetsNoneOfItsSnapshots() {
     seat.have(ANN, snapshot("/claims", false));
@@ -345,7 +467,9 @@ final class RightsTest {
               Asks.remove(path),
               Asks.move(path, "/x"),
               Asks.move("/claims/motor", path),
-              share(path, "bob", false),
+              share(path, "bob", true),
+              share("/claims@q/motor", "bob", false),
+              chown(path, "bob"),
               Asks.begin(BeginPut.newBuilder().setPath(path).setReplace(true)),
               Asks.submit(Asks.job(path)),
               snapshot(path, false),

@@ -28,12 +28,11 @@ record Audience(String owner, List<Set<String>> readers, Set<String> writers, bo
 
   private static final int MOST_IN_A_SET = 1_000;
 
-  static Audience ofSnapshot(String owner, List<PrincipalSet> readers) {
+  static Audience ofSnapshot(String owner, List<PrincipalSet> readers, List<String> grants) {
+    Set<String> named = amended(grants, List.of(), Set.of(owner));
     return new Audience(
         owner,
-        readers.stream()
-            .map(set -> amended(set.getPrincipalsList(), List.of(), Set.of(owner)))
-            .toList(),
+        readers.stream().map(set -> amended(set.getPrincipalsList(), List.of(), named)).toList(),
         Set.of(),
         true);
   }

@@ -182,14 +182,11 @@ public final class Catalogue implements JobStorage {
       case COMMIT_PUT -> puts.commit(record.getCommitPut(), user, record.getPreparation());
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
       case MOVE -> names.move(record.getMove(), user);
-      case REMOVE -> names.remove(record.getRemove(), user);
+      case REMOVE -> tell(reply, names.remove(record.getRemove(), user));
       case RESTORE -> names.restore(record.getRestore(), user);
       case KEEP_SCHEMAS -> names.keep(record.getKeepSchemas(), user);
-      case EMPTY_TRASH -> names.emptyTrash(record.getEmptyTrash(), user);
-      case CHANGE_RIGHTS ->
-          reply
-              .getStoreBuilder()
-              .setNotice(new Rights(names).apply(record.getChangeRights(), user));
+      case EMPTY_TRASH -> tell(reply, names.emptyTrash(record.getEmptyTrash(), user));
+      case CHANGE_RIGHTS -> tell(reply, new Rights(names).apply(record.getChangeRights(), user));
       case CHANGE_SNAPSHOT -> names.snapshots.apply(record.getChangeSnapshot(), user);
       case RESTORE_STEP -> restoration.apply(record.getRestoreStep(), user);
       case SALVAGE -> new Salvages(this).apply(record.getSalvage(), user);
@@ -219,6 +216,12 @@ public final class Catalogue implements JobStorage {
       case KIND_NOT_SET -> throw new Refused(INVALID, "this version doesn't know that change");
     }
     return reply;
+  }
+
+  private static void tell(Reply.Builder reply, String notice) {
+    if (!notice.isEmpty()) {
+      reply.getStoreBuilder().setNotice(notice);
+    }
   }
 
   @Override

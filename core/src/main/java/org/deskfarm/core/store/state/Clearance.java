@@ -98,6 +98,14 @@ final class Clearance {
     }
   }
 
+  /** Likewise for a path in the snapshot with this top. */
+  void requireReadOfSnapshot(String path, Spot snapshot) {
+    if (!reads(snapshot.audience)) {
+      requireRead(path);
+      throw denied(snapshot.path, snapshot);
+    }
+  }
+
   /** Refuses unless the user may learn whether anything has this name. */
   void requireSight(String path) {
     if (!reads(audienceAt(path))) {

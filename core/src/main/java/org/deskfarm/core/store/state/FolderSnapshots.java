@@ -7,7 +7,6 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.format.wire.FolderSnapshot;
-import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.SnapshotFact;
@@ -38,9 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FolderSnapshots {
   private static final int MOST = 10_000;
+  private static final int MOST_NAMED = 20;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
-  private record Kept(SnapshotFact fact, Inode node) {
+  record Kept(SnapshotFact fact, Inode node) {
     String path() {
       return fact.getEntry().getPath();
     }
@@ -51,6 +50,12 @@ public final class FolderSnapshots {
 
     String readAs() {
       return path() + "@" + fact.getEntry().getName();
+    }
+
+    /** For a path that is its own, or above or below that. */
+    boolean hasAnyOf(String other) {
+      return !Paths.within(other, path())
+          || node.find(Paths.names(other.substring(path().length()))) != null;
     }
   }
 
@@ -116,9 +121,11 @@ public final class FolderSnapshots {
    * The snapshot that a tidy path names or lies in, with who may read it. A name that exists means
    * itself.
    */
-  @Nullable Spot topOf(String path, Clearance clearance) {
+  @Nullable Spot topOf(String path) {
     Kept found = holding(path);
-    return found == null ? null : new Spot(found.readAs(), found.node, audience(found, clearance));
+    return found == null
+        ? null
+        : new Spot(found.readAs(), found.node, new SnapshotRights(names).audience(found));
   }
 
   /** Adds the files that only snapshots have, each once, as far as the user may read them. */
@@ -155,34 +162,53 @@ public final class FolderSnapshots {
     }
   }
 
-  /**
-   * To be called before a name is taken away: the snapshots that have it must not become more open
-   * by that.
-   */
-  void beforeDetaching(String path, @Nullable Inode successor) {
-    if (kept.isEmpty()) {
-      return;
+  /** To be called before a name is taken away. */
+  void beforeDetaching(String path) {
+    if (!kept.isEmpty()) {
+      overlapping(path).stream()
+          .filter(each -> !each.fact.getDiverged() && each.hasAnyOf(path))
+          .forEach(new SnapshotRights(names)::fixReaders);
     }
+  }
+
+  /** For whoever destroyed these: the snapshots that still have any of them. It may be empty. */
+  String keepersOf(List<Inode> destroyed, Identity user) {
+    Set<Inode> left =
+        destroyed.stream()
+            .flatMap(Inode::files)
+            .filter(file -> file.snapshots > 0)
+            .collect(Collectors.toSet());
+    if (left.isEmpty()) {
+      return "";
+    }
+    List<Kept> keepers = kept.values().stream().filter(each -> hasAny(each.node, left)).toList();
+    return "Snapshots still hold %d of these files: %s. `deskfarm snapshot remove` ends one."
+        .formatted(left.size(), named(keepers, user));
+  }
+
+  /** For people. Those that the user may not read are only counted. */
+  String named(List<Kept> snapshots, Identity user) {
+    List<String> shown =
+        readable(snapshots.stream(), user).limit(MOST_NAMED).map(Kept::readAs).toList();
+    int more = snapshots.size() - shown.size();
+    return shown.isEmpty()
+        ? more + " that you may not read"
+        : String.join(", ", shown) + (more == 0 ? "" : " and " + more + " more");
+  }
+
+  private static boolean hasAny(Inode node, Set<Inode> destroyed) {
+    return node.isFolder()
+        ? node.children().values().stream().anyMatch(child -> hasAny(child, destroyed))
+        : node.onlyInSnapshots && destroyed.contains(node);
+  }
+
+  /** Those of a tidy path, of all below it, and of the folders above it. */
+  List<Kept> overlapping(String path) {
+    List<Kept> found = new ArrayList<>(atOrBelow(path).toList());
     for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
-      for (Kept above : of(Paths.parent(at)).toList()) {
-        if (above.node.find(Paths.names(path.substring(above.path().length()))) != null) {
-          limit(above, narrower(path, above.path()));
-        }
-      }
+      of(Paths.parent(at)).forEachOrdered(found::add);
     }
-    for (Kept below :
-        atOrBelow(path)
-            .filter(each -> Paths.within(each.path(), path) && names.find(each.path()) != null)
-            .toList()) {
-      boolean goesOn =
-          successor != null
-              && successor.find(Paths.names(below.path().substring(path.length()))) != null;
-      limit(
-          below,
-          goesOn
-              ? narrower(below.path(), below.path())
-              : Clearance.audiencesIn(names.spot(below.path())));
-    }
+    return found;
   }
 
   /** For a file that is destroyed. If this is true, it keeps its holds. */
@@ -278,8 +304,7 @@ public final class FolderSnapshots {
       throw clearance.denied(closed.path(), closed);
     }
     names.reservations.checkFree(Paths.tidy(path + "@" + name));
-    var fact =
-        SnapshotFact.newBuilder().addAllReaders(Audience.commonReaders(narrower(path, path)));
+    var fact = SnapshotFact.newBuilder();
     Inode copy = node.sharingFiles(owner);
     fact.getEntryBuilder()
         .setPath(path)
@@ -325,12 +350,12 @@ public final class FolderSnapshots {
     footprint += weigh(copy);
   }
 
-  private void put(SnapshotFact.Builder fact, Inode node) {
+  void put(SnapshotFact.Builder fact, Inode node) {
     var snapshot = new Kept(fact.build(), node);
     kept.put(composed(snapshot.readAs()), snapshot);
   }
 
-  private @Nullable Kept holding(String path) {
+  @Nullable Kept holding(String path) {
     for (String at = path; at.indexOf('@') >= 0; at = Paths.parent(at)) {
       Kept found = kept.get(composed(at));
       if (found != null && names.find(at) == null) {
@@ -354,38 +379,6 @@ public final class FolderSnapshots {
 
   private Stream<Kept> readable(Stream<Kept> snapshots, Identity user) {
     Clearance clearance = names.clearance(user);
-    return snapshots.filter(each -> clearance.reads(audience(each, clearance)));
-  }
-
-  /** Its owner, and whoever may read all that its owner has at its path now. */
-  private Audience audience(Kept snapshot, Clearance clearance) {
-    Spot live = clearance.wayTo(snapshot.path()).getLast();
-    boolean inPlace =
-        live.path().equals(snapshot.path()) && live.audience().owner().equals(snapshot.owner());
-    List<PrincipalSet> sets = new ArrayList<>(snapshot.fact.getReadersList());
-    sets.addAll(
-        inPlace
-            ? Audience.commonReaders(Clearance.audiencesIn(live))
-            : List.of(PrincipalSet.getDefaultInstance()));
-    return Audience.ofSnapshot(snapshot.owner(), sets);
-  }
-
-  /** The audiences at or under a path that leave out someone who reads this folder above it. */
-  private List<Audience> narrower(String path, String folder) {
-    Audience above = names.spot(folder).audience();
-    return Clearance.audiencesIn(names.spot(path)).stream()
-        .filter(inner -> !above.readsNoMoreThan(inner))
-        .toList();
-  }
-
-  private void limit(Kept snapshot, Collection<Audience> audiences) {
-    if (!audiences.isEmpty()
-        && names.spot(snapshot.path()).audience().owner().equals(snapshot.owner())) {
-      List<Audience> all = new ArrayList<>(audiences);
-      all.add(Audience.ofSnapshot(snapshot.owner(), snapshot.fact.getReadersList()));
-      put(
-          snapshot.fact.toBuilder().clearReaders().addAllReaders(Audience.commonReaders(all)),
-          snapshot.node);
-    }
+    return snapshots.filter(each -> clearance.reads(new SnapshotRights(names).audience(each)));
   }
 }

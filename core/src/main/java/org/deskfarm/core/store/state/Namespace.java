@@ -167,18 +167,14 @@ public final class Namespace {
    */
   public void attach(String path, Inode node, String parentOwner, boolean output) {
     if (find(path) != null) {
-      trash.add(path, detach(path, node), output, new Rights(this).closuresAbove(path));
+      trash.add(path, detach(path), output, new Rights(this).closuresAbove(path));
     }
     Naming naming = namings.give(clock.date);
     root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
   }
 
   Inode detach(String path) {
-    return detach(path, null);
-  }
-
-  private Inode detach(String path, @Nullable Inode successor) {
-    snapshots.beforeDetaching(path, successor);
+    snapshots.beforeDetaching(path);
     if (get(path).isFolder()) {
       get(path).birth = folderId(path);
     }
@@ -241,8 +237,8 @@ public final class Namespace {
     attach(to, renamed(detach(from)), parentOwner, false);
   }
 
-  /** Removes all that was matched, or nothing. */
-  void remove(Remove remove, Identity user) {
+  /** Removes all that was matched, or nothing. Returns a notice, which may be empty. */
+  String remove(Remove remove, Identity user) {
     for (Match match : remove.getMatchesList()) {
       snapshots.requireOutside(match.getPath());
       Inode node = find(match.getPath());
@@ -259,6 +255,7 @@ public final class Namespace {
         throw new Refused(INVALID, path + " is a folder that isn't empty; use -r to remove it");
       }
     }
+    List<Inode> purged = remove.getPurge() ? paths.stream().map(this::get).toList() : List.of();
     trash.inOneSweep(
         paths,
         path -> {
@@ -268,6 +265,7 @@ public final class Namespace {
             moveToTrash(path);
           }
         });
+    return snapshots.keepersOf(purged, user);
   }
 
   void restore(Restore restore, Identity user) {
@@ -290,7 +288,8 @@ public final class Namespace {
     attach(to, node, parentOwner, false);
   }
 
-  void emptyTrash(EmptyTrash empty, Identity user) {
+  /** Returns a notice, which may be empty. */
+  String emptyTrash(EmptyTrash empty, Identity user) {
     String path = Paths.tidy(empty.getPath());
     List<Trash.Item> items =
         Stream.concat(Stream.of(path), empty.getOtherSpellingsList().stream())
@@ -301,6 +300,7 @@ public final class Namespace {
           NOT_FOUND, "the trash holds nothing of yours from " + path + hintFor(path, user));
     }
     trash.inOneSweep(items, trash::purge);
+    return snapshots.keepersOf(items.stream().map(Trash.Item::node).toList(), user);
   }
 
   private String hintFor(String path, Identity user) {

@@ -12,6 +12,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.SalvagedFiles;
+import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.TaggedFile;
 import org.deskfarm.format.wire.TaggedFolder;
 
@@ -117,7 +118,9 @@ public final class RecoveredFolders {
         above = Paths.join(above, folder.getName());
         if (tops.vacant(Paths.names(above))) {
           Inode made = Inode.folder(folder.getOwner(), folder.getCreatedMillis());
-          made.setSharing(folder.getSharing().toBuilder());
+          // What left a folder before it was shared and removed would come back inside it.
+          Sharing.Builder sharing = folder.getSharing().toBuilder();
+          made.setSharing(tree.isRemoved(file) ? sharing.clearGrants() : sharing);
           attach(tops, above, made);
         }
       }

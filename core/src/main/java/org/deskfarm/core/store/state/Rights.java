@@ -14,12 +14,14 @@ import java.util.stream.Collectors;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
+import org.deskfarm.core.store.state.FolderSnapshots.Kept;
 import org.deskfarm.format.wire.Grant;
 import org.deskfarm.format.wire.GroupChange;
 import org.deskfarm.format.wire.HeldRight;
 import org.deskfarm.format.wire.RightsChange;
 import org.deskfarm.format.wire.RightsReport;
 import org.deskfarm.format.wire.Sharing;
+import org.jspecify.annotations.Nullable;
 
 /** Changes and shows who owns a file or folder, and whom it is shared with. */
 public final class Rights {
@@ -27,19 +29,52 @@ public final class Rights {
   private static final int MOST_NAMES = 100;
 
   private final Namespace names;
+  private final SnapshotRights ofSnapshots;
 
   public Rights(Namespace names) {
     this.names = names;
+    ofSnapshots = new SnapshotRights(names);
   }
 
   /** Returns a notice for the user, which may be empty. */
   String apply(RightsChange change, Identity user) {
     String path = Paths.tidy(change.getPath());
     Clearance clearance = names.clearance(user);
+    Kept snapshot = snapshotAt(path);
+    if (snapshot != null) {
+      return ofSnapshots.apply(change, snapshot, clearance);
+    }
     clearance.requireSight(path);
     names.snapshots.requireOutside(path);
     Inode node = names.get(path);
     String owner = clearance.audienceAt(path).owner();
+    requireOwner(path, owner, clearance);
+    if (path.equals(Paths.ROOT) && change.getKind() != RightsChange.Kind.UNSHARE) {
+      throw new Refused(
+          INVALID, "the top of the store can't be shared or given away; name a folder");
+    }
+    String name = change.getName();
+    String notice =
+        switch (change.getKind()) {
+          case SHARE -> {
+            share(
+                path,
+                owner,
+                Grant.newBuilder().setPrincipal(name).setWrite(change.getWrite()).build());
+            yield ofSnapshots.leftClosed(path, name, clearance);
+          }
+          case UNSHARE -> unshare(path, name, clearance);
+          case CHOWN -> {
+            chown(path, node.owner, name.intern());
+            yield "";
+          }
+          case UNRECOGNIZED -> throw new Refused(INVALID, "this version doesn't know that change");
+        };
+    ofSnapshots.afterChangeAt(path);
+    return notice;
+  }
+
+  static void requireOwner(String path, String owner, Clearance clearance) {
     if (!clearance.governs(owner)) {
       throw new Refused(
           FORBIDDEN,
@@ -47,26 +82,15 @@ public final class Rights {
               ? path + " is common to all, so only an administrator may change the rights to it"
               : "%s belongs to %s; only its owner or an administrator may change the rights to it"
                   .formatted(path, owner));
-    } else if (path.equals(Paths.ROOT) && change.getKind() != RightsChange.Kind.UNSHARE) {
-      throw new Refused(
-          INVALID, "the top of the store can't be shared or given away; name a folder");
     }
-    switch (change.getKind()) {
-      case SHARE ->
-          share(
-              path,
-              owner,
-              Grant.newBuilder()
-                  .setPrincipal(change.getName())
-                  .setWrite(change.getWrite())
-                  .build());
-      case UNSHARE -> {
-        return unshare(path, change.getName(), clearance);
-      }
-      case CHOWN -> chown(path, node.owner, change.getName().intern());
-      case UNRECOGNIZED -> throw new Refused(INVALID, "this version doesn't know that change");
-    }
-    return "";
+  }
+
+  /** The one that a path names whole. */
+  private @Nullable Kept snapshotAt(String path) {
+    Kept snapshot = names.snapshots.holding(path);
+    return snapshot != null && Paths.names(snapshot.path()).size() == Paths.names(path).size()
+        ? snapshot
+        : null;
   }
 
   public void apply(GroupChange change) {
@@ -81,12 +105,18 @@ public final class Rights {
       Consumer<Inode> revoke = node -> node.setSharing(without(node.sharing(), principal));
       names.rewriteRights(Paths.ROOT, revoke);
       names.trash.rewrite(item -> item.node().rewriteRights(revoke));
+      ofSnapshots.revoke(names.snapshots.overlapping(Paths.ROOT), principal);
+      ofSnapshots.afterChangeAt(Paths.ROOT);
     }
   }
 
   /** Who has rights to what is at a tidy path, for a user who may read it. */
   public RightsReport.Builder report(String path, Identity user) {
     Clearance clearance = names.clearance(user);
+    Kept snapshot = snapshotAt(path);
+    if (snapshot != null) {
+      return ofSnapshots.report(snapshot, clearance);
+    }
     clearance.requireRead(path);
     var _ = names.get(path);
     List<HeldRight.Builder> rights = new ArrayList<>();
@@ -213,13 +243,14 @@ public final class Rights {
           }
         });
     names.trash.rewrite(item -> unshareInTrash(item, path, principal, clearance));
+    ofSnapshots.revoke(ofSnapshots.governed(path, clearance), principal);
     String ways = otherWays(path, principal, clearance);
     if (!ways.isEmpty()) {
       return "%s can still read %s, which is shared with %s."
           .formatted(Principals.name(principal), path, ways);
     }
     return kept.isEmpty()
-        ? ""
+        ? ofSnapshots.leftOpen(ofSnapshots.governed(path, clearance), principal, clearance)
         : "%s can still read some of what belongs to %s in %s."
             .formatted(Principals.name(principal), String.join(" and ", kept), path);
   }
@@ -254,10 +285,7 @@ public final class Rights {
 
   /** For people: the other principals through which this one reads a path. */
   private String otherWays(String path, String principal, Clearance clearance) {
-    Set<String> others =
-        Principals.isGroup(principal)
-            ? new HashSet<>(Set.of(Principals.EVERYONE, principal))
-            : names.groups.principalsOf(principal);
+    Set<String> others = standingFor(principal);
     Audience audience = clearance.audienceAt(path);
     if (!audience.includes(others)) {
       return "";
@@ -267,13 +295,20 @@ public final class Rights {
     return others.stream().map(Principals::name).sorted().collect(Collectors.joining(" and "));
   }
 
+  /** A principal, and those that it is part of. */
+  Set<String> standingFor(String principal) {
+    return Principals.isGroup(principal)
+        ? new HashSet<>(Set.of(Principals.EVERYONE, principal))
+        : names.groups.principalsOf(principal);
+  }
+
   private void chown(String path, String from, String to) {
     names.reservations.checkFree(path);
     names.edit(path, node -> node.changeOwner(from, to));
     names.snapshots.changeOwner(path, from, to);
   }
 
-  private static void requireRoom(String path, int principals) {
+  static void requireRoom(String path, int principals) {
     if (principals >= MOST_NAMES) {
       throw new Refused(
           INVALID,

@@ -206,10 +206,9 @@ public final class Selection {
 
   /** The top of the tree, or of the snapshot that a path lies in. */
   private Spot startOf(String path) {
-    Spot snapshot = snapshots.topOf(path, clearance);
-    if (snapshot != null && !clearance.reads(snapshot.audience())) {
-      clearance.requireRead(path);
-      throw clearance.denied(snapshot.path(), snapshot);
+    Spot snapshot = snapshots.topOf(path);
+    if (snapshot != null) {
+      clearance.requireReadOfSnapshot(path, snapshot);
     }
     return snapshot == null ? clearance.top : snapshot;
   }
