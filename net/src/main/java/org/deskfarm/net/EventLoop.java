@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class EventLoop implements Loop, AutoCloseable {
   private record Appointment(long at, Runnable action) {}
 
+  private static final long SLOW_MILLIS = 25;
+
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(
           1,
@@ -102,6 +104,10 @@ public final class EventLoop implements Loop, AutoCloseable {
       action.run();
     } catch (Throwable crash) {
       onCrash.accept(crash);
+    }
+    long millis = elapsedMillis() - actionStartedAt;
+    if (millis >= SLOW_MILLIS) {
+      LoggerFactory.getLogger(EventLoop.class).debug("An action took {} ms: {}", millis, action);
     }
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
@@ -42,7 +41,7 @@ final class LoneSeat extends FakeLog {
   /** The seats whose disks take no writes. */
   final List<String> stuck = new ArrayList<>();
 
-  LongSupplier tailBytes = () -> 0;
+  long tailBytes;
 
   private Replica.Leadership leader;
   private long serial;
@@ -124,7 +123,12 @@ final class LoneSeat extends FakeLog {
 
   @Override
   public long tailBytes() {
-    return tailBytes.getAsLong();
+    return tailBytes;
+  }
+
+  @Override
+  public void shortenTail(long bytes) {
+    loop.after(1_000, () -> tailBytes = bytes);
   }
 
   @Override

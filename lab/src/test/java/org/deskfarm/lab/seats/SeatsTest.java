@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.quorum.log.QuorumStatus;
+import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Release;
@@ -483,5 +485,22 @@ class SeatsTest {
     }
     assertThat(office.client().change()).isGreaterThan(9_000);
     office.assertOneHistory();
+  }
+
+  @Test
+  void aLongTailIsShortenedOnRequestAndThePaddingThenStops() {
+    var office = new Office(1, 3);
+    office.client().change();
+    Replica.Log log = office.leader().tally.log;
+    log.append(LogRecord.newBuilder().setUser("u".repeat(500_000)).build(), _ -> {});
+    office.timeline.runFor(1_000);
+    assertThat(log.tailBytes()).isGreaterThan(500_000);
+
+    log.shortenTail(100_000);
+
+    assertThat(office.timeline.runUntil(() -> log.tailBytes() <= 100_000, 30_000)).isTrue();
+    long index = log.position().getIndex();
+    office.timeline.runFor(5_000);
+    assertThat(log.position().getIndex()).isLessThan(index + 100);
   }
 }

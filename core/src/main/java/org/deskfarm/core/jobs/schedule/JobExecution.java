@@ -347,7 +347,7 @@ public final class JobExecution implements Winners.Listener {
       attempts.discard(stuck);
     }
     planner.review(attempts.all(), lost, excused);
-    if ((attempts.all().isEmpty() && !planner.stranded().isEmpty())
+    if ((attempts.all().isEmpty() && !planner.stranded().splits().isEmpty())
         || (context.sessionManager.settled() && !JobStatusView.obstacle(this, context).isEmpty())) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
     }

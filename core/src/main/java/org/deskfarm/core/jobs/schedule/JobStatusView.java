@@ -49,7 +49,7 @@ public final class JobStatusView {
   static boolean couldStart(JobExecution run, SchedulerContext context) {
     return context.workers().stream().allMatch(worker -> worker.attempts.isEmpty())
         && whyNoCrew(run, context).isEmpty()
-        && run.planner.stranded().isEmpty();
+        && run.planner.stranded().splits().isEmpty();
   }
 
   private static String whyNoCrew(JobExecution run, SchedulerContext context) {
@@ -105,9 +105,9 @@ public final class JobStatusView {
         free / 1_000_000);
   }
 
-  /** The chunks of input and of shipped files that the job needs, and can't reach. */
+  /** Some chunks of input and of shipped files that the job needs, and can't reach. */
   public static List<Long> missingObjects(JobExecution run, ObjectLocations store) {
-    return missingObjects(missingParts(run, store), store);
+    return missingObjects(missingParts(run, run.planner.stranded().splits(), store), store);
   }
 
   private static List<Long> missingObjects(List<Part> parts, ObjectLocations store) {
@@ -118,11 +118,12 @@ public final class JobStatusView {
         .toList();
   }
 
-  private static List<Part> missingParts(JobExecution run, ObjectLocations store) {
+  private static List<Part> missingParts(
+      JobExecution run, List<Integer> stranded, ObjectLocations store) {
     JobInput splits = run.job.splits;
     List<ShippedFile> code = run.job.spec.getShippedList();
     return Stream.concat(
-            run.planner.stranded().stream().map(s -> new Part(splits.path(s), splits.chunks(s))),
+            stranded.stream().map(s -> new Part(splits.path(s), splits.chunks(s))),
             code.stream()
                 .map(
                     f ->
@@ -134,11 +135,12 @@ public final class JobStatusView {
   }
 
   private static Stall stall(JobExecution run, ObjectLocations store) {
-    List<Part> parts = missingParts(run, store);
+    Planner.Stranded stranded = run.planner.stranded();
+    List<Part> parts = missingParts(run, stranded.splits(), store);
     List<Long> missing = missingObjects(parts, store);
     Stream<String> absent = missing.stream().flatMap(object -> store.awayHolders(object).stream());
     return Stall.newBuilder()
-        .setChunks(missing.size())
+        .setChunks(missing.size() + stranded.more())
         .addAllFiles(parts.stream().map(Part::file).distinct().limit(NAMED).toList())
         .addAllAbsentPeers(absent.distinct().limit(NAMED).toList())
         .build();

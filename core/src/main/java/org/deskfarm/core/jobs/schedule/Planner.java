@@ -491,16 +491,19 @@ final class Planner {
         Stream.concat(reruns.stream(), retries.stream()).toList());
   }
 
-  /** The splits that the job needs and can't read. */
-  List<Integer> stranded() {
-    List<Integer> stranded = new ArrayList<>(index.stranded());
+  /** The splits that the job needs and can't read: some of them, and how many more there are. */
+  record Stranded(List<Integer> splits, int more) {}
+
+  Stranded stranded() {
+    List<Integer> stranded = new ArrayList<>(index.someStranded());
+    int more = index.strandedCount() - stranded.size();
     stranded.addAll(purity.stranded());
     for (Collection<TaskName> tasks : List.of(retries, reruns)) {
       for (TaskName task : tasks) {
         task.getSplitsList().stream().filter(s -> !index.readable(s)).forEach(stranded::add);
       }
     }
-    return stranded;
+    return new Stranded(stranded, more);
   }
 
   private @Nullable TaskName urgent(WorkerState worker, Predicate<TaskName> wanted) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.math.BigInteger;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,9 @@ public final class SplitIndex {
   /** As many as the largest map has. */
   private static final int ENOUGH_NEAR = 1_000;
 
+  /** Each may cost a look at its whole parity group, and a dark building strands millions. */
+  private static final int STRANDED_AT_ONCE = 1_500;
+
   private static final long RESURVEY_MILLIS = 1_000;
 
   /** Later rounds only find what has changed, so they look up no more than this at once. */
@@ -66,7 +70,7 @@ public final class SplitIndex {
   private final SchedulerContext context;
   private final short[] entries;
   private final Int2IntMap countByReach = new Int2IntAVLTreeMap();
-  private final IntSet stranded = new IntLinkedOpenHashSet();
+  private final BitSet stranded = new BitSet();
 
   private final int blocks;
 
@@ -79,6 +83,7 @@ public final class SplitIndex {
   private Round current = new Round();
   private Round next = current;
   private int cursor;
+  private int strandedCursor;
   private boolean stale = true;
   private long surveyedAt;
 
@@ -122,6 +127,7 @@ public final class SplitIndex {
         enter(split, next);
       } else if (split < entries.length) {
         uncount(split);
+        stranded.clear(split);
       }
     }
     next.sorted.clear();
@@ -130,7 +136,6 @@ public final class SplitIndex {
       surveyedAt = context.now();
       current = next;
       next = new Round();
-      stranded.removeIf((int split) -> backlog.pending(split) == 0);
     }
     return (int) (work / SKIPS_PER_LOOKUP);
   }
@@ -212,9 +217,24 @@ public final class SplitIndex {
     return pending;
   }
 
-  /** Splits that can be neither read nor rebuilt. */
-  public IntSet stranded() {
-    return stranded;
+  /** How many splits can be neither read nor rebuilt. */
+  public int strandedCount() {
+    return stranded.cardinality();
+  }
+
+  /** If they are many, each call gives the next few. */
+  public IntList someStranded() {
+    IntList some = new IntArrayList();
+    int split =
+        stranded.nextSetBit(
+            strandedCount() > STRANDED_AT_ONCE && strandedCursor < stranded.length()
+                ? strandedCursor
+                : 0);
+    for (; split >= 0 && some.size() < STRANDED_AT_ONCE; split = stranded.nextSetBit(split + 1)) {
+      some.add(split);
+    }
+    strandedCursor = Math.max(0, split);
+    return some;
   }
 
   /** Asks the catalogue afresh, and keeps the answer. Returns {@link #reach}. */
@@ -242,7 +262,7 @@ public final class SplitIndex {
   private void enter(int split, Round round) {
     List<Session> holders = holders(split);
     // Only a split that has given trouble is worth the look at the other chunks that it needs.
-    note(split, holders, (!holders.isEmpty() && !stranded.contains(split)) || readable(split));
+    note(split, holders, (!holders.isEmpty() && !stranded.get(split)) || readable(split));
     for (Session holder : holders) {
       int rivals = -1;
       for (Session other : holders) {
@@ -264,11 +284,7 @@ public final class SplitIndex {
     uncount(split);
     entries[split] = (short) (floors | COUNTED | (readable ? READABLE : 0));
     countByReach.mergeInt(reach(split), 1, Integer::sum);
-    if (readable) {
-      stranded.remove(split);
-    } else {
-      stranded.add(split);
-    }
+    stranded.set(split, !readable);
   }
 
   private void uncount(int split) {

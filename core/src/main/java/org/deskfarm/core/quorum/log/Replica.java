@@ -119,6 +119,9 @@ public interface Replica {
       return 0;
     }
 
+    /** Has every seat drop entries soon, until they take no more than this. */
+    default void shortenTail(long bytes) {}
+
     /** Encrypts something so that only the cluster's administrator can read it. */
     default CopyPiece seal(CopyLabel label, ByteString content) {
       throw new IllegalStateException("this log has no key to seal with");

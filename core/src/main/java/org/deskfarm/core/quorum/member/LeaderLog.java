@@ -142,6 +142,11 @@ final class LeaderLog implements Replica.Log {
   }
 
   @Override
+  public void shortenTail(long bytes) {
+    machine.tail.shortenTo(bytes);
+  }
+
+  @Override
   public CopyPiece seal(CopyLabel label, ByteString content) {
     return shelf.seal(label, content);
   }

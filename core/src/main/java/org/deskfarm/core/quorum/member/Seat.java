@@ -402,7 +402,7 @@ final class Seat {
     }
     membershipManager.tick();
     if (lead != null) {
-      consensus.hastenScrub();
+      consensus.hastenSnapshot();
       lead.backupSender().tick();
       lead.acknowledgements().reviewSoon();
     }

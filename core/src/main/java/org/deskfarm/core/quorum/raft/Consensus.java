@@ -225,12 +225,12 @@ public final class Consensus {
   }
 
   /**
-   * For a leader. Only a snapshot takes erased data off the members' disks, and the library allows
-   * one only after some thousands of entries. In a quiet office that takes a day, so empty ones are
-   * logged, a few at a time.
+   * For a leader. Only a snapshot takes erased data off the members' disks, or large entries out of
+   * their memory, and the library allows one only after some thousands of entries. In a quiet
+   * office that takes a day, so empty ones are logged, a few at a time.
    */
-  public void hastenScrub() {
-    if (machine.logKeepsErasedData()) {
+  public void hastenSnapshot() {
+    if (machine.logKeepsErasedData() || machine.tail.tooLong()) {
       var empty = RaftOperation.newBuilder().setBatch(RaftBatch.getDefaultInstance()).build();
       for (long pending = lastIndex() - state.lastApplied(); pending < PADDING_ENTRIES; pending++) {
         var _ = propose(empty);

@@ -14,7 +14,6 @@ import org.deskfarm.format.wire.Member;
  * (journal/slow-standbys.md). The library's own snapshots still bound the log.
  */
 final class Laggards {
-  private static final int KEPT_ENTRIES = SnapshotSpacing.MOST_ENTRIES / 10;
 
   private final Loop loop;
   private final RaftState state;
@@ -36,7 +35,9 @@ final class Laggards {
     long since = loop.now() - Elections.BUSY_PATIENCE_MILLIS;
     return followers().entrySet().stream()
         .filter(each -> heardAt.getOrDefault(each.getKey(), since) > since)
-        .anyMatch(each -> each.getValue().matchIndex() <= state.lastApplied() - KEPT_ENTRIES);
+        .anyMatch(
+            each ->
+                each.getValue().matchIndex() <= state.lastApplied() - SnapshotSpacing.KEPT_ENTRIES);
   }
 
   /**

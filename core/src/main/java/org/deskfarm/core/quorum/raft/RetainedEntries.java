@@ -6,9 +6,20 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 public final class RetainedEntries {
   private final IntArrayFIFOQueue sizes = new IntArrayFIFOQueue();
   private long bytes;
+  private long wantedBytes = Long.MAX_VALUE;
 
   public long bytes() {
     return bytes;
+  }
+
+  public void shortenTo(long most) {
+    wantedBytes = most;
+  }
+
+  /** Whether they have yet to come down to what was asked. */
+  boolean tooLong() {
+    wantedBytes = bytes > wantedBytes ? wantedBytes : Long.MAX_VALUE;
+    return bytes > wantedBytes;
   }
 
   void applied(int size) {
@@ -17,7 +28,7 @@ public final class RetainedEntries {
   }
 
   void snapshotTaken() {
-    while (sizes.size() > SnapshotSpacing.MOST_ENTRIES / 10) {
+    while (sizes.size() > SnapshotSpacing.KEPT_ENTRIES) {
       bytes -= sizes.dequeueInt();
     }
   }

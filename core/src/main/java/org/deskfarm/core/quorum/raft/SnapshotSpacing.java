@@ -4,12 +4,13 @@ import io.microraft.impl.state.RaftState;
 
 /** Where in the log a snapshot may be taken, besides those that the Raft library takes itself. */
 final class SnapshotSpacing {
-  /** The library takes a snapshot at each multiple of this, and keeps a tenth as many entries. */
+  /** The library takes a snapshot at each multiple of this. */
   static final int MOST_ENTRIES = 32_768;
 
-  /**
-   * Of two snapshots that are closer than that tenth, the second would corrupt the library's log.
-   */
+  /** How many entries from before a snapshot it keeps. */
+  static final int KEPT_ENTRIES = MOST_ENTRIES / 10;
+
+  /** Of two snapshots that are closer than that, the second would corrupt the library's log. */
   static final int FEWEST_ENTRIES = 4_096;
 
   private SnapshotSpacing() {}

@@ -11,7 +11,6 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.Footprint;
-import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Seating;
 
@@ -23,7 +22,6 @@ final class MemoryLimit implements JobMemoryLimit {
   private final Catalogue catalogue;
   private final Replica.Log log;
   private long reservedForJobs;
-  private boolean shortening;
 
   MemoryLimit(Catalogue catalogue, Replica.Log log) {
     this.catalogue = catalogue;
@@ -54,17 +52,6 @@ final class MemoryLimit implements JobMemoryLimit {
     return catalogue.footprint() + Footprint.ofLog(log.tailBytes());
   }
 
-  /**
-   * Seats drop old entries only after some thousands more, which in a quiet office takes a day. So
-   * empty ones are logged until they have.
-   */
-  private void shortenLog() {
-    shortening = log.tailBytes() > Footprint.RESERVED_LOG;
-    if (shortening) {
-      log.append(LogRecord.getDefaultInstance(), _ -> shortenLog());
-    }
-  }
-
   void reserveForJobs(long bytes) {
     reservedForJobs = bytes;
   }
@@ -73,8 +60,8 @@ final class MemoryLimit implements JobMemoryLimit {
     PeerInfo seat = smallestSeat().orElse(null);
     if (seat != null && !holds(seat, used + bytes)) {
       boolean fitsSoon = holds(seat, used + bytes - Footprint.ofLog(log.tailBytes()));
-      if (fitsSoon && !shortening) {
-        shortenLog();
+      if (fitsSoon) {
+        log.shortenTail(Footprint.RESERVED_LOG);
       }
       // A put that is refused as unavailable can be resumed.
       throw new Refused(
