@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.lab.office.Miniature;
 import org.deskfarm.lab.office.OfficeForecast;
-import org.deskfarm.lab.office.OfficeModel;
 import org.deskfarm.lab.office.Scenario;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +28,14 @@ public final class Nights {
 
   private Nights() {}
 
-  /** A trace is timed from the first job, so with one there are no days of learning. */
   public static Result play(
       Scenario scenario, Night.@Nullable Exodus exodus, int otherJobs, Consumer<String> progress) {
-    boolean learns =
-        scenario.routine() != Scenario.Routine.CALM && scenario.trace().steps().isEmpty();
-    int first = learns ? LEARNING_DAYS : 0;
+    int first = scenario.learns() ? LEARNING_DAYS : 0;
     List<NightReport> nights = new ArrayList<>();
     List<OfficeForecast.Day> days = new ArrayList<>();
     var passed = new AtomicInteger();
     OfficeForecast coarse =
-        OfficeModel.run(
+        Miniature.run(
             scenario.withNights(first + scenario.nights()),
             (day, evening) -> {
               if (passed.incrementAndGet() <= first) {

@@ -3,10 +3,10 @@ package org.deskfarm.lab.night;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -34,10 +34,11 @@ import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TimePassed;
 import org.deskfarm.lab.office.Evening;
+import org.deskfarm.lab.pc.ObjectDisk;
 
 /**
  * Stores every chunk of the history, laid out as the office model's few large chunks are. Each
- * takes after one of those: it has as many copies, on PCs of the same floors that are there or away
+ * takes after one of those: it has as many copies, on PCs of the same zones that are there or away
  * at the same times. Parity is on any PC.
  */
 final class StoredHistory {
@@ -56,10 +57,7 @@ final class StoredHistory {
   private static final int DAYS = 1_200;
   private static final int DRAWS = 8;
 
-  /** The PCs that are taken to be alike agree on who is there after so long. */
-  private static final long HORIZON_MILLIS = Duration.ofMinutes(20).toMillis();
-
-  private record Kind(int floor, boolean stores, boolean present, boolean presentLater) {}
+  private record Kind(int zone, boolean stores, boolean present, boolean presentLater) {}
 
   final int chunks;
 
@@ -95,11 +93,12 @@ final class StoredHistory {
     chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
     random = site.timeline.random().split();
     present = evening.presentAt(startMillis);
-    BitSet later = evening.presentAt(startMillis + HORIZON_MILLIS);
+    BitSet later = evening.presentAt(startMillis + Evening.HORIZON_MILLIS);
     Map<Kind, List<NightPc>> kinds = new HashMap<>();
     for (int number = 0; number < site.pcs.size(); number++) {
       NightPc pc = site.pcs.get(number);
-      var kind = new Kind(pc.floor, pc.stores, present.get(number), later.get(number));
+      int zone = site.scenario.hardware().premises().zoneOf(pc.floor);
+      var kind = new Kind(zone, pc.stores, present.get(number), later.get(number));
       alike.add(kinds.computeIfAbsent(kind, _ -> new ArrayList<>()));
       alike.getLast().add(pc);
       unwritten.add(new LongArrayList());
@@ -148,14 +147,20 @@ final class StoredHistory {
   /** Puts all that was loaded on the disks, with the tags that it has had for long. */
   void fillDisks(NightSeat seat) {
     Long2LongMap digests = seat.tagDigests();
-    for (NightPc pc : site.pcs) {
-      for (LongIterator each = unwritten.set(pc.number, LongList.of()).iterator();
-          each.hasNext(); ) {
-        long object = each.nextLong();
-        pc.disk.add(object, each.nextLong());
-        if (digests.containsKey(object)) {
-          pc.disk.tags.putDigest(object, digests.get(object));
-        }
+    site.pcs.parallelStream()
+        .forEach(pc -> fill(pc.disk, unwritten.set(pc.number, LongList.of()), digests));
+  }
+
+  private static void fill(ObjectDisk disk, LongList idsAndSizes, Long2LongMap digests) {
+    // In a loop of its own, so that the cache misses overlap.
+    long[] tags = new long[idsAndSizes.size() / 2];
+    Arrays.setAll(tags, i -> digests.get(idsAndSizes.getLong(2 * i)));
+    disk.expect(tags.length, (int) Arrays.stream(tags).filter(tag -> tag != 0).count());
+    for (int i = 0; i < tags.length; i++) {
+      long object = idsAndSizes.getLong(2 * i);
+      disk.add(object, idsAndSizes.getLong(2 * i + 1));
+      if (tags[i] != 0) {
+        disk.tags.putDigest(object, tags[i]);
       }
     }
   }

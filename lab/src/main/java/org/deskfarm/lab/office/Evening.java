@@ -18,6 +18,9 @@ public record Evening(int day, List<IntList> holders, List<Change> changes, List
   public static final long JOB_START = Clock.JOB_START;
   public static final long DEADLINE = Clock.JOB_START + Clock.NIGHT;
 
+  /** The PCs that are taken to be alike agree on who is there after so long. */
+  public static final long HORIZON_MILLIS = 20 * Clock.MINUTE;
+
   private static final long EXODUS_END = EXODUS_START + 10 * Clock.MINUTE;
 
   public record Change(long millis, int pc, Trace.Event event) {

@@ -43,6 +43,30 @@ public record Hardware(
         Premises.TWO_FLOORS);
   }
 
+  /** With as many zones, and as much of each link for each PC. */
+  Hardware shrunkTo(int fewer) {
+    int floors =
+        premises.sites() == 1
+            ? premises.floors()
+            : Math.ceilDiv(premises.floorsPerSite() * fewer, peers);
+    floors = Math.max(floors, Math.min(2, premises.floorsPerSite()));
+    long siteBits = (long) Math.ceil((double) premises.siteBitsPerSecond() * fewer / peers);
+    return new Hardware(
+        fewer,
+        processor,
+        diskBytes,
+        diskBytesPerSecond,
+        portBitsPerSecond,
+        trunkBitsPerSecond * fewer / peers * premises.floorsPerSite() / floors,
+        new Premises(
+            premises.sites(),
+            floors,
+            siteBits,
+            premises.siteMillis(),
+            premises.laptops(),
+            premises.dark()));
+  }
+
   /** How fast one PC can fetch to its disk. */
   double intakeBytesPerSecond() {
     return Math.min((double) diskBytesPerSecond, portBytesPerSecond());

@@ -49,7 +49,7 @@ final class ModelCoordinator implements SessionManager.Listener {
       roster.tick();
     }
     store = new StoreLeader(loop, catalogue, roster, log);
-    ticker = new Ticker(timeline, scenario, store::tick);
+    ticker = new Ticker(timeline, scenario, store);
   }
 
   /** Throws {@link Refused} as a client would. */

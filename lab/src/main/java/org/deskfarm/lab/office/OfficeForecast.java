@@ -35,6 +35,25 @@ public record OfficeForecast(List<Day> days, long violations) {
     public long backgroundBytes() {
       return copyBytes + parityBytes + rebuildBytes;
     }
+
+    /** In an office that is so many times as large. */
+    Day times(double scale) {
+      return new Day(
+          onTime,
+          jobHours,
+          bottleneck,
+          copies,
+          fullestDisk,
+          (long) (scale * copyBytes),
+          (long) (scale * parityBytes),
+          (long) (scale * rebuildBytes),
+          (long) (scale * morningBytes),
+          new Noon(
+              (int) Math.round(scale * noon.peers()),
+              (int) Math.round(scale * noon.present()),
+              noon.output(),
+              noon.history()));
+    }
   }
 
   public long nightsOnTime() {

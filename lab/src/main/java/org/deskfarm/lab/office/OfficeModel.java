@@ -28,7 +28,7 @@ public final class OfficeModel {
   private double mostCopies;
   private List<IntList> holders = List.of();
 
-  private OfficeModel(Scenario scenario) {
+  OfficeModel(Scenario scenario) {
     this.scenario = scenario;
     office = new StorageOffice(scenario);
     timeline = office.timeline;
@@ -49,18 +49,20 @@ public final class OfficeModel {
    * @throws Refused if the PCs that are present at the first noon have no room for the history
    */
   public static OfficeForecast run(Scenario scenario, Consumer<OfficeForecast.Day> progress) {
-    return new OfficeModel(scenario).run((day, _) -> progress.accept(day));
+    return run(scenario, (day, _) -> progress.accept(day));
   }
 
   /** The same, and tells of each day's evening too. */
   public static OfficeForecast run(
       Scenario scenario, BiConsumer<OfficeForecast.Day, Supplier<Evening>> progress) {
-    return new OfficeModel(scenario).run(progress);
+    return new OfficeModel(scenario).run(office -> office.open(scenario), progress);
   }
 
-  private OfficeForecast run(BiConsumer<OfficeForecast.Day, Supplier<Evening>> progress) {
-    office.desks.forEach(StoragePc::arrive);
-    new Absences(timeline, scenario, office.desks).start(scenario.trace());
+  /** {@code attendance} plans who comes and goes, at the first midnight. */
+  OfficeForecast run(
+      Consumer<StorageOffice> attendance,
+      BiConsumer<OfficeForecast.Day, Supplier<Evening>> progress) {
+    attendance.accept(office);
     runUntil(Clock.NOON);
     store.put("/claims/history", scenario.storedHistoryBytes());
     measureHourly();
@@ -69,7 +71,7 @@ public final class OfficeModel {
     for (int day = 0; day < scenario.nights(); day++) {
       days.add(live(day));
       int today = day;
-      progress.accept(days.getLast(), () -> evening(today));
+      progress.accept(days.getLast(), () -> office.evening(today, holders));
       lost = Math.max(lost, store.lost());
     }
     return new OfficeForecast(days, lost + office.violations);
@@ -116,16 +118,6 @@ public final class OfficeModel {
         office.backgroundBytes() - beforeMorning,
         new Noon(
             office.desks.size(), office.present, store.readableOutput(), store.readableClaims()));
-  }
-
-  private Evening evening(int day) {
-    return new Evening(day, holders, asOf(day, office.changes), asOf(day, office.dozes));
-  }
-
-  private static List<Evening.Change> asOf(int day, List<Evening.Change> changes) {
-    return changes.stream()
-        .map(each -> new Evening.Change(each.millis() - day * DAY, each.pc(), each.event()))
-        .toList();
   }
 
   /** A put that is refused for want of peers is tried again until the job is due. */

@@ -103,6 +103,35 @@ public record Scenario(
         hardware, routine, trace, policy, dataBytes, chunks, job, count, seed, rules);
   }
 
+  /** With fewer PCs, each of which has as much of the data and of the links. */
+  Scenario shrunkTo(int peers) {
+    double share = (double) peers / hardware.peers();
+    var smallJob =
+        new Job(
+            (long) Math.ceil(share * job.readBytes),
+            job.cpuSecondsPerGigabyte,
+            job.start,
+            (int) Math.ceil(share * job.maps),
+            (int) Math.ceil(share * job.reducers),
+            job.incremental);
+    return new Scenario(
+        hardware.shrunkTo(peers),
+        routine,
+        trace,
+        policy,
+        (long) Math.ceil(share * dataBytes),
+        (int) Math.ceil(share * chunks),
+        smallJob,
+        nights,
+        seed,
+        rules);
+  }
+
+  /** Whether it has habits for the store to learn. A trace is timed from the first job. */
+  public boolean learns() {
+    return routine != Routine.CALM && trace.steps().isEmpty();
+  }
+
   /** Three copies of the compressed history must fit on the disks. */
   public boolean fits() {
     return 3.0 * storedHistoryBytes() < hardware.roomBytes();

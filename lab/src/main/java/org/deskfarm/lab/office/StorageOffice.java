@@ -29,6 +29,9 @@ final class StorageOffice {
   /** When each PC began to be off and within call, and ceased to. */
   final List<Evening.Change> dozes = new ArrayList<>();
 
+  /** Otherwise the PCs only come and go, and the store never hears of them. */
+  boolean joinsLeader = true;
+
   int present;
   int violations;
 
@@ -45,6 +48,22 @@ final class StorageOffice {
     for (int number = 0; number < scenario.hardware().peers(); number++) {
       desks.add(new StoragePc(this, scenario.hardware(), number));
     }
+  }
+
+  /** Everyone arrives, and from then on follows the scenario's routine. */
+  void open(Scenario scenario) {
+    desks.forEach(StoragePc::arrive);
+    new Absences(timeline, scenario, desks).start(scenario.trace());
+  }
+
+  Evening evening(int day, List<IntList> holders) {
+    return new Evening(day, holders, asOf(day, changes), asOf(day, dozes));
+  }
+
+  private static List<Evening.Change> asOf(int day, List<Evening.Change> changes) {
+    return changes.stream()
+        .map(each -> new Evening.Change(each.millis() - day * Clock.DAY, each.pc(), each.event()))
+        .toList();
   }
 
   void noteChange(StoragePc desk, Trace.Event event) {

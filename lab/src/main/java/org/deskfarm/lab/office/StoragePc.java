@@ -30,7 +30,7 @@ final class StoragePc extends DiskOrders implements Link {
 
   private final StorageOffice office;
   private final Identity identity;
-  private final boolean hearsCalls;
+  private boolean hearsCalls;
   private PeerInfo info;
   private int reasonsToBeAway = 1;
   private int nightsOff;
@@ -99,6 +99,25 @@ final class StoragePc extends DiskOrders implements Link {
         });
   }
 
+  /** Repeats a change that a PC of another office has been through. */
+  void undergo(Trace.Event event) {
+    if (event.bringsBack()) {
+      arrive();
+    } else {
+      leave(event);
+    }
+    if (event == Trace.Event.WIPE) {
+      replaceDisk();
+    }
+  }
+
+  /** The same, for being off and within call. */
+  void doze(boolean dozes) {
+    hearsCalls = dozes;
+    nightsOff = 1;
+    settle();
+  }
+
   void beWoken(boolean value) {
     woken = value;
     settle();
@@ -114,6 +133,9 @@ final class StoragePc extends DiskOrders implements Link {
       present = !present;
       session++;
       office.present += present ? 1 : -1;
+      if (!office.joinsLeader) {
+        return;
+      }
       if (present) {
         reports = 0;
         var hello = Hello.newBuilder().setSession(session).setInfo(info).setReport(nextReport());
@@ -138,6 +160,10 @@ final class StoragePc extends DiskOrders implements Link {
 
   void loseDisk(long millisUntilReplaced) {
     leaveFor(millisUntilReplaced, Trace.Event.WIPE);
+    replaceDisk();
+  }
+
+  private void replaceDisk() {
     disk.objects().forEach(this::erase);
     info = info.toBuilder().setDisk(info.getDisk() + 1).build();
   }

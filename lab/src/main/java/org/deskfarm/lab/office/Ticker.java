@@ -1,5 +1,6 @@
 package org.deskfarm.lab.office;
 
+import org.deskfarm.core.store.leader.StoreLeader;
 import org.deskfarm.lab.sim.Timeline;
 
 /** Ticks the modelled leader as seldom as it can without holding repair back. */
@@ -16,8 +17,11 @@ final class Ticker {
   private static final int ORDERS_OF_A_BUSY_TICK = 20;
   private static final int QUIET_TICKS_UNTIL_CALM = 3;
 
+  /** Each tick chooses targets for dozens of chunks that then must wait, however few it orders. */
+  private static final int CROSSINGS_PER_TICK = 32;
+
   private final Timeline timeline;
-  private final Runnable leader;
+  private final StoreLeader leader;
   private final long calmMillis;
   private final double crossingMillis;
   private final double orderMillis;
@@ -25,7 +29,7 @@ final class Ticker {
   private int orders;
   private boolean crossedFloors;
 
-  Ticker(Timeline timeline, Scenario scenario, Runnable leader) {
+  Ticker(Timeline timeline, Scenario scenario, StoreLeader leader) {
     this.timeline = timeline;
     this.leader = leader;
     calmMillis =
@@ -34,7 +38,9 @@ final class Ticker {
             100,
             LONGEST_TICK_MILLIS);
     double chunkBytes = (double) scenario.chunkBytes();
-    crossingMillis = 1_000 * chunkBytes / (scenario.hardware().trunkBytesPerSecond() / 2);
+    crossingMillis =
+        CROSSINGS_PER_TICK * 1_000 * chunkBytes / (scenario.hardware().zoneBytesPerSecond() / 2);
+    leader.ticksEvery(Math.clamp((long) crossingMillis, 100, calmMillis));
     double realChunks = chunkBytes / Scenario.REAL_CHUNK_BYTES;
     orderMillis = realChunks / REAL_ORDERS_PER_MILLI;
     timeline.after(0, this::tick);
@@ -48,7 +54,7 @@ final class Ticker {
   private void tick() {
     orders = 0;
     crossedFloors = false;
-    leader.run();
+    leader.tick();
     // The tick's orders have reached their PCs a moment later.
     timeline.after(1, () -> timeline.after(gap() - 1, this::tick));
   }

@@ -1,6 +1,5 @@
 package org.deskfarm.lab.pc;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tags on a modelled disk, by object, after {@code TagStore}. */
 public final class ModelTags {
-  private final Long2LongMap digests = new Long2LongOpenHashMap(0);
+  private final Long2LongOpenHashMap digests = new Long2LongOpenHashMap(0);
 
   /** The batch in which each came, unless only its digest is modelled. */
   private final Long2ObjectMap<TagBatch> batches = new Long2ObjectOpenHashMap<>(0);
@@ -60,6 +59,10 @@ public final class ModelTags {
 
   public void clear() {
     new LongArrayList(digests.keySet()).forEach(this::remove);
+  }
+
+  void expect(int count) {
+    digests.ensureCapacity(count);
   }
 
   long digest() {

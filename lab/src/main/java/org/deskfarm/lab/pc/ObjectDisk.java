@@ -57,7 +57,7 @@ public final class ObjectDisk {
   public double scratchBytes;
 
   private final Detail detail;
-  private final Long2LongMap sizes = new Long2LongOpenHashMap();
+  private final Long2LongOpenHashMap sizes = new Long2LongOpenHashMap();
 
   /** Only those that are not {@link #usualBytes}, such as parity's. */
   private final Long2LongMap contents = new Long2LongOpenHashMap(0);
@@ -127,6 +127,12 @@ public final class ObjectDisk {
 
   public long freeBytes() {
     return full ? 0 : Math.max(0, capacity - used - (long) scratchBytes);
+  }
+
+  /** Spares a disk that is about to be filled from growing its tables step by step. */
+  public void expect(int objects, int tagged) {
+    sizes.ensureCapacity(objects);
+    tags.expect(tagged);
   }
 
   public void add(long object, long size) {

@@ -510,6 +510,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     replicaReports.repairer.linksCarry(gauge);
   }
 
+  /** For a model that ticks seldom, so that repair keeps the links busy in between. */
+  public void ticksEvery(long millis) {
+    replicaReports.repairer.ticksEvery(millis);
+  }
+
   /** The chance to resume a put gives way to writes that need its room now. */
   private void abortSilentPutsIfFull() {
     if (outOfRoom()) {

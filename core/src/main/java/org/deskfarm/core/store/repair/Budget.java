@@ -48,6 +48,9 @@ public final class Budget {
 
   LinkGauge gauge = (_, _) -> Double.POSITIVE_INFINITY;
 
+  /** How far ahead the links that many peers share may be booked. */
+  long sharedLookaheadMillis = LOOKAHEAD_MILLIS;
+
   Budget(Zones zones) {
     this.zones = zones;
   }
@@ -118,10 +121,11 @@ public final class Budget {
         switch (lane.tier) {
           case MACHINE ->
               lane.outward ? Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis) : LOOKAHEAD_MILLIS;
-          case SWITCH -> uplinkMillis;
+          case SWITCH -> Math.max(uplinkMillis, (double) sharedLookaheadMillis);
           // Within a site, a rebuild reads from many floors at once.
-          case FLOOR -> zones.areSites() ? uplinkMillis : LOOKAHEAD_MILLIS;
-          case SITE -> LOOKAHEAD_MILLIS;
+          case FLOOR ->
+              Math.max(zones.areSites() ? uplinkMillis : 0, (double) sharedLookaheadMillis);
+          case SITE -> (double) sharedLookaheadMillis;
         };
     return bookedUntil.getOrDefault(lane, (double) now) <= now + lookahead;
   }

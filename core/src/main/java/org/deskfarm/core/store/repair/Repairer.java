@@ -166,6 +166,11 @@ public final class Repairer {
     routineBudget.gauge = gauge;
   }
 
+  public void ticksEvery(long millis) {
+    urgentBudget.sharedLookaheadMillis = millis;
+    routineBudget.sharedLookaheadMillis = millis;
+  }
+
   public void left(PeerRecord peer) {
     monitor.stoppedAnswering(peer, loop.now());
     monitor.left(peer);
@@ -310,6 +315,7 @@ public final class Repairer {
     boolean unwanted = demand == Demand.STORED || demand == Demand.TRASH;
     boolean rationed = rescue && mostlyAway() && (unwanted || need == Need.COVERED_LAST_COPY);
     if ((!required && !diskLimit.allowsCopy(id, need, demand))
+        || (parity && !locator.readable(id))
         || (need == Need.THIN_COVER && rebuildsSuffice(id))
         || (rationed && !mayRescueUnwanted())) {
       return Outcome.NOT_POSSIBLE;
