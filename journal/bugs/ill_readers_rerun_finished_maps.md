@@ -31,4 +31,4 @@ Giving doubted holders no tasks then left an ill floor with no reader to agree a
 
 **A large floor.** `aJobOutlastsALargeFloorOfThem` had passed by the luck of its seed: with 20 ill PCs, three of four seeds took 468 to 552 s, where it allows about 425. Backups went from one ill PC to the next, at a minute each, and readers on two floors seldom stood still together.
 Now a floor gets no tasks once five of its PCs have been stuck and one can't read a run that only that floor holds. Its copies count until a trial fails. Ten seeds take 215 to 405 s.
-We first asked instead that another floor had finished work meanwhile. That missed two of eight, in which the other floor had nothing left to do. A floor of four still takes 341 s in one seed of ten, and a lower threshold didn't help it.
+We first asked instead that another floor had finished work meanwhile. That missed two of eight, in which the other floor had nothing left to do. A lower threshold did not help [a floor of four](small_ill_floor_delays_job.md).

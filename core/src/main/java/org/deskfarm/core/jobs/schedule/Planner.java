@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
@@ -141,7 +142,9 @@ final class Planner {
   }
 
   @Nullable BandMove dueMove() {
-    return bands.dueMove(context.now() - startedAt);
+    long now = context.now();
+    return bands.dueMove(
+        now - startedAt, worker -> blocklist.banned(worker.name(), now + Timing.NAP_MILLIS));
   }
 
   /** The ledger has taken this task in, or put it out. */

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
@@ -94,9 +95,10 @@ public final class Bands {
 
   /**
    * A band whose zone has emptied goes to the largest. That may mean mapping it all again, so the
-   * zone first gets as long to come back as the job has run.
+   * zone first gets as long to come back as the job has run, unless its PCs are {@code shunned} for
+   * longer.
    */
-  public @Nullable BandMove dueMove(long ranMillis) {
+  public @Nullable BandMove dueMove(long ranMillis, Predicate<WorkerState> shunned) {
     long now = context.now();
     String largest = slots.keySet().stream().max(Comparator.comparing(slots::get)).orElse(null);
     List<String> places = job.shuffle.floors();
@@ -108,10 +110,17 @@ public final class Bands {
         continue;
       }
       long grace = Math.clamp(ranMillis, LEAST_GRACE_MILLIS, Timing.NAP_MILLIS);
-      if (now >= movesAt.computeIfAbsent(band, _ -> now + grace)) {
+      if (now >= movesAt.computeIfAbsent(band, _ -> now + grace) || readersAre(band, shunned)) {
         return BandMove.newBuilder().setBand(band).setFloor(largest).build();
       }
     }
     return null;
+  }
+
+  /** Whether that holds for several of the band's readers, and for most of them. */
+  private boolean readersAre(int band, Predicate<WorkerState> shunned) {
+    List<WorkerState> readers =
+        context.eligible.of(job).stream().filter(worker -> (of(worker) >> band & 1) != 0).toList();
+    return readers.stream().filter(shunned).count() > Math.max(1, readers.size() / 2);
   }
 }

@@ -53,6 +53,7 @@ public final class StalledFetchDetector {
   private final SchedulerContext context;
   private final Consumer<List<Session>> doubt;
   private final Consumer<List<Session>> shun;
+  private final ControlledTrials trials;
   private final Map<Reader, Wants> wants = new HashMap<>();
 
   /** By floor, the PCs on which an attempt has been stuck since one last succeeded there. */
@@ -83,6 +84,7 @@ public final class StalledFetchDetector {
     this.context = context;
     this.doubt = doubt;
     this.shun = shun;
+    trials = new ControlledTrials(context);
   }
 
   public static boolean stuck(Attempt attempt, long now) {
@@ -125,13 +127,12 @@ public final class StalledFetchDetector {
       } else if (!attempt.reported && stuck(attempt, now)) {
         byTask.computeIfAbsent(attempt.task, _ -> new ArrayList<>()).add(attempt);
         noteStuck(attempt);
-      } else if (attempt.task.hasRange() && stillMillis(attempt, now) > PATIENCE_MILLIS / 2) {
-        // So that the finding is in by the time that it is needed.
-        wantsOf(attempt).objects.stream()
-            .filter(run -> !context.store.presentHolders(run).isEmpty())
-            .forEach(context.store::tryCopy);
+      }
+      if (attempt.task.hasRange() && stillMillis(attempt, now) > PATIENCE_MILLIS / 2) {
+        wantsOf(attempt).objects.forEach(run -> trials.missed(run, attempt.worker.session));
       }
     }
+    trials.withheld().forEach(disputed::add);
     List<Attempt> makingWay = new ArrayList<>();
     for (List<Attempt> rivals : byTask.values()) {
       if (rivals.size() > 1) {

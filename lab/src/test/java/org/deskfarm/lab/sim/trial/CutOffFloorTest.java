@@ -2,9 +2,12 @@ package org.deskfarm.lab.sim.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** PCs behind a narrow trunk that answer the leader, and pass no data. */
 @Tag("slow")
@@ -34,14 +37,35 @@ class CutOffFloorTest {
     assertThat(scene.awaitCommit(job).getBackupAttempts()).isPositive();
   }
 
+  /** Here readers on two floors seldom stood still together, or the band waited for its floor. */
+  @ParameterizedTest
+  @ValueSource(longs = {10, 16, 39, 40})
+  void soItDoesWhoeverStandsStillFirst(long seed) {
+    var scene = new Scene(seed, new Office.Plan(8, 2, 1, 40_000_000), 24);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 8).setPureMap(true));
+    scene.awaitWinners(job, false, 1);
+
+    scene.office.pcs.subList(4, 8).forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
+
+    scene.awaitCommit(job);
+  }
+
   /** Too many PCs for a writer to try them all, with finished maps that only they hold. */
   @Test
   void aJobOutlastsALargeFloorOfThem() {
     var scene = new Scene(1, new Office.Plan(40, 2, 1, 40_000_000), 24);
     long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 8).setPureMap(true));
     scene.awaitWinners(job, false, 10);
+    List<Pc> floor = scene.office.pcs.subList(20, 40);
+    scene.office.await(
+        "only that floor has some run",
+        120_000,
+        () ->
+            scene.winners(job, false).stream()
+                .flatMap(winner -> Books.objects(winner).stream())
+                .anyMatch(run -> floor.containsAll(scene.office.contents.holders(run))));
 
-    scene.office.pcs.subList(20, 40).forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
+    floor.forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
     scene.office.runFor(120_000);
 
     assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isPositive();
