@@ -28,6 +28,7 @@ import org.deskfarm.cli.files.MoveCommand;
 import org.deskfarm.cli.files.PutCommand;
 import org.deskfarm.cli.files.RemoveCommand;
 import org.deskfarm.cli.files.SnapshotCommand;
+import org.deskfarm.cli.files.SyncCommand;
 import org.deskfarm.cli.files.TrashCommand;
 import org.deskfarm.cli.gateway.GatewayCommand;
 import org.deskfarm.cli.jobs.JobCommand;
@@ -75,6 +76,7 @@ public final class Main {
       List.of(
           ListCommand.class,
           PutCommand.class,
+          SyncCommand.class,
           GetCommand.class,
           CatCommand.class,
           DescribeCommand.class,
@@ -110,8 +112,8 @@ public final class Main {
   /** The commands that nearly always need the cluster. */
   private static final Set<String> USE_CLUSTER =
       Set.of(
-          "ls", "put", "get", "cat", "mv", "rm", "trash", "fsck", "sql", "run", "stream", "job",
-          "status");
+          "ls", "put", "sync", "get", "cat", "mv", "rm", "trash", "fsck", "sql", "run", "stream",
+          "job", "status");
 
   /** How the services start a peer. */
   private static final List<String> SERVICE = List.of("peer", "run", "--folder");

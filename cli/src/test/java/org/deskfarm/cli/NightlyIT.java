@@ -120,19 +120,21 @@ final class NightlyIT {
         assertThat(run(cleared, environment).expect(1).err()).contains("claims.csv was stored");
         Files.delete(late);
       }
-      Files.delete(folder.resolve("stored").resolve(FIRST));
+
       pay(FIRST, 3);
       Files.move(claims.resolve(FIRST + "/claims.csv"), claims.resolve(FIRST + "/late.csv"));
       assertThat(run(THIRD, environment).expect(1).err())
           .as("for a day that this PC didn't store")
           .contains("claims.csv was stored");
-      Files.createFile(folder.resolve("stored").resolve(FIRST));
+      farm.ok("rm", "/claims/" + FIRST + "/claims.csv");
+      Files.delete(folder.resolve("files"));
       assertThat(paidBy(THIRD, environment)).as("once that is meant").isEqualTo(133);
 
       farm.ok("rm", "/claims/" + SECOND + "/early.csv");
       assertThat(run(THIRD, environment).expect(1).err()).contains("early.csv", "has lost");
       farm.ok("rm", "-r", "/claims/" + SECOND);
-      assertThat(run(THIRD, environment).expect(1).err()).contains("no claims for " + SECOND);
+      assertThat(run(THIRD, environment).expect(1).err())
+          .contains(SECOND + "/claims.csv", "has lost");
     }
   }
 

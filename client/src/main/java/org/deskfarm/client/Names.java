@@ -21,6 +21,7 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.SnapshotChange;
+import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 
@@ -46,6 +47,13 @@ public final class Names {
   private List<Entry> list(ListFiles.Builder list) throws Unreachable, InterruptedException {
     return pages(StoreRequest.newBuilder().setList(list)).stream()
         .flatMap(page -> page.getListing().getEntriesList().stream())
+        .toList();
+  }
+
+  /** Every file under a folder that the user may write to. There are none if it doesn't exist. */
+  public List<StampedFile> stamps(String folder) throws Unreachable, InterruptedException {
+    return pages(StoreRequest.newBuilder().setListStamps(folder)).stream()
+        .flatMap(page -> page.getStamps().getFilesList().stream())
         .toList();
   }
 

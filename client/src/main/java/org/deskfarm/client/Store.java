@@ -27,6 +27,9 @@ import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.PutSource;
 import org.deskfarm.client.put.Upload;
+import org.deskfarm.client.sync.SyncOptions;
+import org.deskfarm.client.sync.SyncRun;
+import org.deskfarm.client.sync.SyncSource;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.store.state.Paths;
@@ -68,6 +71,11 @@ public final class Store {
       }
     }
     return Upload.run(requests, transfers, source, remote, options, progress);
+  }
+
+  public SyncRun sync(SyncSource source, String remote, SyncOptions options)
+      throws IOException, InterruptedException {
+    return new SyncRun(requests, transfers, names, source, remote, options);
   }
 
   /** Empty unless something of the source's kind has the name, however its accents are written. */

@@ -2,24 +2,14 @@ package org.deskfarm.cli.files;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
-import org.deskfarm.cli.command.ReadingOptions;
-import org.deskfarm.cli.command.Size;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
-import org.deskfarm.client.put.Links;
 import org.deskfarm.client.put.PutOptions;
-import org.deskfarm.client.put.PutReadings;
-import org.deskfarm.client.put.PutReadings.Earlier;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.PutSource;
-import org.deskfarm.format.schema.ColumnTypes;
-import org.deskfarm.format.text.ColumnNames;
-import org.deskfarm.format.wire.TextOptions;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,12 +37,6 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
   private String remote = "";
 
   @Option(
-      names = "--chunk-size",
-      paramLabel = "SIZE",
-      description = "From 1 byte to 256MiB. Default: 22MB.")
-  private Size chunkSize = new Size(PutOptions.DEFAULT_CHUNK_SIZE);
-
-  @Option(
       names = "--resume",
       description = "Carry on an interrupted put, without sending again what arrived.")
   private boolean resume;
@@ -62,54 +46,14 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
       description = "Swap what has the name for this, in one step. The old one goes to the trash.")
   private boolean replace;
 
-  @Option(
-      names = "--links",
-      paramLabel = "follow|skip",
-      description = "For a link that leads to something else in the same put. Default: refuse it.")
-  private Links links = Links.REFUSE;
-
-  @Option(
-      names = "--packed-only",
-      description = "Don't store a gzip, zip or zstd file's text too. One map then reads it all.")
-  private boolean packedOnly;
-
-  @Option(
-      names = "--keep-options",
-      description = "Keep the options for reading that the replaced or fetched files had.")
-  private boolean keepOptions;
-
-  @Option(
-      names = "--drop-options",
-      description = "Have only the options for reading that are given here.")
-  private boolean dropOptions;
-
-  @Option(
-      names = "--types",
-      paramLabel = "LIST",
-      description =
-          "Such as 'paid DECIMAL(14,2), postcode VARCHAR'. Default: judged from all rows.")
-  private @Nullable String types;
-
-  @Option(
-      names = "--index",
-      paramLabel = "COLUMNS",
-      description =
-          "Let queries find one value of these columns, such as policy_id, without reading the"
-              + " rest.")
-  private @Nullable String index;
-
-  @Mixin private ReadingOptions reading = new ReadingOptions();
+  @Mixin private StoringOptions storing = new StoringOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    PutOptions options =
-        checked(() -> PutOptions.forFiles(chunkSize.bytes(), resume))
-            .replacing(replace)
-            .unpacking(!packedOnly)
-            .readAs(readings());
+    PutOptions options = checked(() -> storing.checked(resume)).replacing(replace);
     require(!local.isEmpty(), "LOCAL is empty");
     PutSource source =
-        local.equals("-") ? PutSource.of(System.in) : PutSource.of(Path.of(local), links);
+        local.equals("-") ? PutSource.of(System.in) : PutSource.of(Path.of(local), storing.links);
     require(!resume || source.isRepeatable(), "--resume needs a file or folder, not a stream");
     String target = target(source);
     source
@@ -132,20 +76,6 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
                   + remark(put));
     }
     return ExitStatus.DONE;
-  }
-
-  private TextOptions given() {
-    return reading.checked().toBuilder()
-        .addAllTypes(types == null ? List.of() : ColumnTypes.parse(types))
-        .addAllIndexColumns(index == null ? List.of() : ColumnNames.listed("--index", index))
-        .build();
-  }
-
-  private PutReadings readings() {
-    require(!(keepOptions && dropOptions), "give either --keep-options or --drop-options");
-    return new PutReadings(
-        reading.given().isEmpty() && types == null && index == null ? null : checked(this::given),
-        keepOptions ? Earlier.KEEP : dropOptions ? Earlier.DROP : Earlier.UNSAID);
   }
 
   private String target(PutSource source) throws IOException {

@@ -35,6 +35,10 @@ final class CommitParts {
     for (String folder : whole.getEmptyFoldersList()) {
       cut.withRoomFor(folder.length()).addEmptyFolders(folder);
     }
+    whole
+        .getRemovedList()
+        .forEach(file -> cut.withRoomFor(file.getSerializedSize()).addRemoved(file));
+    whole.getKeptList().forEach(file -> cut.withRoomFor(file.getSerializedSize()).addKept(file));
     cut.parts.add(cut.part.build());
     return cut.parts;
   }

@@ -5,10 +5,12 @@ import static org.deskfarm.format.Replication.COPIES;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -58,9 +60,27 @@ public final class Comparison {
       objectsOf(files.get(i)).forEach(objects::add);
     }
     return transfers.checkCopies(objects).soundOn(COPIES).equals(objects)
-            && bytesMatch(source, files, transfers)
+            && bytesMatch(source.files, files, transfers)
         ? Optional.of(new PutResult(files.size(), source.bytes(), 0, true))
         : Optional.empty();
+  }
+
+  /** Those of these files that have just the bytes of their stored ones. */
+  public static List<SourceFile> same(Map<SourceFile, NamedFile> pairs, Transfers transfers)
+      throws InterruptedException {
+    List<SourceFile> likely = new ArrayList<>();
+    List<NamedFile> stored = new ArrayList<>();
+    for (var pair : pairs.entrySet()) {
+      try {
+        if (checksumsMatch(pair.getKey(), pair.getValue().getManifest())) {
+          likely.add(pair.getKey());
+          stored.add(pair.getValue());
+        }
+      } catch (IOException _) {
+        // It is to be sent then, which reports what is wrong with it.
+      }
+    }
+    return bytesMatch(likely, stored, transfers) ? likely : List.of();
   }
 
   /** The name that a put to {@code base} has for this stored path. */
@@ -76,11 +96,12 @@ public final class Comparison {
         .mapToLong(chunk -> chunk.getObject().getId());
   }
 
-  private static boolean bytesMatch(PutSource source, List<NamedFile> stored, Transfers transfers)
+  private static boolean bytesMatch(
+      List<SourceFile> files, List<NamedFile> stored, Transfers transfers)
       throws InterruptedException {
-    try (var local = new Expected(source.files)) {
+    try (var local = new Expected(files)) {
       new Download(transfers).toStream(stored, local);
-      for (SourceFile file : source.files) {
+      for (SourceFile file : files) {
         file.requireUnchanged(file.size());
       }
       return true;

@@ -21,11 +21,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.apache.commons.io.function.IOBiConsumer;
 import org.deskfarm.engine.process.Platform;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a put's files, and those that links would have it store twice. */
-final class FolderWalk extends SimpleFileVisitor<Path> {
+public final class FolderWalk extends SimpleFileVisitor<Path> {
   /**
    * A file or folder as the walk met it.
    *
@@ -40,18 +41,25 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
   /** The store takes no control characters, so it is named as Windows's shares name it. */
   private static final String STORED_ICON = "Icon\uF00D";
 
-  final List<SourceFile> files = new ArrayList<>();
+  public final List<SourceFile.Rereadable> files = new ArrayList<>();
   final SortedSet<String> emptyFolders = new TreeSet<>();
   final SortedSet<Path> skippedLinks = new TreeSet<>();
 
   private final Path root;
   private final Links links;
+  private final IOBiConsumer<String, IOException> faults;
   private final Deque<Met> above = new ArrayDeque<>();
 
   /** The files and folders that were reached through a link. */
   private final List<Met> linked = new ArrayList<>();
 
-  FolderWalk(Path root, Links links) throws IOException {
+  /**
+   * {@code faults} is given the name of whatever can't be stored. The walk goes on unless it
+   * throws.
+   */
+  public FolderWalk(Path root, Links links, IOBiConsumer<String, IOException> faults)
+      throws IOException {
+    this.faults = faults;
     this.root = root;
     this.links = links;
     Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, this);
@@ -90,17 +98,17 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
   public FileVisitResult postVisitDirectory(Path folder, @Nullable IOException failure)
       throws IOException {
     above.pop();
-    return super.postVisitDirectory(folder, failure);
+    return failure == null ? FileVisitResult.CONTINUE : fault(folder, failure);
   }
 
   @Override
   public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
     if (attributes.isSymbolicLink() || Platform.isSpecialFile(attributes)) {
       String kind = attributes.isSymbolicLink() ? "a broken link" : "a pipe, socket or device";
-      throw new IOException(file + " is " + kind + ", which can't be stored");
+      return fault(file, new IOException(file + " is " + kind + ", which can't be stored"));
     }
     if (!Files.isReadable(file)) {
-      throw new AccessDeniedException(file.toString());
+      return fault(file, new AccessDeniedException(file.toString()));
     }
     meet(
         file,
@@ -112,9 +120,14 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
   @Override
   public FileVisitResult visitFileFailed(Path path, IOException failure) throws IOException {
     if (!(failure instanceof FileSystemLoopException) || links != Links.SKIP) {
-      throw failure;
+      return fault(path, failure);
     }
     skippedLinks.add(path);
+    return FileVisitResult.CONTINUE;
+  }
+
+  private FileVisitResult fault(Path path, IOException failure) throws IOException {
+    faults.accept(slashed(root.relativize(path)), failure);
     return FileVisitResult.CONTINUE;
   }
 
@@ -136,32 +149,43 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
 
   private void skip(Met met, Path first) throws IOException {
     if (links == Links.REFUSE) {
-      throw new IOException(
-          "the link %s leads to %s, which this put has already, so a job would read it twice; add --links skip, or --links follow to store both"
-              .formatted(met.link, first));
+      fault(
+          met.path,
+          new IOException(
+              "the link %s leads to %s, which this put has already, so a job would read it twice; add --links skip, or --links follow to store both"
+                  .formatted(met.link, first)));
+    } else {
+      skippedLinks.add(met.path);
     }
-    skippedLinks.add(met.path);
   }
 
   private void add(Path path, boolean folder) throws IOException {
-    String name = storedName(path, root.relativize(path));
-    emptyFolders.remove(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
-    if (folder) {
-      emptyFolders.add(name);
-    } else {
-      files.add(SourceFile.Regular.of(name, path));
+    try {
+      String name = storedName(path, root.relativize(path));
+      emptyFolders.remove(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
+      if (folder) {
+        emptyFolders.add(name);
+      } else {
+        files.add(SourceFile.Regular.of(name, path));
+      }
+    } catch (IOException e) {
+      fault(path, e);
     }
   }
 
   /** The store's spelling of the last names of a path. */
   static String storedName(Path path, Path relative) throws IOException {
-    String name = relative.toString().replace(path.getFileSystem().getSeparator(), "/");
+    String name = slashed(relative);
     if (!spells(name, relative)) {
       throw new IOException("the name of " + path + " is not valid UTF-8, or Java's locale isn't");
     }
     return ("/" + name).endsWith("/" + ICON)
         ? name.substring(0, name.length() - ICON.length()) + STORED_ICON
         : name;
+  }
+
+  private static String slashed(Path relative) {
+    return relative.toString().replace(relative.getFileSystem().getSeparator(), "/");
   }
 
   private static boolean spells(String name, Path relative) {

@@ -67,8 +67,12 @@ final class Judges implements AutoCloseable {
       return true;
     } else if (FileKind.of(start, start.length) != FileKind.PARQUET) {
       return false;
-    } else if (source.files.get(file) instanceof SourceFile.Regular local) {
-      judge(file, Source.ofFile(local.path()), new ChunkIndexer());
+    } else if (source.files.get(file) instanceof SourceFile.Rereadable whole) {
+      return SourceFault.ifFails(
+          () -> {
+            judge(file, Source.ofParquet(whole.origin(), whole.bytes()), new ChunkIndexer());
+            return true;
+          });
     }
     return true;
   }
@@ -154,18 +158,26 @@ final class Judges implements AutoCloseable {
               ? nameOf(file) + " is a Parquet file, which has types of its own; leave off --types"
               : schema.problem();
       if (problem != null) {
-        refusal = new IOException(problem + ". Nothing was stored");
+        refuse(file, problem);
       }
     }
     if (reading.getIndexColumnsCount() > 0 && schema.columns().getParquet()) {
-      refusal =
-          new IOException(
-              nameOf(file)
-                  + " is a Parquet file, and only text can have an --index. Nothing was stored");
+      refuse(file, nameOf(file) + " is a Parquet file, and only text can have an --index");
+    }
+    if (source.merging != null && schema.problem() != null) {
+      source.merging.isNoTable(source.files.get(file));
     }
     requireNoRefusal();
     columns[file] = distinct.computeIfAbsent(schema.storedColumns(), stored -> stored);
     summaries[file] = schema.summary();
+  }
+
+  private void refuse(int file, String problem) {
+    if (source.merging == null) {
+      refusal = new IOException(problem + ". Nothing was stored");
+    } else {
+      source.merging.failed(source.files.get(file), new IOException(problem));
+    }
   }
 
   /** After a reader's last file. */
@@ -181,14 +193,20 @@ final class Judges implements AutoCloseable {
     }
   }
 
-  /** Waits for the judges, and gives the files their schemas. */
-  List<PutFile> finish(PutFile[] files) throws IOException, InterruptedException {
+  /** Waits for the judges. */
+  void finish() throws IOException, InterruptedException {
     crew.finish();
-    requireDeclaredColumns();
+    if (source.merging == null || !source.merging.optionsProven()) {
+      requireDeclaredColumns();
+    }
+  }
+
+  /** After that. */
+  List<PutFile> withSchemas(PutFile[] files) {
     Map<ByteString, Integer> firsts = new HashMap<>();
     for (int number = 0; number < files.length; number++) {
       FileSummary summary = summaries[number];
-      if (summary != null) {
+      if (summary != null && !files[number].getLeftOut()) {
         PutFile.Builder file = files[number].toBuilder().setSummary(summary);
         Integer first = firsts.putIfAbsent(columns[number], number);
         if (!columns[number].isEmpty()) {
@@ -232,8 +250,6 @@ final class Judges implements AutoCloseable {
   }
 
   private String nameOf(int file) {
-    return source.files.get(file) instanceof SourceFile.Regular local
-        ? local.path().toString()
-        : path;
+    return source.files.get(file) instanceof SourceFile.Rereadable whole ? whole.origin() : path;
   }
 }

@@ -29,7 +29,6 @@ import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.ListArrived;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
-import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
@@ -84,6 +83,12 @@ final class Lease {
 
   long newObjectId() {
     return nextId.getAndIncrement();
+  }
+
+  /** The files that have chunks: their positions, by {@code PutChunk.source}. */
+  Map<Long, Integer> arrivedFiles() {
+    return arrived.values().stream()
+        .collect(Collectors.toMap(PutChunk::getSource, PutChunk::getFile, (first, _) -> first));
   }
 
   Set<Long> arrivedObjects() {
@@ -144,11 +149,9 @@ final class Lease {
     }
   }
 
-  void commit(List<PutFile> files, List<String> emptyFolders)
-      throws IOException, InterruptedException {
-    var whole =
-        CommitPut.newBuilder().setLease(number).addAllFiles(files).addAllEmptyFolders(emptyFolders);
-    List<CommitPut> parts = CommitParts.of(whole.build());
+  void commit(CommitPut.Builder whole) throws IOException, InterruptedException {
+
+    List<CommitPut> parts = CommitParts.of(whole.setLease(number).build());
     for (CommitPut part : parts.subList(0, parts.size() - 1)) {
       ask(StoreRequest.newBuilder().setCommitPut(part));
     }

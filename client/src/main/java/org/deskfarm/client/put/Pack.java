@@ -30,10 +30,9 @@ final class Pack {
   }
 
   /** Copies a cut that is all of a file. */
-  void add(int file, Cut cut) {
+  void add(PutChunk place, Cut cut) {
     Chunk.Builder chunk = cut.chunk().toBuilder().setBodyStart(body.size());
-    chunks.add(
-        PutChunk.newBuilder().setFile(file).setChunk(chunk).setDigest(Lease.digest(cut)).build());
+    chunks.add(place.toBuilder().setChunk(chunk).setDigest(Lease.digest(cut)).build());
     body.write(cut.bytes(), 0, chunk.getLength());
   }
 

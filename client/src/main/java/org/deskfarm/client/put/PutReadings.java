@@ -2,6 +2,7 @@ package org.deskfarm.client.put;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.deskfarm.client.get.ReadingNote;
 import org.deskfarm.core.env.Refused;
@@ -45,8 +46,13 @@ public final class PutReadings {
     return kept.containsKey(name) ? kept.get(name) : given;
   }
 
-  @Nullable TextOptions given() {
+  public @Nullable TextOptions given() {
     return given;
+  }
+
+  /** Whether a file that is read so has all the options that were given. */
+  public boolean areAmong(TextOptions stored) {
+    return underGiven(stored).equals(stored);
   }
 
   /**
@@ -56,13 +62,19 @@ public final class PutReadings {
    * @throws Refused if the user must say whether some do
    */
   public PutReadings settled(PutSource source, OpenedFiles replaced) throws IOException {
+    return settled(source.files, replaced);
+  }
+
+  /** The same for some files. */
+  public PutReadings settled(List<? extends SourceFile> files, OpenedFiles replaced)
+      throws IOException {
     if (earlier == Earlier.DROP) {
       return this;
     }
     var settled = new PutReadings(given, earlier);
     var old = new Replaced(replaced);
     Map<TextOptions, TextOptions> shared = new HashMap<>();
-    for (SourceFile file : source.files) {
+    for (SourceFile file : files) {
       TextOptions staying = staying(file, old);
       if (staying != null) {
         settled.kept.put(
@@ -102,7 +114,7 @@ public final class PutReadings {
       return null;
     }
     TextOptions reading = before.getManifest().getReading();
-    boolean empty = file instanceof SourceFile.Regular && file.size() == 0;
+    boolean empty = file instanceof SourceFile.Rereadable && file.size() == 0;
     return empty ? reading : asSaid(reading, before.getPath() + " is read with");
   }
 

@@ -3,13 +3,18 @@ package org.deskfarm.client.put;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.PutNames;
@@ -18,6 +23,7 @@ import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /** What a put will send: a file, all that is under a folder, or a stream. */
 public final class PutSource {
@@ -26,14 +32,25 @@ public final class PutSource {
 
   private final List<Path> skippedLinks;
 
-  private PutSource(List<SourceFile> files, List<String> emptyFolders, List<Path> skippedLinks) {
+  final @Nullable Merging merging;
+
+  private PutSource(
+      List<SourceFile> files,
+      List<String> emptyFolders,
+      List<Path> skippedLinks,
+      @Nullable Merging merging) {
+    this.merging = merging;
     this.files = files;
     this.emptyFolders = emptyFolders;
     this.skippedLinks = skippedLinks;
   }
 
   public static PutSource of(InputStream stream) {
-    return new PutSource(List.of(new SourceFile.Piped(stream)), List.of(), List.of());
+    return new PutSource(List.of(new SourceFile.Piped(stream)), List.of(), List.of(), null);
+  }
+
+  public static PutSource merging(List<? extends SourceFile> files, Merging merging) {
+    return new PutSource(List.copyOf(files), List.of(), List.of(), merging);
   }
 
   public static PutSource of(Path path) throws IOException {
@@ -45,9 +62,18 @@ public final class PutSource {
     if (Platform.isSpecialFile(Files.readAttributes(path, BasicFileAttributes.class))) {
       return of(Files.newInputStream(path));
     }
-    var walk = new FolderWalk(path, links);
+    var walk =
+        new FolderWalk(
+            path,
+            links,
+            (_, fault) -> {
+              throw fault;
+            });
     return new PutSource(
-        walk.files, List.copyOf(walk.emptyFolders), List.copyOf(walk.skippedLinks));
+        List.copyOf(walk.files),
+        List.copyOf(walk.emptyFolders),
+        List.copyOf(walk.skippedLinks),
+        null);
   }
 
   public List<Path> skippedLinks() {
@@ -80,7 +106,7 @@ public final class PutSource {
 
   /** Whether it can be read a second time, as resuming needs. */
   public boolean isRepeatable() {
-    return files.stream().allMatch(SourceFile.Regular.class::isInstance);
+    return files.stream().allMatch(SourceFile.Rereadable.class::isInstance);
   }
 
   /** Refuses now what the coordinator would refuse at commit, after all was sent. */
@@ -107,6 +133,41 @@ public final class PutSource {
         .setChunks(files.stream().mapToLong(file -> Math.ceilDiv(file.size(), chunkSize)).sum());
   }
 
+  /**
+   * Of a merge: each file has the position that its chunks arrived under, and an empty stream has
+   * that of each file that has since changed or gone.
+   *
+   * @param positions by {@link #markOf}
+   */
+  PutSource resuming(Map<Long, Integer> positions) {
+    if (merging == null) {
+      return this;
+    }
+    var gap = new SourceFile.Piped(new ByteArrayInputStream(new byte[0]));
+    var taken = new BitSet();
+    positions.values().forEach(taken::set);
+    List<SourceFile> placed = new ArrayList<>(Collections.nCopies(taken.length(), gap));
+    int free = -1;
+    for (SourceFile file : files) {
+      Integer position = positions.isEmpty() ? null : positions.get(markOf(file));
+      if (position == null) {
+        free = taken.nextClearBit(free + 1);
+        position = free;
+      }
+      if (position < placed.size()) {
+        placed.set(position, file);
+      } else {
+        placed.add(file);
+      }
+    }
+    return merging(placed, merging);
+  }
+
+  /** For {@code PutChunk.source}. */
+  long markOf(SourceFile file) {
+    return merging == null ? 0 : Digests.of(file.name() + "\0" + file.stamp());
+  }
+
   long bytes() {
     return files.stream().mapToLong(SourceFile::size).sum();
   }
@@ -115,6 +176,9 @@ public final class PutSource {
   ByteString fingerprint(int chunkSize) {
     MessageDigest digest = Digests.sha256();
     digest.update(Integer.toString(chunkSize).getBytes(UTF_8));
+    if (merging != null) {
+      return ByteString.copyFrom(digest.digest(merging.identity().getBytes(UTF_8)));
+    }
     for (SourceFile file : files) {
       digest.update(("\0" + file.name() + "\0" + file.stamp()).getBytes(UTF_8));
     }

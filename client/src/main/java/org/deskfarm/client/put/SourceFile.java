@@ -1,17 +1,21 @@
 package org.deskfarm.client.put;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
-import java.util.TreeMap;
-import org.deskfarm.engine.input.ParquetLayout;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.deskfarm.engine.input.FileBytes;
 
 /** One file of a put. */
-sealed interface SourceFile {
+public interface SourceFile {
   /** Relative to the put's name; empty if the put is of this file alone. */
   String name();
 
@@ -23,11 +27,6 @@ sealed interface SourceFile {
 
   InputStream open() throws IOException;
 
-  /** See {@link ParquetLayout#cuts}. A stream's footer comes too late to cut it by. */
-  default List<Long> parquetCuts(int chunkSize) throws IOException {
-    return List.of();
-  }
-
   /** Refuses bytes that may be a mix of two versions. */
   void requireUnchanged(long bytesRead) throws IOException;
 
@@ -37,18 +36,62 @@ sealed interface SourceFile {
    */
   void requireSum(long sum) throws IOException;
 
+  /** One that can be read again, and from any position. */
+  interface Rereadable extends SourceFile {
+    /** Where it is, for messages. */
+    String origin();
+
+    FileBytes bytes();
+
+    /** As {@link #stamp}, but the same on every PC that has the file. */
+    String version();
+
+    Rereadable named(String name);
+
+    /** Whether opening it takes a round trip, so that many are best opened at once. */
+    default boolean isDistant() {
+      return false;
+    }
+  }
+
   /** A file on disk, as it was when the put began. */
-  record Regular(String name, Path path, long size, String stamp) implements SourceFile {
+  record Regular(String name, Path path, long size, String times, long inode)
+      implements Rereadable {
     static Regular of(String name, Path path) throws IOException {
       // A modification time can be set back; the time of the last change to the inode can't.
       boolean unix = path.getFileSystem().supportedFileAttributeViews().contains("unix");
       Map<String, Object> attributes =
           Files.readAttributes(
-              path, unix ? "unix:size,lastModifiedTime,ctime" : "size,lastModifiedTime");
+              path,
+              unix ? "unix:size,lastModifiedTime,ctime,ino" : "size,lastModifiedTime,creationTime");
       long size = (Long) attributes.getOrDefault("size", 0L);
-      // Two files may agree in all of these, as those unpacked from one archive often do.
-      String stamp = path.toAbsolutePath().normalize() + "\0" + new TreeMap<>(attributes);
-      return new Regular(name, path, size, stamp);
+      String times =
+          Stream.of("lastModifiedTime", unix ? "ctime" : "creationTime")
+              .map(time -> (FileTime) requireNonNull(attributes.get(time)))
+              .map(time -> Long.toString(time.to(TimeUnit.NANOSECONDS)))
+              .collect(joining(" "));
+      return new Regular(name, path, size, times, (Long) attributes.getOrDefault("ino", 0L));
+    }
+
+    /** Two files may agree in size and times, as those unpacked from one archive often do. */
+    @Override
+    public String stamp() {
+      return path.toAbsolutePath().normalize() + "\0" + size + " " + times;
+    }
+
+    @Override
+    public String version() {
+      return inode + " " + size + " " + times;
+    }
+
+    @Override
+    public String origin() {
+      return path.toString();
+    }
+
+    @Override
+    public Regular named(String other) {
+      return new Regular(other, path, size, times, inode);
     }
 
     @Override
@@ -57,13 +100,13 @@ sealed interface SourceFile {
     }
 
     @Override
-    public List<Long> parquetCuts(int chunkSize) throws IOException {
-      return ParquetLayout.cuts(path, size, chunkSize);
+    public FileBytes bytes() {
+      return FileBytes.of(path, 0, size);
     }
 
     @Override
     public void requireUnchanged(long bytesRead) throws IOException {
-      if (bytesRead != size || !equals(of(name, path))) {
+      if (bytesRead != size || !stamp().equals(of(name, path).stamp())) {
         throw changed();
       }
     }
@@ -79,7 +122,7 @@ sealed interface SourceFile {
     }
 
     private IOException changed() {
-      return new IOException(path + " changed while it was being read; nothing was stored");
+      return new IOException(path + " changed while it was being read, and was not stored");
     }
   }
 

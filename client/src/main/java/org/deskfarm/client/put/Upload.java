@@ -11,8 +11,10 @@ import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -24,6 +26,7 @@ import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
+import org.deskfarm.engine.input.ParquetLayout;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectBuffer;
@@ -34,6 +37,7 @@ import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.PutChunk;
@@ -51,6 +55,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Upload {
   private static final int MOST_READERS = 3;
+  private static final int DISTANT_READERS = 8;
+  private static final PutFile LEFT_OUT = PutFile.newBuilder().setLeftOut(true).build();
+
+  /** One for the process, as the compiled code is. */
+  private static final SlowStart SEALERS = new SlowStart();
 
   /** Smaller chunks get a buffer of their own, which is cheaper than holding on to a large one. */
   static final int POOLED_BYTES = 1 << 20;
@@ -63,7 +72,7 @@ public final class Upload {
   private final Judges judges;
   private final long totalBytes;
   private final PutFile[] files;
-  private final SlowStart sealers = new SlowStart();
+  private final Semaphore largeReaders = new Semaphore(0);
   private final AtomicInteger nextFile = new AtomicInteger();
   private final AtomicLong doneBytes = new AtomicLong();
   private final AtomicLong resumedBytes = new AtomicLong();
@@ -108,16 +117,18 @@ public final class Upload {
             .setResume(options.resume())
             .setFingerprint(source.fingerprint(options.chunkSize()))
             .setCode(options.code())
+            .setMerge(source.merging != null)
             .setReplace(options.replace());
     PutOptions.CodeOrigin origin = options.origin();
     if (origin != null) {
       begin.addAllCopiedFrom(origin.copiedFrom()).putAllRead(origin.read());
     }
     Lease lease = RetryPacer.whileUnavailable(() -> new Lease(requests, begin.build()));
+    PutSource placed = source.resuming(lease.arrivedFiles());
     // The catalogue also counts the copies of absent holders, whose disks may be gone.
     lease.keepOnly(transfers.checkCopies(lease.arrivedObjects()).soundOn(COPIES));
-    try (var judges = new Judges(source, path, options)) {
-      return new Upload(transfers, source, options, progress, lease, judges).sendAndCommit();
+    try (var judges = new Judges(placed, path, options)) {
+      return new Upload(transfers, placed, options, progress, lease, judges).sendAndCommit();
     } catch (Unreachable e) {
       throw e;
     } catch (IOException | Refused e) {
@@ -133,15 +144,46 @@ public final class Upload {
 
   private PutResult sendAndCommit() throws IOException, InterruptedException {
     Crew.together(List.of(lease::recordChunks, this::sendAll));
-    lease.commit(judges.finish(files), source.emptyFolders);
+    judges.finish();
+    if (source.merging == null) {
+      lease.commit(
+          CommitPut.newBuilder()
+              .addAllFiles(judges.withSchemas(files))
+              .addAllEmptyFolders(source.emptyFolders));
+    } else {
+      commitMerge(source.merging);
+    }
     return new PutResult(files.length, doneBytes.get(), resumedBytes.get(), false);
+  }
+
+  /** With nothing left to commit, what has arrived waits for the merge to be resumed. */
+  private void commitMerge(Merging merging) throws IOException, InterruptedException {
+    CommitPut.Builder commit = merging.settle();
+    boolean changes = commit.getRemovedCount() + commit.getKeptCount() > 0;
+    for (int number = 0; number < files.length; number++) {
+      OptionalLong stamp = merging.stampOf(source.files.get(number));
+      changes |= stamp.isPresent();
+      files[number] =
+          stamp.isPresent()
+              ? files[number].toBuilder().setStamp(stamp.getAsLong()).build()
+              : LEFT_OUT;
+    }
+    if (changes) {
+      lease.commit(commit.addAllFiles(judges.withSchemas(files)));
+    } else if (!lease.holdsChunks()) {
+      lease.abort();
+    }
   }
 
   private void sendAll() throws IOException, InterruptedException {
     // Each reader fills a buffer, so there are only several if each will have large files to read.
     long largeFiles = source.files.stream().filter(file -> file.size() > POOLED_BYTES).count();
     int affordable = Crew.transferBudget() / 6 / options.chunkSize();
-    int readers = Math.clamp(Math.min(largeFiles, affordable), 1, MOST_READERS);
+    largeReaders.release(Math.clamp(Math.min(largeFiles, affordable), 1, MOST_READERS));
+    boolean distant =
+        source.files.stream()
+            .anyMatch(file -> file instanceof SourceFile.Rereadable any && any.isDistant());
+    int readers = distant ? DISTANT_READERS : largeReaders.availablePermits();
     try (var senders = new Crew(Crew.transferBudget())) {
       Crew.together(Collections.nCopies(readers, () -> readFiles(senders)));
       senders.finish();
@@ -149,12 +191,23 @@ public final class Upload {
     lease.endOfChunks();
   }
 
-  private void readFiles(Crew senders) throws IOException {
+  private void readFiles(Crew senders) throws IOException, InterruptedException {
     var reader = new Reader(senders);
     for (int file = nextFile.getAndIncrement();
         file < files.length;
         file = nextFile.getAndIncrement()) {
-      files[file] = reader.read(file);
+      int large = source.files.get(file).size() > POOLED_BYTES ? 1 : 0;
+      largeReaders.acquire(large);
+      try {
+        files[file] = reader.read(file);
+      } catch (SourceFault fault) {
+        if (source.merging == null) {
+          throw fault.failure;
+        }
+        source.merging.failed(source.files.get(file), fault.failure);
+      } finally {
+        largeReaders.release(large);
+      }
     }
     judges.judgeWaiting();
     reader.sendPack();
@@ -173,9 +226,12 @@ public final class Upload {
       SourceFile file = source.files.get(number);
       TextOptions reading = options.readings().of(file.name());
       boolean needsWhole = reading != null && TextOptionsCheck.needsWholeFile(reading);
-      List<Long> cuts = file.parquetCuts(options.chunkSize());
+      List<Long> cuts =
+          file instanceof SourceFile.Rereadable whole
+              ? SourceFault.ifFails(() -> ParquetLayout.cuts(whole.bytes(), options.chunkSize()))
+              : List.of();
       PutFile.Builder put;
-      try (var in = new SummedStream(file.open())) {
+      try (var in = new SummedStream(SourceFault.open(file))) {
         byte[] start = in.readNBytes(POOLED_BYTES);
         var all = new SequenceInputStream(new ByteArrayInputStream(start), in);
         boolean judged = options.code() || judges.judgeWhole(number, start);
@@ -183,8 +239,13 @@ public final class Upload {
             cuts.isEmpty()
                 ? readWhole(number, start, all, needsWhole, judged)
                 : readRuns(number, all, cuts);
-        file.requireUnchanged(put.getSize());
-        file.requireSum(in.sum());
+        var _ =
+            SourceFault.ifFails(
+                () -> {
+                  file.requireUnchanged(put.getSize());
+                  file.requireSum(in.sum());
+                  return file;
+                });
       }
       put.setName(file.name()).setIndivisible(put.getIndivisible() || needsWhole);
       return (reading == null ? put : put.setReading(reading)).build();
@@ -193,7 +254,7 @@ public final class Upload {
     /** Each run of row groups starts a chunk, and is one record there. The tail has no record. */
     private PutFile.Builder readRuns(int number, InputStream in, List<Long> cuts)
         throws IOException {
-      PutChunk place = PutChunk.newBuilder().setFile(number).build();
+      PutChunk place = placeOf(number, false);
       long size = 0;
       for (int run = 0; run < cuts.size(); run++) {
         long start = size;
@@ -229,11 +290,18 @@ public final class Upload {
                   number, copies || (!needsWhole && FileKind.of(start, start.length).divisible()));
       var cutter = cutter(number, false, copies ? null : judge);
       long unpackedSize = 0;
-      if (copies) {
-        var text = cutter(number, true, judge);
-        unpackedSize = UnpackedCopy.read(in, cutter, text) ? text.size() : 0;
-      } else {
-        cutter.readFrom(in);
+      try {
+        if (copies) {
+          var text = cutter(number, true, judge);
+          unpackedSize = UnpackedCopy.read(in, cutter, text) ? text.size() : 0;
+        } else {
+          cutter.readFrom(in);
+        }
+      } catch (SourceFault fault) {
+        if (judge != null) {
+          judge.endOfChunks(false);
+        }
+        throw fault;
       }
       cutter.close();
       if (judge != null) {
@@ -246,8 +314,16 @@ public final class Upload {
     }
 
     private ChunkCutter cutter(int file, boolean unpacked, @Nullable SealedText judge) {
-      PutChunk place = PutChunk.newBuilder().setFile(file).setUnpacked(unpacked).build();
+      PutChunk place = placeOf(file, unpacked);
       return new ChunkCutter(options.chunkSize(), spareCuts, cut -> dispatch(place, cut, judge));
+    }
+
+    private PutChunk placeOf(int file, boolean unpacked) {
+      return PutChunk.newBuilder()
+          .setFile(file)
+          .setUnpacked(unpacked)
+          .setSource(source.markOf(source.files.get(file)))
+          .build();
     }
 
     private void dispatch(PutChunk place, Cut cut, @Nullable SealedText judge) throws IOException {
@@ -274,7 +350,7 @@ public final class Upload {
         if (!pack.hasRoomFor(cut, options.chunkSize())) {
           sendPack();
         }
-        pack.add(file, cut);
+        pack.add(place, cut);
         cut.release();
       } else {
         start((long) cut.bytes().length + length, cost -> send(place, cut, judge, turn, cost));
@@ -306,7 +382,7 @@ public final class Upload {
     ObjectBuffer buffer = spare != null ? spare : new ObjectBuffer(length / 3 + 1_024);
     ByteString digest = Lease.digest(cut);
     try (turn) {
-      Chunk chunk = sealers.run(() -> cut.seal(lease.newObjectId(), lease.key(), buffer));
+      Chunk chunk = SEALERS.run(() -> cut.seal(lease.newObjectId(), lease.key(), buffer));
       cut.release();
       turn.offer(chunk, lease.key(), ByteSource.of(buffer.bytes()));
       // Sealed, it is far smaller, so the next chunks can be sealed while this one waits for disks.

@@ -3,7 +3,6 @@ package org.deskfarm.engine.input;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,12 +16,12 @@ public final class ParquetLayout {
    * The starts of runs of row groups, each of one group or of no more than a chunk, and then that
    * of the footer and indexes. Empty unless it is sound Parquet with more than one such run.
    */
-  public static List<Long> cuts(Path file, long size, int chunkSize) throws IOException {
-    FileBytes bytes = FileBytes.of(file, 0, size);
+  public static List<Long> cuts(FileBytes bytes, int chunkSize) throws IOException {
+    long size = bytes.size();
     if (size <= chunkSize || !Source.isParquet(bytes)) {
       return List.of();
     }
-    try (var parquet = new ParquetFile(file.toString(), bytes)) {
+    try (var parquet = new ParquetFile("", bytes)) {
       List<RowGroup> groups = parquet.rowGroups(0, Long.MAX_VALUE);
       List<Long> cuts = parquet.call(() -> cuts(groups, chunkSize));
       return cuts.size() > 2 && cuts.getLast() < size ? cuts : List.of();

@@ -147,6 +147,12 @@ public final class Source {
     return ofStored(file, FileBytes.of(local, position, file.getManifest().getSize()));
   }
 
+  /** A file that starts as Parquet does. */
+  public static Source ofParquet(String name, FileBytes bytes) {
+    return new Source(
+        name, 0, bytes.size(), null, _ -> Span.ofWholeFile(bytes.asStream()), () -> parquet(bytes));
+  }
+
   /** All of a stored file. */
   public static Source ofStored(NamedFile file, FileBytes bytes) {
     Manifest manifest = file.getManifest();

@@ -109,7 +109,16 @@ public final class Unpacker extends BulkInputStream {
         cause instanceof EOFException
             ? "cut short"
             : "damaged or of another kind: " + cause.getMessage();
-    return new BadRecordException("the " + name + " file is " + problem);
+    var damage = new BadRecordException("the " + name + " file is " + problem);
+    damage.initCause(cause);
+    return damage;
+  }
+
+  /** Of what one of these streams threw. */
+  public static boolean isCutShort(BadRecordException thrown) {
+    return thrown.getCause() instanceof EOFException
+        || (thrown.getCause() instanceof ZstdIOException zstd
+            && String.valueOf(zstd.getMessage()).contains("Truncated"));
   }
 
   /** Carries the disk's errors through the codec, so that they aren't taken for its own. */

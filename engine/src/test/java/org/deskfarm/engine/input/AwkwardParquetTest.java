@@ -104,12 +104,7 @@ class AwkwardParquetTest {
         .putInt(footer.length)
         .put("PAR1".getBytes(UTF_8));
 
-    assertThat(
-            ParquetLayout.cuts(
-                Files.write(folder.resolve("in.parquet"), content.array()),
-                content.capacity(),
-                100))
-        .isEmpty();
+    assertThat(ParquetLayout.cuts(FileBytes.of(content.array()), 100)).isEmpty();
   }
 
   @Test

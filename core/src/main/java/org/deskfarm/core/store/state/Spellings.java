@@ -70,7 +70,7 @@ public final class Spellings {
     return spelt(path, trashed, covers).findFirst().orElse(path);
   }
 
-  static String composed(String name) {
+  public static String composed(String name) {
     return Normalizer.normalize(name, Normalizer.Form.NFC);
   }
 

@@ -1,0 +1,131 @@
+package org.deskfarm.cli.files;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.Subcommand;
+import org.deskfarm.cli.text.Causes;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.s3.S3Folder;
+import org.deskfarm.client.sync.LocalFolder;
+import org.deskfarm.client.sync.SyncOptions;
+import org.deskfarm.client.sync.SyncSource;
+import org.deskfarm.client.sync.SyncTally;
+import org.deskfarm.client.sync.Together;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code deskfarm sync}. */
+@Command(
+    name = "sync",
+    description = {
+      "Store what is new or changed in a folder or an S3 bucket.",
+      "It commits as it goes, and each day appears whole. If it is interrupted, run it again.",
+      "S3's address and keys come from AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and the like."
+    })
+public final class SyncCommand extends Subcommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "SOURCE", description = "A folder, or s3://BUCKET/PREFIX.")
+  private String source = "";
+
+  @Parameters(
+      index = "1",
+      paramLabel = "REMOTE",
+      description = "The folder that gets what is in it.")
+  private String remote = "";
+
+  @Option(names = "--delete", description = "Move files that SOURCE lacks to the trash.")
+  private boolean delete;
+
+  @Option(
+      names = "--whole-days",
+      description = "Refuse a day of SOURCE that lacks one of its stored files.")
+  private boolean wholeDays;
+
+  @Option(
+      names = "--part",
+      paramLabel = "K/N",
+      description = "Do only the Kth of N shares, while other PCs do the rest.")
+  private String part = "1/1";
+
+  @Option(
+      names = "--together",
+      paramLabel = "days|all|none",
+      description =
+          "What must appear in one step. Default: days, which are the files whose paths have the"
+              + " same date, or else each folder in SOURCE.")
+  private Together together = Together.DAYS;
+
+  @Option(
+      names = "--settle",
+      paramLabel = "TIME",
+      description = "Store no file, and no day, that changes within this time. Default: 2s.")
+  private Duration settle = Duration.ofSeconds(2);
+
+  @Option(names = "--verify", description = "Compare every file's bytes, whatever its times say.")
+  private boolean verify;
+
+  @Mixin private StoringOptions storing = new StoringOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    require(!source.isEmpty(), "SOURCE is empty");
+    var options =
+        checked(
+            () ->
+                new SyncOptions(
+                    storing.checked(true),
+                    missing(),
+                    verify,
+                    together,
+                    SyncOptions.Part.parse(part),
+                    settle));
+    require(
+        together != Together.ALL || options.part().of() == 1,
+        "with --together all, one PC must do all parts");
+    SyncSource from =
+        source.startsWith(S3Folder.SCHEME)
+            ? checked(() -> new S3Folder(source, System.getenv()))
+            : new LocalFolder(Path.of(source), storing.links);
+    try (Cluster cluster = connect();
+        var progress = new TransferProgress(terminal(), "sync")) {
+      SyncTally tally =
+          cluster
+              .store()
+              .sync(from, remote, options)
+              .run(progress, fault -> terminal().message("deskfarm: " + Causes.of(fault)));
+      terminal().message("sync " + remote + ": " + describe(tally));
+      return tally.faults == 0 ? ExitStatus.DONE : ExitStatus.FAILED;
+    }
+  }
+
+  private SyncOptions.Missing missing() {
+    require(!(delete && wholeDays), "give either --delete or --whole-days");
+    return delete
+        ? SyncOptions.Missing.DELETE
+        : wholeDays ? SyncOptions.Missing.KEEP_WHOLE_DAYS : SyncOptions.Missing.KEEP;
+  }
+
+  private static String describe(SyncTally tally) {
+    return "stored "
+        + Units.count(tally.stored, "file")
+        + ", "
+        + Units.bytes(tally.storedBytes)
+        + (tally.resumedBytes == 0
+            ? ""
+            : "; " + Units.bytes(tally.resumedBytes) + " had already arrived")
+        + remark(tally.unchanged, "unchanged")
+        + remark(tally.removed, "moved to the trash")
+        + remark(tally.onlyStored, "only in the store")
+        + remark(tally.faults, "failed")
+        + remark(tally.heldBack, "left to be stored or removed once that is mended");
+  }
+
+  private static String remark(long files, String what) {
+    return files == 0 ? "" : "; " + Units.count(files, "file") + " " + what;
+  }
+}

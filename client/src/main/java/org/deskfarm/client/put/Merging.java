@@ -1,0 +1,28 @@
+package org.deskfarm.client.put;
+
+import java.io.IOException;
+import java.util.OptionalLong;
+import org.deskfarm.format.wire.CommitPut;
+
+/**
+ * Makes a put one that merges its files into a folder. A bad file then doesn't end it. Any thread
+ * may report one.
+ */
+public interface Merging {
+  /** Equal for a merge and one that is to resume it, whatever files each has. */
+  String identity();
+
+  /** Whether the options for reading are known to name real columns. */
+  boolean optionsProven();
+
+  void failed(SourceFile file, IOException why);
+
+  /** The file's judge could not read it through as a table. */
+  void isNoTable(SourceFile file);
+
+  /** Called once all has been sent. Gives the commit's {@code removed} and {@code kept}. */
+  CommitPut.Builder settle() throws IOException, InterruptedException;
+
+  /** After that: the stamp of a file that is to be committed. */
+  OptionalLong stampOf(SourceFile file);
+}

@@ -1,0 +1,172 @@
+package org.deskfarm.client.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.deskfarm.client.put.Merging;
+import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.StampedFile;
+import org.deskfarm.format.wire.TextOptions;
+
+/** One commit of a sync. Once its files have been sent, it decides which of them are sound. */
+final class SyncCommit implements Merging {
+  private final SyncRun run;
+  private final List<SyncStep> steps;
+
+  /** They need only a new stamp. */
+  private final Set<SourceFile> same;
+
+  private final List<SourceFile.Rereadable> due = new ArrayList<>();
+  private final Map<SourceFile, SyncStep> stepOf = new HashMap<>();
+  private final Set<SourceFile> noTables = ConcurrentHashMap.newKeySet();
+
+  // What is committed.
+  private final Map<SourceFile, Long> stamps = new HashMap<>();
+  private final CommitPut.Builder commit = CommitPut.newBuilder();
+
+  SyncCommit(SyncRun run, List<SyncStep> steps, Set<SourceFile> same) {
+    this.run = run;
+    this.steps = steps;
+    this.same = same;
+    for (SyncStep step : steps) {
+      due.addAll(step.due);
+      step.due.forEach(file -> stepOf.put(file, step));
+    }
+  }
+
+  List<SourceFile.Rereadable> toSend() {
+    return due.stream().filter(file -> !same.contains(file)).toList();
+  }
+
+  /** Earlier steps have been committed, so a repeat of the sync begins with the same one. */
+  @Override
+  public String identity() {
+    TextOptions given = run.options.put().readings().given();
+    return steps.getFirst().key
+        + "\0"
+        + (given == null ? "" : HexFormat.of().formatHex(given.toByteArray()));
+  }
+
+  @Override
+  public boolean optionsProven() {
+    return run.tally.stored > 0
+        || run.stored.files.values().stream()
+            .map(StampedFile::getReading)
+            .anyMatch(run.options.put().readings()::areAmong);
+  }
+
+  @Override
+  public void failed(SourceFile file, IOException why) {
+    requireNonNull(stepOf.get(file)).faults.putIfAbsent(file.name(), why);
+  }
+
+  @Override
+  public void isNoTable(SourceFile file) {
+    noTables.add(file);
+  }
+
+  @Override
+  public CommitPut.Builder settle() throws IOException, InterruptedException {
+    run.awaitSettling();
+    // Before their times are looked at, or a writer could slip between the two.
+    for (SourceFile.Rereadable file : run.source.beingWritten(due)) {
+      failed(file, new IOException(file.origin() + " is still open for writing"));
+    }
+    for (SourceFile.Rereadable file : due) {
+      try {
+        if (noTables.contains(file)) {
+          Truncation.requireWhole(file);
+        }
+        file.requireUnchanged(file.size());
+      } catch (IOException e) {
+        failed(file, e);
+      }
+    }
+    // Listing takes a while, so it is spared a batch of old days.
+    if (steps.stream().filter(SyncStep::isDay).count() == 1
+        || steps.stream().anyMatch(step -> !step.removed.isEmpty())) {
+      var now = new SyncPlan(run.source, run.stored, run.options);
+      steps.forEach(step -> compare(step, now));
+    }
+    boolean faultless =
+        run.tally.faults == 0 && steps.stream().allMatch(step -> step.faults.isEmpty());
+    steps.stream().filter(step -> !step.isHeldBack()).forEach(step -> include(step, faultless));
+    return commit;
+  }
+
+  @Override
+  public OptionalLong stampOf(SourceFile file) {
+    Long stamp = stamps.get(file);
+    return stamp == null ? OptionalLong.empty() : OptionalLong.of(stamp);
+  }
+
+  /** Once it has been made. */
+  void count() {
+    run.tally.removed += commit.getRemovedCount();
+    for (SourceFile file : stamps.keySet()) {
+      if (same.contains(file)) {
+        run.tally.unchanged++;
+      } else {
+        run.tally.stored++;
+        run.tally.storedBytes += file.size();
+      }
+    }
+  }
+
+  /** An export writes a day's files one after another, and each is whole before the day is. */
+  private static void compare(SyncStep step, SyncPlan now) {
+    step.removed.removeIf(file -> !now.isGone(file.getName()));
+    if (step.isDay()) {
+      SyncStep later = now.steps.getOrDefault(step.key, new SyncStep(step.key));
+      later.faults.forEach(step.faults::putIfAbsent);
+      Stream.concat(notAmong(step.listed, later.listed), notAmong(later.listed, step.listed))
+          .filter(file -> !SyncStep.isLitter(file.name()))
+          .forEach(
+              file ->
+                  step.faults.putIfAbsent(
+                      file.name(),
+                      new IOException(file.origin() + " came, went or changed during the sync")));
+    }
+  }
+
+  private static Stream<SourceFile.Rereadable> notAmong(
+      List<SourceFile.Rereadable> others, List<SourceFile.Rereadable> files) {
+    Set<String> known = others.stream().map(SourceFile::stamp).collect(Collectors.toSet());
+    return files.stream().filter(file -> !known.contains(file.stamp()));
+  }
+
+  private void include(SyncStep step, boolean faultless) {
+    step.due.stream()
+        .filter(file -> !step.faults.containsKey(file.name()))
+        .forEach(file -> stamps.put(file, SyncStep.stampOf(file)));
+    for (SourceFile.Rereadable file : step.listed) {
+      // The rest of a day must still be there, or this commit would leave a part of it.
+      boolean stays =
+          stepOf.containsKey(file) ? same.contains(file) && stamps.containsKey(file) : step.isDay();
+      if (stays) {
+        commit.addKept(reference(file.name()).setStamp(SyncStep.stampOf(file)));
+      }
+    }
+    // A bad file may be what a missing one is now called. A day that gets here has none.
+    if (faultless || (step.isDay() && !step.listed.isEmpty())) {
+      step.removed.forEach(file -> commit.addRemoved(reference(file.getName())));
+    }
+  }
+
+  private StampedFile.Builder reference(String name) {
+    return StampedFile.newBuilder()
+        .setName(name)
+        .setStart(requireNonNull(run.stored.files.get(name)).getStart());
+  }
+}

@@ -1,0 +1,143 @@
+package org.deskfarm.client.sync;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.Spellings;
+import org.deskfarm.format.text.InputNames;
+import org.deskfarm.format.wire.StampedFile;
+import org.jspecify.annotations.Nullable;
+
+/** How one listing of a source differs from the stored folder, as far as this PC's part goes. */
+final class SyncPlan {
+  /** By key, so the latest day comes last. */
+  final NavigableMap<String, SyncStep> steps = new TreeMap<>();
+
+  private final StoredFolder stored;
+  private final SyncOptions options;
+
+  // Of all parts.
+  private final NavigableSet<String> names = new TreeSet<>();
+  private final Set<String> unlisted = new HashSet<>();
+
+  SyncPlan(SyncSource source, StoredFolder stored, SyncOptions options) throws IOException {
+    this.stored = stored;
+    this.options = options;
+    Set<String> composed = new HashSet<>();
+    for (SourceFile.Rereadable found : source.list(this::fault)) {
+      SourceFile.Rereadable file = found.named(stored.spelling(found.name()));
+      String objection =
+          composed.add(Spellings.composed(file.name()))
+              ? objection(file.name())
+              : "another file has the same name, but for how its accents are written";
+      if (objection == null) {
+        names.add(file.name());
+        add(file);
+      } else {
+        fault(file.name(), new IOException(file.origin() + " can't be stored: " + objection));
+      }
+    }
+    if (options.missing() == SyncOptions.Missing.DELETE) {
+      requireSameSource(source);
+    }
+    stored.files.values().stream().filter(file -> isGone(file.getName())).forEach(this::addMissing);
+    steps.keySet().removeIf(key -> !options.part().has(key));
+  }
+
+  /** Whether the source surely has nothing of this name. */
+  boolean isGone(String name) {
+    return !names.contains(name)
+        && Stream.iterate(name, above -> !above.isEmpty(), StoredFolder::parentOf)
+            .noneMatch(unlisted::contains);
+  }
+
+  private void add(SourceFile.Rereadable file) {
+    SyncStep step = stepOf(file.name());
+    step.listed.add(file);
+    StampedFile twin = possibleTwin(file);
+    if (twin == null || options.verify() || twin.getStamp() != SyncStep.stampOf(file)) {
+      step.due.add(file);
+    }
+  }
+
+  private void addMissing(StampedFile file) {
+    SyncStep step = stepOf(file.getName());
+    if (options.missing() == SyncOptions.Missing.DELETE) {
+      step.removed.add(file);
+    } else if (options.missing() == SyncOptions.Missing.KEEP_WHOLE_DAYS
+        && step.isDay()
+        && isData(file.getName())
+        && step.listed.stream().map(SourceFile::name).anyMatch(SyncPlan::isData)) {
+      step.faults.put(
+          file.getName(),
+          new IOException(
+              Paths.join(stored.path, file.getName())
+                  + " was stored, and the source's day now lacks it. Bring it back, or remove it"
+                  + " with `deskfarm rm`"));
+    } else {
+      step.onlyStored++;
+    }
+  }
+
+  /** The stored file of the same name, unless it must be replaced whatever bytes it has. */
+  @Nullable StampedFile possibleTwin(SourceFile file) {
+    StampedFile old = stored.files.get(file.name());
+    return old != null
+            && old.getSize() == file.size()
+            && !old.getLost()
+            && options.put().readings().areAmong(old.getReading())
+        ? old
+        : null;
+  }
+
+  private void fault(String name, IOException why) {
+    unlisted.add(stored.spelling(name));
+    stepOf(name).faults.put(name, why);
+  }
+
+  private SyncStep stepOf(String name) {
+    return steps.computeIfAbsent(options.together().keyOf(stored.path, name), SyncStep::new);
+  }
+
+  private @Nullable String objection(String name) {
+    String path = stored.path + "/" + name;
+    try {
+      if (!Paths.tidy(path).equals(path)) {
+        return "its name has two slashes in a row, or one at its end";
+      }
+    } catch (Refused invalid) {
+      return invalid.getMessage();
+    }
+    String inStore = StoredFolder.clash(name, stored.files.navigableKeySet());
+    if (inStore != null) {
+      return "%s is a %s in the store; remove that first"
+          .formatted(Paths.join(stored.path, inStore), inStore.equals(name) ? "folder" : "file");
+    }
+    String inSource = StoredFolder.clash(name, names);
+    return inSource == null ? null : inSource + " is both a file and a folder";
+  }
+
+  /** A share that isn't mounted looks like a folder that is empty, or has some stray file. */
+  private void requireSameSource(SyncSource source) throws IOException {
+    List<String> data = stored.files.keySet().stream().filter(SyncPlan::isData).toList();
+    if (data.stream().noneMatch(names::contains)
+        && names.stream().filter(SyncPlan::isData).count() < data.size()) {
+      throw new IOException(
+          "%s has none of the files in %s, so --delete is refused. Is it mounted, and spelt right? If so, use `deskfarm rm -r`"
+              .formatted(source, stored.path));
+    }
+  }
+
+  private static boolean isData(String name) {
+    return Paths.names(name).stream().allMatch(InputNames::isInput);
+  }
+}

@@ -1,0 +1,169 @@
+package org.deskfarm.client.sync;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.deskfarm.client.Names;
+import org.deskfarm.client.Progress;
+import org.deskfarm.client.put.Comparison;
+import org.deskfarm.client.put.PutOptions;
+import org.deskfarm.client.put.PutResult;
+import org.deskfarm.client.put.PutSource;
+import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.client.put.Upload;
+import org.deskfarm.core.env.Requests;
+import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.StampedFile;
+import org.deskfarm.transfer.Transfers;
+import org.jspecify.annotations.Nullable;
+
+/** One sync. It keeps nothing on this PC: what has arrived is known from the store. */
+public final class SyncRun {
+  final SyncSource source;
+  final SyncOptions options;
+  final StoredFolder stored;
+  final SyncTally tally = new SyncTally();
+
+  private final Requests requests;
+  private final Transfers transfers;
+  private final Names names;
+  private final SyncPlan plan;
+  private final long listedAt;
+
+  /** By name: the stored files that may have to be compared. They are opened when the first is. */
+  private @Nullable Map<String, NamedFile> opened;
+
+  /** Lists both sides, and changes nothing. */
+  public SyncRun(
+      Requests requests,
+      Transfers transfers,
+      Names names,
+      SyncSource source,
+      String remote,
+      SyncOptions options)
+      throws IOException, InterruptedException {
+    this.requests = requests;
+    this.transfers = transfers;
+    this.names = names;
+    this.source = source;
+    this.options = options;
+    // In this order, what another PC stores meanwhile is never taken for a file that the source has
+    // lost.
+    stored = new StoredFolder(Paths.tidy(remote), names.stamps(remote));
+    plan = new SyncPlan(source, stored, options);
+    listedAt = System.nanoTime();
+  }
+
+  /**
+   * Goes on past a bad file, which {@code faults} is told of. What was committed stays if this
+   * throws.
+   */
+  public SyncTally run(Progress progress, Consumer<IOException> faults)
+      throws IOException, InterruptedException {
+    List<List<SyncStep>> batches = SyncBatches.of(plan.steps.values());
+    List<SourceFile.Rereadable> due = dueOf(batches.stream().flatMap(List::stream).toList());
+    PutOptions put =
+        due.isEmpty()
+            ? options.put()
+            : options.put().readAs(options.put().readings().settled(due, stored.readings()));
+    Set<String> told = new HashSet<>();
+    Consumer<SyncStep> tell =
+        step ->
+            step.faults.forEach(
+                (name, why) -> {
+                  if (told.add(name)) {
+                    tally.faults++;
+                    faults.accept(why);
+                  }
+                });
+    plan.steps.values().forEach(tell);
+    long total = due.stream().mapToLong(SourceFile::size).sum();
+    long done = 0;
+    for (List<SyncStep> steps : batches) {
+      long before = done;
+      var commit = new SyncCommit(this, steps, sameAsStored(dueOf(steps)));
+      PutResult result =
+          Upload.run(
+              requests,
+              transfers,
+              PutSource.merging(commit.toSend(), commit),
+              stored.path,
+              put,
+              (sent, _) -> progress.update(before + sent, total));
+      tally.resumedBytes += result.resumedBytes();
+      commit.count();
+      steps.forEach(tell);
+      done += steps.stream().mapToLong(SyncStep::dueBytes).sum();
+    }
+    for (SyncStep step : plan.steps.values()) {
+      tally.unchanged += step.listed.size() - step.due.size();
+      tally.heldBack += step.removed.size();
+      tally.onlyStored += step.onlyStored;
+      if (step.isHeldBack()) {
+        tally.heldBack +=
+            step.due.stream().filter(file -> !step.faults.containsKey(file.name())).count();
+      }
+    }
+    tally.heldBack -= tally.removed;
+    return tally;
+  }
+
+  /** Returns once a file that is still as it was listed has been so for long enough. */
+  void awaitSettling() throws InterruptedException {
+    Thread.sleep(options.settle().minusNanos(System.nanoTime() - listedAt));
+  }
+
+  /**
+   * A file that was only touched, or that a put stored, keeps its place in kept states and tokens.
+   */
+  private Set<SourceFile> sameAsStored(List<SourceFile.Rereadable> files)
+      throws IOException, InterruptedException {
+    Map<SourceFile, NamedFile> pairs = new LinkedHashMap<>();
+    for (SourceFile file : files) {
+      StampedFile twin = plan.possibleTwin(file);
+      NamedFile now = twin == null ? null : opened().get(file.name());
+      if (twin != null
+          && now != null
+          && PackedManifest.startOf(now.getManifest()) == twin.getStart()) {
+        pairs.put(file, now);
+      }
+    }
+    return pairs.isEmpty() ? Set.of() : new HashSet<>(Comparison.same(pairs, transfers));
+  }
+
+  private Map<String, NamedFile> opened() throws IOException, InterruptedException {
+    if (opened == null) {
+      List<String> wanted =
+          dueOf(plan.steps.values()).stream()
+              .filter(file -> plan.possibleTwin(file) != null)
+              .map(file -> Paths.join(stored.path, file.name()))
+              .toList();
+      String common = wanted.getFirst();
+      for (String path : wanted) {
+        while (!Paths.within(path, common)) {
+          common = Paths.parent(common);
+        }
+      }
+      opened = new HashMap<>();
+      int depth = Paths.names(stored.path).size();
+      for (NamedFile file : names.open(common).getFilesList()) {
+        opened.put(Paths.names(file.getPath()).stream().skip(depth).collect(joining("/")), file);
+      }
+    }
+    return opened;
+  }
+
+  private static List<SourceFile.Rereadable> dueOf(Collection<SyncStep> steps) {
+    return steps.stream().flatMap(step -> step.due.stream()).toList();
+  }
+}

@@ -1,0 +1,58 @@
+package org.deskfarm.client.sync;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.Digests;
+import org.deskfarm.format.text.InputNames;
+import org.deskfarm.format.wire.StampedFile;
+
+/** Files that change {@linkplain Together together}, and what is to be done with each. */
+final class SyncStep {
+  final String key;
+
+  /** All that the source has of them. */
+  final List<SourceFile.Rereadable> listed = new ArrayList<>();
+
+  /** Those that are new, or that aren't known to be as they were stored. */
+  final List<SourceFile.Rereadable> due = new ArrayList<>();
+
+  final List<StampedFile> removed = new ArrayList<>();
+
+  /** By name. Any thread may add one. */
+  final Map<String, IOException> faults = new ConcurrentSkipListMap<>();
+
+  /** How many stay in the store, though the source lacks them. */
+  int onlyStored;
+
+  SyncStep(String key) {
+    this.key = key;
+  }
+
+  boolean isDay() {
+    return Together.isDay(key);
+  }
+
+  /** A day waits for its bad file. Litter, such as an editor's lock, is no part of it. */
+  boolean isHeldBack() {
+    return isDay() && !faults.keySet().stream().allMatch(SyncStep::isLitter);
+  }
+
+  long dueBytes() {
+    return due.stream().mapToLong(SourceFile::size).sum();
+  }
+
+  static boolean isLitter(String name) {
+    return Paths.names(name).stream()
+        .anyMatch(part -> InputNames.kindOf(part) == InputNames.Kind.LITTER);
+  }
+
+  /** For {@code StampedFile.stamp}. */
+  static long stampOf(SourceFile.Rereadable file) {
+    return Digests.of(file.version());
+  }
+}
