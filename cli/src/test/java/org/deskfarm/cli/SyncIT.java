@@ -22,7 +22,7 @@ import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.sync.LocalFolder;
 import org.deskfarm.client.sync.SyncOptions;
 import org.deskfarm.client.sync.SyncRun;
-import org.deskfarm.client.sync.Together;
+import org.deskfarm.client.sync.SyncUnit;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.StampedFile;
@@ -268,7 +268,7 @@ class SyncIT {
             PutOptions.forFiles(CHUNK, true),
             SyncOptions.Missing.KEEP,
             false,
-            Together.DAYS,
+            SyncUnit.DAYS,
             SyncOptions.Part.ALL,
             Duration.ZERO);
     return client

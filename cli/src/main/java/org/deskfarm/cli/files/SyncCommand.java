@@ -14,7 +14,7 @@ import org.deskfarm.client.sync.LocalFolder;
 import org.deskfarm.client.sync.SyncOptions;
 import org.deskfarm.client.sync.SyncSource;
 import org.deskfarm.client.sync.SyncTally;
-import org.deskfarm.client.sync.Together;
+import org.deskfarm.client.sync.SyncUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,7 +58,7 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
       description =
           "What must appear in one step. Default: days, which are the files whose paths have the"
               + " same date, or else each folder in SOURCE.")
-  private Together together = Together.DAYS;
+  private SyncUnit together = SyncUnit.DAYS;
 
   @Option(
       names = "--settle",
@@ -85,7 +85,7 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
                     SyncOptions.Part.parse(part),
                     settle));
     require(
-        together != Together.ALL || options.part().of() == 1,
+        together != SyncUnit.ALL || options.part().of() == 1,
         "with --together all, one PC must do all parts");
     SyncSource from =
         source.startsWith(S3Folder.SCHEME)

@@ -16,7 +16,7 @@ public record SyncOptions(
     PutOptions put,
     Missing missing,
     boolean verify,
-    Together together,
+    SyncUnit together,
     Part part,
     Duration settle) {
   /** What becomes of a stored file that the source lacks. */

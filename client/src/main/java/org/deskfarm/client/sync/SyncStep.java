@@ -11,7 +11,7 @@ import org.deskfarm.format.Digests;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.StampedFile;
 
-/** Files that change {@linkplain Together together}, and what is to be done with each. */
+/** Files that change {@linkplain SyncUnit together}, and what is to be done with each. */
 final class SyncStep {
   final String key;
 
@@ -34,7 +34,7 @@ final class SyncStep {
   }
 
   boolean isDay() {
-    return Together.isDay(key);
+    return SyncUnit.isDay(key);
   }
 
   /** A day waits for its bad file. Litter, such as an editor's lock, is no part of it. */

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 import org.deskfarm.core.store.state.Paths;
 
 /** Which files of a sync must change in one step, so that no job sees a part of them. */
-public enum Together {
+public enum SyncUnit {
   /** Those whose paths have the same first date; and without one, each folder of the source. */
   DAYS,
   ALL,
