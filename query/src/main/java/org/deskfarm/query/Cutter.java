@@ -25,6 +25,7 @@ public final class Cutter {
   private final QueryPlan plan;
   private final StageChain chain;
   private final NeededColumns needed;
+  private final RecursiveSteps steps;
 
   /** Of the nodes that wait for no stage. */
   private final Map<Integer, Relation> relations = new HashMap<>();
@@ -33,6 +34,7 @@ public final class Cutter {
     this.plan = plan;
     chain = new StageChain(plan, committed);
     needed = new NeededColumns(plan);
+    steps = new RecursiveSteps(plan);
   }
 
   /**
@@ -76,8 +78,8 @@ public final class Cutter {
     try {
       Relation rows = cut(node, needed.above(node)).keep(needed.above(node));
       // A second run might break ties or round sums otherwise, and two readers must agree.
-      relations.put(
-          node, needed.readers(node) > 1 && !rows.isRepeatable() ? chain.store(rows) : rows);
+      boolean shared = needed.readers(node) > 1 && !rows.isRepeatable() && !steps.repeats(node);
+      relations.put(node, shared ? chain.store(rows) : rows);
       if (node == plan.getNodesCount() - 1) {
         answer(rows);
       }
@@ -92,23 +94,27 @@ public final class Cutter {
       case SCAN -> LeafRelations.scan(plan, node, wanted);
       case VALUES -> LeafRelations.values(node.getMadeList(), print(node.getValues()));
       case SERIES -> LeafRelations.series(node, plan.getLimits());
-      case COMPUTE -> compute(node, node.getCompute(), wanted);
-      case REUSE -> compute(node, node.getReuse(), wanted).keep(node.getMadeList()::contains);
-      case FILTER -> input(node, 0).filter(String.join(" AND ", print(node.getFilter())));
-      case UNNEST -> extend(input(node, 0), node, node.getUnnest());
+      case COMPUTE -> compute(input(place, 0), node, node.getCompute(), wanted);
+      case REUSE ->
+          compute(input(place, 0), node, node.getReuse(), wanted)
+              .keep(node.getMadeList()::contains);
+      case FILTER -> input(place, 0).filter(String.join(" AND ", print(node.getFilter())));
+      case UNNEST -> extend(input(place, 0), node, node.getUnnest());
       case WINDOW ->
           extend(
               chain.group(
-                  input(node, 0), node.getWindow().getItems(0).getOver().getPartitionList()),
+                  input(place, 0), node.getWindow().getItems(0).getOver().getPartitionList()),
               node,
               node.getWindow());
-      case AGGREGATE -> new AggregateCutter(chain, node).cut(input(node, 0), nextKeys(place));
-      case DISTINCT -> distinct(node.getDistinct(), input(node, 0));
+      case AGGREGATE -> new AggregateCutter(chain, node).cut(input(place, 0), nextKeys(place));
+      case DISTINCT -> distinct(node.getDistinct(), input(place, 0));
       case JOIN ->
           new JoinCutter(chain, node.getJoin(), node.getMadeList())
-              .cut(inputIfCut(node, 0), inputIfCut(node, 1));
-      case SET_OPERATION -> SetCutter.cut(chain, node, inputs(node));
-      case LIMIT -> SortCutter.limit(chain, node.getLimit(), input(node, 0));
+              .cut(inputIfCut(place, 0), inputIfCut(place, 1));
+      case SET_OPERATION -> SetCutter.cut(chain, node, inputs(place));
+      case LIMIT -> SortCutter.limit(chain, node.getLimit(), input(place, 0));
+      case WORKING_TABLE -> RecursionCutter.workingTable(node);
+      case RECURSION -> new RecursionCutter(chain, plan, steps).cut(node, this::rowsOf);
       case KIND_NOT_SET -> throw new IllegalArgumentException("a plan's node is of no known kind");
     };
   }
@@ -130,18 +136,16 @@ public final class Cutter {
     return List.of();
   }
 
-  private Relation compute(PlanNode node, Expressions values, Predicate<PlanColumn> wanted)
-      throws UncommittedException {
+  private static Relation compute(
+      Relation rows, PlanNode node, Expressions values, Predicate<PlanColumn> wanted) {
     List<PlanColumn> made = node.getMadeList().stream().filter(wanted).toList();
-    return input(node, 0)
-        .compute(
-            made,
-            made.stream()
-                .map(
-                    column ->
-                        ExpressionPrinter.print(
-                            values.getItems(node.getMadeList().indexOf(column))))
-                .toList());
+    return rows.compute(
+        made,
+        made.stream()
+            .map(
+                column ->
+                    ExpressionPrinter.print(values.getItems(node.getMadeList().indexOf(column))))
+            .toList());
   }
 
   private Relation distinct(PlanNode.Distinct distinct, Relation input)
@@ -165,20 +169,30 @@ public final class Cutter {
         answerColumns(plan));
   }
 
-  private List<Relation> inputs(PlanNode node) throws UncommittedException {
+  private List<Relation> inputs(int reader) throws UncommittedException {
     List<Relation> inputs = new ArrayList<>();
-    for (int place = 0; place < node.getInputsCount(); place++) {
-      inputs.add(input(node, place));
+    for (int number = 0; number < plan.getNodes(reader).getInputsCount(); number++) {
+      inputs.add(input(reader, number));
     }
     return inputs;
   }
 
-  private Relation input(PlanNode node, int place) throws UncommittedException {
-    return inputIfCut(node, place).orElseThrow(UncommittedException::new);
+  private Relation input(int reader, int number) throws UncommittedException {
+    return inputIfCut(reader, number).orElseThrow(UncommittedException::new);
   }
 
-  private Optional<Relation> inputIfCut(PlanNode node, int place) {
-    return Optional.ofNullable(relations.get(node.getInputs(place)));
+  private Optional<Relation> inputIfCut(int reader, int number) {
+    int place = plan.getNodes(reader).getInputs(number);
+    return Optional.ofNullable(relations.get(place))
+        .map(
+            rows ->
+                steps.repeats(reader) && !steps.repeats(place)
+                    ? RecursionCutter.held(place, rows)
+                    : rows);
+  }
+
+  private Relation rowsOf(int place) throws UncommittedException {
+    return Optional.ofNullable(relations.get(place)).orElseThrow(UncommittedException::new);
   }
 
   private static Relation extend(Relation rows, PlanNode node, Expressions values) {

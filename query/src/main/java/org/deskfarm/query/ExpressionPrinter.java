@@ -108,12 +108,22 @@ public final class ExpressionPrinter {
       case IN -> "(" + first + " IN " + others + ")";
       case NOT_IN -> "(" + first + " NOT IN " + others + ")";
       case CASE -> choice(arguments);
-      case NESTED ->
-          cast(
-              (type.getKind() == Kind.LIST ? "list_value(" : "row(")
-                  + String.join(", ", arguments)
-                  + ")",
-              type);
+      case NESTED -> {
+        String members =
+            (type.getKind() == Kind.LIST ? "list_value(" : "row(")
+                + String.join(", ", arguments)
+                + ")";
+        yield cast(
+            type.getMap()
+                ? "map_from_entries(" + cast(members, type.toBuilder().clearMap().build()) + ")"
+                : members,
+            type);
+      }
+      case LAMBDA ->
+          "lambda "
+              + String.join(", ", arguments.subList(0, arguments.size() - 1))
+              + ": "
+              + arguments.getLast();
       case UNRECOGNIZED -> throw new IllegalArgumentException("an expression of no known form");
     };
   }

@@ -76,19 +76,19 @@ final class JoinCutter {
         || (!places.isEmpty() && places.equals(places(right, false)))) {
       return inPlace(left, right);
     }
-    if (right.isSmall() && maySendRight()) {
+    if (right.isSmall() && maySendRight(join)) {
       return sendingRight(left, right);
     }
-    return left.isSmall() && maySendLeft() ? sendingLeft(left, right) : null;
+    return left.isSmall() && maySendLeft(join) ? sendingLeft(left, right) : null;
   }
 
   /** Each task would give the unmatched rows of a side that is both preserved and broadcast. */
-  private boolean maySendRight() {
+  static boolean maySendRight(Join join) {
     return join.getType() != Join.Type.FULL;
   }
 
   /** And each would find its own nearest row. */
-  private boolean maySendLeft() {
+  static boolean maySendLeft(Join join) {
     return join.getType() == Join.Type.INNER && !join.getAsof();
   }
 
@@ -105,10 +105,10 @@ final class JoinCutter {
         && join.getComparisons(0).getLeft().getType().getMembersCount() == 0) {
       return largeIn(left, right);
     }
-    if (maySendLeft() && join.getBuildLeft()) {
+    if (maySendLeft(join) && join.getBuildLeft()) {
       return sendingLeft(intermediate(left), right);
     }
-    if (maySendRight()) {
+    if (maySendRight(join)) {
       return sendingRight(left, intermediate(right));
     }
     return inPlace(chain.gather(left), chain.gather(right));
@@ -118,7 +118,7 @@ final class JoinCutter {
   private Relation spread(Relation left, Relation right) throws UncommittedException {
     boolean dealLeft = !join.getBuildLeft();
     Optional<HotKeys> found =
-        (dealLeft ? maySendRight() : maySendLeft())
+        (dealLeft ? maySendRight(join) : maySendLeft(join))
             ? HotKeys.find(chain, dealLeft ? left : right, side(keys, dealLeft))
             : Optional.empty();
     if (found.isEmpty()) {

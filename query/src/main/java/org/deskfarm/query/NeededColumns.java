@@ -47,7 +47,7 @@ public final class NeededColumns {
 
   private static Stream<PlanExpression> uses(PlanNode node, BitSet wanted) {
     return switch (node.getKindCase()) {
-      case SCAN, VALUES, SERIES, KIND_NOT_SET -> Stream.empty();
+      case SCAN, VALUES, SERIES, WORKING_TABLE, KIND_NOT_SET -> Stream.empty();
       case COMPUTE -> wanted(node, node.getCompute(), wanted);
       case REUSE -> wanted(node, node.getReuse(), wanted);
       case WINDOW -> node.getWindow().getItemsList().stream();
@@ -67,11 +67,14 @@ public final class NeededColumns {
                   .flatMap(each -> Stream.of(each.getLeft(), each.getRight()))
                   .map(PlanExpressions::of),
               node.getJoin().getConditionsList().stream());
-      case SET_OPERATION ->
-          node.getSetOperation().getOperandsList().stream()
-              .flatMap(operand -> operand.getItemsList().stream());
+      case SET_OPERATION -> items(node.getSetOperation().getOperandsList());
+      case RECURSION -> items(node.getRecursion().getOperandsList());
       case LIMIT -> node.getLimit().getOrderList().stream().map(SortKey::getValue);
     };
+  }
+
+  private static Stream<PlanExpression> items(List<Expressions> operands) {
+    return operands.stream().flatMap(operand -> operand.getItemsList().stream());
   }
 
   private static Stream<PlanExpression> wanted(PlanNode node, Expressions values, BitSet wanted) {

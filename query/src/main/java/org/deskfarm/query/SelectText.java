@@ -70,11 +70,11 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
     return text.toString();
   }
 
-  private SelectText between(String before, String after) {
+  SelectText between(String before, String after) {
     return of(before).then(this).then(of(after));
   }
 
-  private SelectText then(SelectText next) {
+  SelectText then(SelectText next) {
     List<String> all = new ArrayList<>(texts);
     all.add(all.removeLast() + next.texts.getFirst());
     all.addAll(next.texts.subList(1, next.texts.size()));

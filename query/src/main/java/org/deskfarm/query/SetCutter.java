@@ -16,15 +16,7 @@ final class SetCutter {
     SetOperation operation = node.getSetOperation();
     List<Relation> operands =
         IntStream.range(0, inputs.size())
-            .mapToObj(
-                at ->
-                    inputs
-                        .get(at)
-                        .project(
-                            node.getMadeList(),
-                            operation.getOperands(at).getItemsList().stream()
-                                .map(ExpressionPrinter::print)
-                                .toList()))
+            .mapToObj(at -> operand(inputs.get(at), node, operation.getOperands(at)))
             .toList();
     if (operation.getType() == SetOperation.Type.UNION) {
       return union(chain, operands);
@@ -39,6 +31,12 @@ final class SetCutter {
       shuffled.add(chain.shuffle(operand, node.getMadeList()));
     }
     return combined(shuffled, word);
+  }
+
+  /** An input's rows, as the columns that the node makes. */
+  static Relation operand(Relation input, PlanNode node, PlanNode.Expressions columns) {
+    return input.project(
+        node.getMadeList(), columns.getItemsList().stream().map(ExpressionPrinter::print).toList());
   }
 
   /** Of relations with the same columns. It needs no exchange, since each keeps its own maps. */

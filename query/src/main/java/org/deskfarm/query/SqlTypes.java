@@ -40,7 +40,12 @@ public final class SqlTypes {
   public static String spell(SqlType type) {
     return switch (type.getKind()) {
       case DECIMAL -> "DECIMAL(" + type.getPrecision() + "," + type.getScale() + ")";
-      case LIST -> spell(type.getMembers(0).getType()) + "[]";
+      case LIST ->
+          type.getMap()
+              ? type.getMembers(0).getType().getMembersList().stream()
+                  .map(each -> spell(each.getType()))
+                  .collect(joining(", ", "MAP(", ")"))
+              : spell(type.getMembers(0).getType()) + "[]";
       case STRUCT ->
           type.getMembersList().stream()
               .map(SqlTypes::member)

@@ -13,6 +13,9 @@ public interface TextDatabase extends AutoCloseable {
    */
   List<List<String>> run(String statement);
 
+  /** A new, empty database of the same kind. */
+  TextDatabase another();
+
   /**
    * From now on it can open no file, address or extension, never spills, and keeps its settings.
    */

@@ -41,7 +41,10 @@ record SurveyJob(Names names, Store store, Jobs jobs) {
             .setOutput(output)
             .setReducers(0);
     job.getProgramBuilder().setSurvey(true).setRecords(RecordKind.CSV_ROWS);
-    JobStatus ended = jobs.await(jobs.submit(job.build()), watcher);
+    JobStatus ended = jobs.submit(job.build());
+    try (var _ = new AnswerClaim(jobs, ended.getJob())) {
+      ended = jobs.await(ended, watcher);
+    }
     if (ended.getState() != JobState.COMMITTED) {
       throw new IOException(
           "job "

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanExpression.Form;
@@ -41,7 +42,7 @@ final class ExpressionReader {
           "COMPARE_NOT_IN", Form.NOT_IN);
 
   private final PlanDraft draft;
-  private final List<PlanColumn> input;
+  private List<PlanExpression> input;
   private int depth;
 
   /**
@@ -49,7 +50,7 @@ final class ExpressionReader {
    */
   ExpressionReader(PlanDraft draft, List<PlanColumn> input) {
     this.draft = draft;
-    this.input = input;
+    this.input = PlanDraft.valuesOf(input);
   }
 
   static String operator(String type) {
@@ -79,7 +80,8 @@ final class ExpressionReader {
             ? windowCall(json)
             : switch (type) {
               case "BOUND_REF" -> reference(json, input.get((int) json.number("index")));
-              case "BOUND_COLUMN_REF" -> reference(json, draft.bound(json.object("binding")));
+              case "BOUND_COLUMN_REF" ->
+                  reference(json, PlanExpressions.of(draft.bound(json.object("binding"))));
               case "VALUE_CONSTANT" -> PlanValues.constant(json.object("value"));
               case "OPERATOR_CAST" -> cast(json);
               case "COMPARE_BETWEEN" -> between(json);
@@ -87,7 +89,7 @@ final class ExpressionReader {
               case "BOUND_FUNCTION" -> scalar(json);
               case "BOUND_AGGREGATE" -> aggregate(json);
               case "BOUND_UNNEST" -> unnest(resultType(json), read(json.object("child")));
-              case "LAMBDA" -> throw RefusedStatementException.unsupported("lambdas");
+
               default -> operation(json, type);
             };
     depth--;
@@ -123,12 +125,15 @@ final class ExpressionReader {
   }
 
   /** A column of another type would show that the places had been counted wrongly. */
-  private static PlanExpression reference(PlanJson json, PlanColumn column) {
-    if (!resultType(json).equals(column.getType())) {
+  private static PlanExpression reference(PlanJson json, PlanExpression value) {
+    if (!value.hasType()) {
+      // A lambda's parameter.
+      return value.toBuilder().setType(resultType(json)).build();
+    } else if (!resultType(json).equals(value.getType())) {
       throw RefusedStatementException.unsupported(
           "a column whose type changes within DuckDB's plan");
     }
-    return PlanExpressions.of(column);
+    return value;
   }
 
   private PlanExpression operation(PlanJson json, String type) {
@@ -262,7 +267,36 @@ final class ExpressionReader {
   }
 
   private List<PlanExpression> arguments(PlanJson json) {
-    return read(json.objects("children"));
+    List<PlanJson> children = json.objects("children");
+    if (children.size() < 2 || !children.get(1).text("type").equals("LAMBDA")) {
+      return read(children);
+    }
+    // After its own come the values that its lambda takes from outside.
+    int own = json.object("function_data").flag("has_initial") ? 3 : 2;
+    json.object("function_data").ignore("return_type", "lambda_expr", "has_index");
+    List<PlanExpression> arguments = new ArrayList<>(List.of(read(children.getFirst())));
+    arguments.add(lambda(children.get(1), read(children.subList(own, children.size()))));
+    arguments.addAll(read(children.subList(2, own)));
+    return arguments;
+  }
+
+  /** Its body knows the parameters by their places from the last, and then the captured values. */
+  private PlanExpression lambda(PlanJson json, List<PlanExpression> captured) {
+    json.ignore("expression_class", "return_type", "parameter_names");
+    List<PlanExpression> parameters =
+        Stream.generate(
+                () ->
+                    PlanExpressions.of(draft.column(SqlType.getDefaultInstance())).toBuilder()
+                        .clearType()
+                        .build())
+            .limit(json.number("parameter_count"))
+            .toList();
+    List<PlanExpression> outer = input;
+    input = Stream.concat(parameters.reversed().stream(), captured.stream()).toList();
+    PlanExpression body = read(json.object("lambda_expr"));
+    input = outer;
+    return PlanExpressions.form(
+        body.getType(), Form.LAMBDA, Stream.concat(parameters.stream(), Stream.of(body)).toList());
   }
 
   /** DuckDB has comparisons and casts as functions too, but their kind says it all. */

@@ -42,8 +42,20 @@ final class KnownFunctions {
 
           array_contains array_extract array_length array_slice flatten generate_series list_concat
           list_contains list_element list_extract list_has_all list_has_any list_position
-          list_reverse_sort list_slice list_sort list_unique list_value range row struct_extract
-          struct_extract_at unpivot_list
+          list_reverse_sort list_slice list_sort list_unique list_value range row struct_extract struct_extract_at unpivot_list array_cat array_concat array_distinct array_has
+          array_has_all array_has_any array_position array_sort array_unique list_cat list_distinct
+          list_dot_product list_grade_up list_has list_inner_product list_resize list_select list_zip
+
+          cardinality element_at map map_contains map_entries map_extract map_extract_value
+          map_from_entries map_keys map_values
+          """);
+
+  /** They take a lambda, or the name of an aggregate. */
+  static final Set<String> HIGHER_ORDER =
+      names(
+          """
+          apply array_apply array_filter array_reduce array_transform filter list_apply list_filter
+          list_reduce list_transform reduce aggregate array_aggr array_aggregate list_aggr list_aggregate
           """);
 
   /** Their value depends on the order in which they meet the rows. */
@@ -55,7 +67,8 @@ final class KnownFunctions {
           """
           any_value arg_max arg_max_null arg_max_nulls_last arg_min arg_min_null arg_min_nulls_last
           argmax argmin avg bit_and bit_or bit_xor bool_and bool_or corr count count_if count_star
-          countif covar_pop covar_samp entropy favg fsum kahan_sum kurtosis kurtosis_pop mad max
+          countif covar_pop covar_samp entropy favg fsum histogram
+          kahan_sum kurtosis kurtosis_pop mad max
           max_by mean median min min_by mode product quantile quantile_cont quantile_disc regr_avgx
           regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy sem
           skewness stddev stddev_pop stddev_samp sum var_pop var_samp variance
@@ -63,7 +76,7 @@ final class KnownFunctions {
 
   /** Window functions that go by a row's place, even among its peers. */
   static final Set<String> POSITIONAL =
-      names("first_value lag last_value lead nth_value ntile row_number");
+      names("fill first_value lag last_value lead nth_value ntile row_number");
 
   private static final Set<String> RANKING = names("cume_dist dense_rank percent_rank rank");
 
@@ -101,7 +114,7 @@ final class KnownFunctions {
           "age() of one value would read each PC's own clock. Write age(current_date, ...)"
               + " instead.");
     }
-    if (Stream.of(SCALAR, AGGREGATE, ORDERED, POSITIONAL, RANKING)
+    if (Stream.of(SCALAR, HIGHER_ORDER, AGGREGATE, ORDERED, POSITIONAL, RANKING)
         .noneMatch(known -> known.contains(name))) {
       throw RefusedStatementException.unsupported("the function " + name + "()");
     }

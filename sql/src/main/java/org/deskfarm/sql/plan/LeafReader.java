@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.PlanExpression.Form;
 import org.deskfarm.format.wire.PlanNode;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
@@ -89,18 +91,45 @@ final class LeafReader {
     return rows;
   }
 
-  Output values(PlanJson json) {
-    if (!json.objects("children").getFirst().text("type").equals("LOGICAL_DUMMY_SCAN")) {
-      throw new RefusedStatementException(
-          "VALUES can't refer to columns or hold subqueries. Use unnest([...]) or UNION ALL.");
+  /** A VALUES that has columns or subqueries is worked out for each row of its input. */
+  Output values(PlanJson json, Supplier<Output> input) {
+    List<SqlType> types = types(json, "expr_types");
+    PlanJson below = json.objects("children").getFirst();
+    if (below.text("type").equals("LOGICAL_DUMMY_SCAN")) {
+      below.ignore("table_index");
+      return values(types, cells(json, new ExpressionReader(draft, List.of())));
     }
-    var constants = new ExpressionReader(draft, List.of());
-    return values(
-        types(json, "expr_types"),
-        json.items("expressions").stream()
-            .flatMap(row -> row.getAsJsonArray().asList().stream())
-            .map(cell -> constants.read(json.open(cell)))
-            .toList());
+    Output rows = input.get();
+    List<PlanExpression> cells = cells(json, rows.expressions());
+    List<PlanExpression> columns = new ArrayList<>();
+    for (SqlType type : types) {
+      List<PlanExpression> downwards =
+          IntStream.iterate(columns.size(), at -> at < cells.size(), at -> at + types.size())
+              .mapToObj(cells::get)
+              .toList();
+      columns.add(
+          ExpressionReader.unnest(
+              type, PlanExpressions.form(SqlTypes.listOf(type), Form.NESTED, downwards)));
+    }
+    rows.columns = rows.make(columns, PlanNode.Builder::setUnnest);
+    return rows;
+  }
+
+  Output workingTable(PlanJson json) {
+    json.ignore("bound_columns");
+    return draft.over(
+        List.of(),
+        PlanNode.newBuilder()
+            .setWorkingTable((int) json.number("cte_index"))
+            .addAllMade(types(json, "chunk_types").stream().map(draft::column).toList()));
+  }
+
+  /** Row after row. */
+  private static List<PlanExpression> cells(PlanJson json, ExpressionReader reader) {
+    return json.items("expressions").stream()
+        .flatMap(row -> row.getAsJsonArray().asList().stream())
+        .map(cell -> reader.read(json.open(cell)))
+        .toList();
   }
 
   private Output values(List<SqlType> types, List<PlanExpression> cells) {
@@ -165,11 +194,17 @@ final class LeafReader {
   private Output generated(
       PlanJson json, List<PlanExpression> constants, Optional<Output> lateral) {
     String function = json.function();
-    if (!TABLE_FUNCTIONS.contains(function) || json.items("returned_types").size() != 1) {
+    // A constant list is numbered by a window above it.
+    boolean numbered =
+        json.text("source_ordinality").equals("WITH_ORDINALITY")
+            && json.number("ordinality_idx") == 1;
+    if (!TABLE_FUNCTIONS.contains(function)
+        || json.items("returned_types").size() != (numbered ? 2 : 1)) {
       throw RefusedStatementException.unsupported("the table function " + function + "()");
     }
     SqlType type = types(json, "returned_types").getFirst();
     if (lateral.isEmpty()
+        && !numbered
         && constants.stream()
             .allMatch(each -> each.hasConstant() && each.getType().getKind() == Kind.BIGINT)) {
       return draft.over(
@@ -193,10 +228,28 @@ final class LeafReader {
                 .setFunction(function)
                 .addAllArguments(arguments)
                 .build();
+    List<PlanExpression> columns = new ArrayList<>(List.of(ExpressionReader.unnest(type, list)));
+    if (numbered) {
+
+      columns.add(places(list));
+    }
     Output rows = lateral.orElseGet(this::oneRow);
-    rows.columns =
-        rows.make(List.of(ExpressionReader.unnest(type, list)), PlanNode.Builder::setUnnest);
+    rows.columns = rows.make(columns, PlanNode.Builder::setUnnest);
     return rows;
+  }
+
+  /** A row for each place in a list, from 1. */
+  private static PlanExpression places(PlanExpression list) {
+    SqlType count = SqlTypes.of(Kind.BIGINT);
+    return ExpressionReader.unnest(
+        count,
+        PlanExpression.newBuilder()
+            .setType(SqlTypes.listOf(count))
+            .setFunction("generate_series")
+            .addArguments(PlanExpressions.constant(count, "1"))
+            .addArguments(
+                PlanExpression.newBuilder().setType(count).setFunction("len").addArguments(list))
+            .build());
   }
 
   private static PlanNode.Series series(List<PlanExpression> arguments, boolean inclusive) {

@@ -2,9 +2,10 @@ package org.deskfarm.sql.plan;
 
 import com.google.gson.JsonElement;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
@@ -27,6 +28,7 @@ final class OperatorReader {
   private final PlanDraft draft;
   private final LeafReader leaves;
   private final Map<Long, Output> commonTables = new HashMap<>();
+  private final Set<Long> recursions = new HashSet<>();
 
   private OperatorReader(QueryPlan.Builder plan) {
     draft = new PlanDraft(plan);
@@ -48,10 +50,7 @@ final class OperatorReader {
           leaves.call(json, json.objects("children").stream().findFirst().map(this::read));
       case "DUMMY_SCAN" -> named(json, leaves.oneRow());
       case "EMPTY_RESULT" -> leaves.noRows(json);
-      case "EXPRESSION_GET" -> {
-        json.objects("children").getFirst().ignore("table_index");
-        yield named(json, leaves.values(json));
-      }
+      case "EXPRESSION_GET" -> named(json, leaves.values(json, () -> child(json, 0)));
       case "PROJECTION" -> named(json, projection(json, child(json, 0)));
       case "FILTER" -> filter(json, child(json, 0));
       case "UNNEST" -> {
@@ -72,11 +71,7 @@ final class OperatorReader {
       case "DISTINCT" -> distinct(json, child(json, 0));
       case "ORDER_BY" -> ordered(json, child(json, 0)).pick(json.numbers("projections"));
 
-      case "LIMIT" ->
-          limited(
-              child(json, 0),
-              count(json.object("limit_val")),
-              count(json.object("offset_val")).orElse(0L));
+      case "LIMIT" -> LimitReader.read(json, child(json, 0));
       case "COMPARISON_JOIN", "ASOF_JOIN", "ANY_JOIN", "CROSS_PRODUCT" ->
           JoinReader.read(draft, json, child(json, 0), child(json, 1));
       case "UNION", "EXCEPT", "INTERSECT" ->
@@ -86,8 +81,13 @@ final class OperatorReader {
         commonTables.put(json.number("table_index"), child(json, 0));
         yield child(json, 1);
       }
-      case "CTE_REF" -> named(json, reuse(json));
-      case "RECURSIVE_CTE" -> throw RefusedStatementException.unsupported("WITH RECURSIVE");
+      case "CTE_REF" ->
+          named(
+              json,
+              recursions.contains(json.number("cte_index"))
+                  ? leaves.workingTable(json)
+                  : reuse(json));
+      case "RECURSIVE_CTE" -> named(json, recursion(json));
       case "SAMPLE" ->
           throw new RefusedStatementException(
               "A query can't use SAMPLE. WHERE hash(id) % 100 = 0 takes a hundredth, and the same"
@@ -199,23 +199,29 @@ final class OperatorReader {
         .toList();
   }
 
-  private static Output limited(Output rows, Optional<Long> count, long offset) {
-
-    var limit = PlanNode.Limit.newBuilder().addAllOrder(rows.order).setOffset(offset);
-    count.ifPresent(limit::setCount);
-    rows.add(PlanNode.newBuilder().setLimit(limit));
-    return rows;
+  private Output recursion(PlanJson json) {
+    json.ignore("column_count", "ctename", "internal_types");
+    if (json.flag("ref_recurring") || !json.items("key_targets").isEmpty()) {
+      throw RefusedStatementException.unsupported("USING KEY or a recurring table");
+    }
+    recursions.add(json.number("table_index"));
+    List<Output> operands = List.of(child(json, 0), child(json, 1));
+    var recursion =
+        PlanNode.Recursion.newBuilder()
+            .setId((int) json.number("table_index"))
+            .setAll(json.flag("union_all"))
+            .addAllOperands(columnsOf(operands));
+    return draft.over(
+        operands,
+        PlanNode.newBuilder()
+            .setRecursion(recursion)
+            .addAllMade(draft.columnsFor(recursion.getOperands(0).getItemsList())));
   }
 
-  private static Optional<Long> count(PlanJson json) {
-    json.ignore("constant_integer", "constant_percentage");
-    return switch (json.text("type")) {
-      case "UNSET" -> Optional.empty();
-      case "CONSTANT_VALUE" -> Optional.of(json.number("constant_integer"));
-      default ->
-          throw new RefusedStatementException(
-              "LIMIT and OFFSET take a number of rows, and no percentage or subquery.");
-    };
+  private static List<PlanNode.Expressions> columnsOf(List<Output> operands) {
+    return operands.stream()
+        .map(each -> PlanDraft.listOf(PlanDraft.valuesOf(each.columns)))
+        .toList();
   }
 
   private Output setOperation(PlanJson json, SetOperation.Type type) {
@@ -224,8 +230,7 @@ final class OperatorReader {
     boolean all = json.flag("setop_all");
     var operation =
         SetOperation.newBuilder().setType(type).setAll(all || type == SetOperation.Type.UNION);
-    operands.forEach(
-        each -> operation.addOperands(PlanDraft.listOf(PlanDraft.valuesOf(each.columns))));
+    operation.addAllOperands(columnsOf(operands));
     Output rows =
         draft.over(
             operands,

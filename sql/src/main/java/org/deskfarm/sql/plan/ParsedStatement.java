@@ -109,10 +109,9 @@ final class ParsedStatement {
       throw new RefusedStatementException(
           "A query can't use the table function " + name + "(). " + QueryPlanner.TABLE_HINT);
     }
-    if (word(node, "with_ordinality").equals("with_ordinality")) {
-      throw new RefusedStatementException(
-          "A query can't use WITH ORDINALITY. Select generate_subscripts(list, 1) beside"
-              + " unnest(list).");
+    // DuckDB numbers these by a window, and a long range has no order here.
+    if (word(node, "with_ordinality").equals("with_ordinality") && !name.equals("unnest")) {
+      throw RefusedStatementException.unsupported("WITH ORDINALITY on " + name + "()");
     }
   }
 

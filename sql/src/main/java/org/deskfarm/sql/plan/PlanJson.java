@@ -18,6 +18,8 @@ import java.util.Set;
  * change the answer. So it notes what is read, and {@link #refuseUnread} refuses the rest.
  */
 final class PlanJson {
+  static final String ONLY_SELECT = "A query must be one SELECT.";
+
   /** Under this, the classes that walk the tree have stack to spare. */
   private static final int DEEPEST = 1000;
 
@@ -67,10 +69,7 @@ final class PlanJson {
     if (root.get("error").getAsBoolean()) {
       String message = root.get("error_message").getAsString();
       throw new RefusedStatementException(
-          message.startsWith("Only SELECT")
-              ? "A query must be one SELECT. A PIVOT is one only if it lists its values, as in ON"
-                  + " year IN (2023, 2024)."
-              : message);
+          message.startsWith("Only SELECT") ? ONLY_SELECT : message);
     }
     return root;
   }

@@ -36,7 +36,7 @@ final class PlanValues {
       throw new RefusedStatementException(
           "A query can't use COLLATE. Compare lower(...) or strip_accents(...) instead.");
     }
-    var type = SqlType.newBuilder().setKind(kind);
+    var type = SqlType.newBuilder().setKind(kind).setMap(id.equals("MAP"));
     switch (kind) {
       case DECIMAL ->
           type.setPrecision((int) details.number("width")).setScale((int) details.number("scale"));
@@ -65,6 +65,7 @@ final class PlanValues {
     return switch (id) {
       case "NULL" -> Kind.INTEGER;
       case "TUPLE" -> Kind.STRUCT;
+      case "MAP" -> Kind.LIST;
       case "TIMESTAMP WITH TIME ZONE" -> Kind.TIMESTAMPTZ;
       default ->
           Arrays.stream(Kind.values())

@@ -3,10 +3,13 @@ package org.deskfarm.sql.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.CutLimits;
@@ -14,6 +17,7 @@ import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.query.FragmentSettings;
+import org.deskfarm.query.RecursiveSteps;
 import org.deskfarm.query.SqlText;
 import org.deskfarm.sql.TextDatabase;
 
@@ -45,14 +49,18 @@ public final class QueryPlanner implements AutoCloseable {
           // A wide PIVOT would otherwise be an operator of its own, and not filtered totals.
           "SET pivot_filter_threshold = 100000");
 
-  private final TextDatabase database;
+  private TextDatabase database;
 
   /** Takes over a new database. */
   public QueryPlanner(TextDatabase database) {
-    this.database = database;
+    this.database = prepared(database);
+  }
+
+  private static TextDatabase prepared(TextDatabase database) {
     FragmentSettings.withOnly(PASSES).forEach(database::run);
     SETTINGS.forEach(database::run);
     database.lockDown(MEMORY_BYTES);
+    return database;
   }
 
   /**
@@ -84,9 +92,61 @@ public final class QueryPlanner implements AutoCloseable {
       OperatorReader.read(
           select("json_serialize_plan(" + bound + ", optimize := true)::VARCHAR").getFirst(), plan);
       LeafReader.refuseUnreadable(plan.build());
+      refuseNestedRounds(plan.build());
       return plan.build();
     } finally {
+      rollBack();
+    }
+  }
+
+  /** Gives the one column of a query's answer. */
+  public interface ValueFinder {
+    List<String> ask(String statement, Map<String, PlanExpression> parameters)
+        throws IOException, InterruptedException;
+  }
+
+  /** The same statement, in which each PIVOT lists its values. Only such a one can be planned. */
+  public String withPivotValues(
+      String statement, Map<String, PlanExpression> parameters, ValueFinder finder)
+      throws IOException, InterruptedException {
+    String listed = statement;
+    for (Optional<OpenPivot> open; (open = openPivot(listed)).isPresent(); ) {
+      List<String> used = parse(open.get().values()).parameters();
+      Map<String, PlanExpression> own = new HashMap<>(parameters);
+      own.keySet().removeIf(name -> !used.contains(name.toLowerCase(Locale.ROOT)));
+      listed = open.get().listing(finder.ask(open.get().values(), own));
+    }
+    return listed;
+  }
+
+  private Optional<OpenPivot> openPivot(String statement) {
+    try {
+      if (statement.toLowerCase(Locale.ROOT).contains("pivot")) {
+        var _ = parse(statement);
+      }
+      return Optional.empty();
+    } catch (RefusedStatementException refusal) {
+      return PlanJson.ONLY_SELECT.equals(refusal.getMessage())
+          ? OpenPivot.find(statement)
+          : Optional.empty();
+    }
+  }
+
+  private static void refuseNestedRounds(QueryPlan plan) {
+    try {
+      var _ = new RecursiveSteps(plan);
+    } catch (IllegalArgumentException e) {
+      throw new RefusedStatementException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void rollBack() {
+    try {
       database.run("ROLLBACK");
+    } catch (IllegalArgumentException invalidated) {
+      // After an internal error, DuckDB's database takes no more statements.
+      database.close();
+      database = prepared(database.another());
     }
   }
 
@@ -96,11 +156,11 @@ public final class QueryPlanner implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     database.close();
   }
 
-  private ParsedStatement parse(String statement) {
+  private synchronized ParsedStatement parse(String statement) {
     if (statement.length() > LONGEST_STATEMENT) {
       throw new RefusedStatementException(
           "A statement may have a million characters at most. Put a long list in a table.");

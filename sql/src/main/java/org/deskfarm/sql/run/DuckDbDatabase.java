@@ -70,6 +70,11 @@ public final class DuckDbDatabase implements TextDatabase {
     return rows;
   }
 
+  @Override
+  public TextDatabase another() {
+    return new DuckDbDatabase(library);
+  }
+
   /**
    * Runs one SELECT, which must give just these types. A block holds until the sink returns.
    *

@@ -30,8 +30,16 @@ class ActuarialQueriesTest {
               """
               SELECT 'P' || n AS policy_id, 'broker ' || n % 6 AS broker,
                 DATE '2019-01-01' + (hash(n) % 2000)::INT AS inception,
-                ((hash(-n) % 900000)::INT * 0.01 + 100)::DECIMAL(18, 2) AS premium
+                ((hash(-n) % 900000)::INT * 0.01 + 100)::DECIMAL(18, 2) AS premium,
+                ['USD', 'GBP', 'CHF'][n % 3 + 1] AS currency, if(n > 30, 'P' || n // 3, NULL) AS renews
               FROM range(400) t(n)
+              """)
+          .with(
+              "/rates",
+              """
+              SELECT ['USD', 'GBP'][n % 2 + 1] AS currency, DATE '2019-06-01' + 9 * n::INT AS day,
+                (0.8 + (hash(n) % 4000)::INT * 0.0001)::DECIMAL(9, 4) AS rate
+              FROM range(250) t(n)
               """);
 
   static Stream<Named<String>> statements() {

@@ -44,6 +44,11 @@ final class JdbcDatabase implements TextDatabase {
     return rows;
   }
 
+  @Override
+  public TextDatabase another() {
+    return new JdbcDatabase();
+  }
+
   long number(String select) {
     return Long.parseLong(run(select).getFirst().getFirst());
   }

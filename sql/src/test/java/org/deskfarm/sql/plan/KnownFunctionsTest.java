@@ -46,7 +46,9 @@ class KnownFunctionsTest {
           ; m, 0.3; s, 'a'; s, x; s, i; d, i; ts, d; [i, 2], 2; [i], [b]; 'month', d; 'UTC', ts
           ; d, '%d/%Y'; x, '%Y'; 'day', d, ts + INTERVAL 9 DAY; INTERVAL 1 MONTH, ts; s, '(a)', 'b'
           ; s, 2, i; s, 9, '-'; s, 'z', 2; i, i, i; [i, b], 1, 1; (i, s), 2; {'p': i, 'q': s}, 1
-          ; s, 'DESC NULLS LAST'; 5, i; b, 3; b, 3, 4
+          ; s, 'DESC NULLS LAST'; 5, i; b, 3; b, 3, 4; [i, b], [2, 1]; [f, m], [m, f]; [(s, i)]
+          ; MAP {i: s}; MAP {i: s}, 3; [i, b], 'sum'; [i, b], lambda v: v > m; [i, b], lambda v, w: v - w * i
+          ; [i, b], lambda v, w, n: v - w * n + i, b
           """
               .split(";"));
 
@@ -58,7 +60,8 @@ class KnownFunctionsTest {
       Pattern.compile("age\\(\\w+\\)|(bin|hex|to_hex)\\(f\\)|row\\(\\)|(min|max)\\(.*, [ib]\\)");
 
   static Stream<String> functions() {
-    return Stream.concat(KnownFunctions.SCALAR.stream(), KnownFunctions.AGGREGATE.stream())
+    return Stream.of(KnownFunctions.SCALAR, KnownFunctions.HIGHER_ORDER, KnownFunctions.AGGREGATE)
+        .flatMap(Set::stream)
         .filter(name -> !name.equals("error"))
         .sorted();
   }
@@ -83,7 +86,7 @@ class KnownFunctionsTest {
   private static int arity(String arguments) {
     return arguments.isBlank()
         ? 0
-        : arguments.replaceAll("[(\\[{].*?[)\\]}]", "").split(",", -1).length;
+        : arguments.replaceAll("lambda.*?:|[(\\[{].*?[)\\]}]", "").split(",", -1).length;
   }
 
   /** DuckDB takes it, and it is not refused. */

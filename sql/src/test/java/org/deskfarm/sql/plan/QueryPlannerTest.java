@@ -40,7 +40,7 @@ class QueryPlannerTest {
           SELECT 1; SELECT 2                                       | has 2 statements
           DELETE FROM '/a'                                         | must be one SELECT
           SET threads = 2                                          | must be one SELECT
-          PIVOT '/a' ON k USING sum(m)                             | lists its values
+          PIVOT '/a' ON k USING sum(m)                             | one SELECT
           DESCRIBE '/a'                                            | deskfarm describe
           SELECT nothing_like_it FROM '/a'                         | "nothing_like_it" not found
           FROM claims                                              | as in FROM '/claims'
@@ -56,7 +56,7 @@ class QueryPlannerTest {
           SELECT DISTINCT ON (k) id FROM '/a'                      | DISTINCT ON depends on the order
           FROM '/a' LIMIT 5 OFFSET 5                               | OFFSET depends on the order
           SELECT (SELECT k + b.j FROM '/c' b(i, n) OFFSET 39) FROM '/a' | OFFSET depends on the order
-          FROM '/a' LIMIT 5%                                       | no percentage
+          FROM '/a' ORDER BY id LIMIT 5% OFFSET 1                  | numbers of rows
           FROM '/a' POSITIONAL JOIN '/b'                           | POSITIONAL_JOIN
           FROM '/a' USING SAMPLE 10                                | SAMPLE
           FROM '/a' TABLESAMPLE 10% (system)                       | SAMPLE
@@ -65,13 +65,13 @@ class QueryPlannerTest {
           SELECT age(d) FROM '/a'                                  | own clock
           SELECT approx_quantile(m, 0.5) FROM '/a'                 | are exact
           SELECT s COLLATE nocase FROM '/a' GROUP BY 1             | COLLATE
-          SELECT list_transform([k], lambda x: x + 1) FROM '/a'    | lambdas
-          SELECT list_distinct([k, 1]) FROM '/a'                   | the function list_distinct()
+          SELECT url_encode(k::TEXT) FROM '/a'                     | the function url_encode()
           SELECT max(m, id) FROM '/a'                              | must be a constant
           SELECT 1 FROM '/a' GROUP BY GROUPING SETS ((), ())       | empty grouping set twice
           SELECT s::JSON FROM '/a'                                 | the type JSON
           SELECT d::TIMESTAMP_NS FROM '/a'                         | the type TIMESTAMP_NS
-          WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < 5) FROM r | RECURSIVE
+          WITH RECURSIVE r(n) USING KEY (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 5) FROM r | USING KEY
+          WITH RECURSIVE r(n) AS (SELECT 1 UNION (WITH RECURSIVE s AS (FROM r UNION SELECT n // 2 FROM s) FROM s)) FROM r | inside the rounds
           """)
   void refusesWithTheReason(String statement, String reason) {
     assertRefused(statement, Map.of(), reason);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -113,12 +114,20 @@ final class Twins implements AutoCloseable {
   }
 
   List<LocalChain> assertEqual(String statement, List<Limits> settings) {
-    List<String> types = types(statement);
+    String listed = withPivotValues(statement, settings.getFirst());
+    String reference = statement;
+    if (!listed.equals(statement)) {
+      plain.run("CREATE OR REPLACE TABLE pivoted AS " + statement);
+      reference = "FROM pivoted";
+      assertThat(plan(listed, Map.of(), settings.getFirst()).getNamesList())
+          .isEqualTo(plain.run("DESCRIBE pivoted").stream().map(List::getFirst).toList());
+    }
+    List<String> types = types(reference);
     List<List<Object>> expected =
         values(
             types,
-            plain.run("SELECT COLUMNS(*)::VARCHAR FROM query(" + SqlText.literal(statement) + ")"));
-    QueryPlan plan = plan(statement, Map.of(), settings.getFirst());
+            plain.run("SELECT COLUMNS(*)::VARCHAR FROM query(" + SqlText.literal(reference) + ")"));
+    QueryPlan plan = plan(listed, Map.of(), settings.getFirst());
     String declared =
         plan.getResultsList().stream()
             .map(each -> "NULL::" + SqlTypes.spell(each.getType()))
@@ -135,6 +144,18 @@ final class Twins implements AutoCloseable {
       }
     }
     return chains;
+  }
+
+  private String withPivotValues(String statement, Limits limits) {
+    try {
+      return planner.withPivotValues(
+          statement,
+          Map.of(),
+          (values, none) ->
+              chain(plan(values, none, limits)).run().stream().map(List::getFirst).toList());
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private List<String> types(String statement) {
