@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.deskfarm.client.Cluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,24 @@ final class SkippingIT extends OnOneFarm {
                 .equals(Files.readString(folder.resolve("parts/b.csv"))))
         .isTrue();
     assertThat(farm.refused("put", "parts/a", "/slip", "--index=polcy")).contains("polcy");
+  }
+
+  @Test
+  void aTableOfManyChunksIsPlannedFromItsOutline() throws Exception {
+    twins.plain.run(
+        "COPY (SELECT *, year(day) AS y FROM years) TO '"
+            + folder
+            + "/many' (FORMAT csv, PARTITION_BY y)");
+    farm.ok("put", "many", "/many", "--chunk-size=10kB");
+
+    try (Cluster cluster = farm.connect()) {
+      assertThat(cluster.names().outline("/many").getFilesList())
+          .hasSize(10)
+          .allMatch(
+              file -> file.getManifest().getChunksCount() == 1 && file.getOutlinedChunks() > 100);
+    }
+    assertThat(shareRead("/many", MONTH)).isBetween(0.008, 0.011);
+    assertThat(shareRead("/many", "id IN (7, 200000, 364999)")).isBetween(0.001, 0.003);
   }
 
   private static double shareRead(String path, String condition) throws Exception {

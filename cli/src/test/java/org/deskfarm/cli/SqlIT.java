@@ -63,6 +63,26 @@ final class SqlIT extends OnOneFarm {
   }
 
   @Test
+  void aPivotFindsItsColumnsAndARecursionRuns() throws Exception {
+    String pivot =
+        "PIVOT (FROM '/claims' WHERE paid_cents > $least) ON year(loss_date) USING sum(paid_cents)"
+            + " GROUP BY line";
+    twins.plain.run("CREATE TABLE pivoted AS " + pivot.replace("$least", "9"));
+    twins.plain.requireAnswer("FROM pivoted", twins.sql(pivot, "-Dleast=9"), false);
+    twins.sql(pivot, "-Dleast=9", "--output=/pivoted");
+    twins.plain.requireAnswer("FROM pivoted", twins.sql("FROM '/pivoted'"), false);
+
+    twins.assertEqual(
+        """
+        WITH RECURSIVE up AS (SELECT o_orderkey AS k, 0 AS n FROM '/orders' UNION ALL
+          SELECT o_custkey, n + 1 FROM up JOIN '/orders' ON k = o_orderkey AND o_custkey < k)
+        SELECT sum(k), histogram(n) FROM up
+        """,
+        false,
+        SqlTwins.SHUFFLED);
+  }
+
+  @Test
   void aLargeAnswerIsSortedByManyTasksWhetherPrintedOrStored() throws Exception {
     String sorted = "SELECT l_comment, l_orderkey, l_linenumber FROM '/lineitem' ORDER BY ALL DESC";
 

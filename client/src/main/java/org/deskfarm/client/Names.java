@@ -137,7 +137,22 @@ public final class Names {
 
   /** With {@code Manifest.columns}. */
   public OpenedFiles openWithColumns(String path) throws Unreachable, InterruptedException {
-    return open(OpenFiles.newBuilder().setPath(path).setColumns(true).setUnpacked(true));
+    return open(withColumns(path));
+  }
+
+  /** Likewise, but as {@code OpenFiles.outlines} says. */
+  public OpenedFiles outline(String path) throws Unreachable, InterruptedException {
+    return open(withColumns(path).setOutlines(true));
+  }
+
+  /** Those of the files there that start so, with their columns and all their chunks. */
+  public OpenedFiles openSome(String path, List<Long> starts)
+      throws Unreachable, InterruptedException {
+    return open(withColumns(path).addAllStarts(starts));
+  }
+
+  private static OpenFiles.Builder withColumns(String path) {
+    return OpenFiles.newBuilder().setPath(path).setColumns(true).setUnpacked(true);
   }
 
   public void keep(KeepSchemas schemas) throws Unreachable, InterruptedException {

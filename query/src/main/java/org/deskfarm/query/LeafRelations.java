@@ -51,12 +51,14 @@ final class LeafRelations {
       source.addColumns(
           Collections.min(table.getColumnsList(), Comparator.comparing(LeafRelations::isText)));
     }
-    Relation rows =
-        stored(
-            source.build(),
-            columns,
-            new Relation.Ceiling(
-                table.getRows(), bytes(table, source.getColumnsList()), small, false));
+    double read = Math.max(0, 1 - (double) table.getSkippedBytes() / Math.max(1, table.getBytes()));
+    var ceiling =
+        new Relation.Ceiling(
+            (long) (read * table.getRows()),
+            (long) (read * bytes(table, source.getColumnsList())),
+            small,
+            false);
+    Relation rows = stored(source.build(), columns, ceiling);
     return columns.isEmpty() ? rows.project(List.of(), List.of()) : rows;
   }
 

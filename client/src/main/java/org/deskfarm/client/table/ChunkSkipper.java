@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,17 @@ final class ChunkSkipper {
   /** Bounds the memory for a long list of keys. */
   private static final int SECTIONS_AT_ONCE = 2_048;
 
+  /** So many files' chunks are listed at once. */
+  private static final int FILES_AT_ONCE = 256;
+
+  /** Gives the same files with all their chunks. */
+  interface ChunkLister {
+    List<NamedFile> list(List<NamedFile> outlined) throws IOException, InterruptedException;
+  }
+
+  /** A file whose chunks may not be listed yet, and their places among the table's. */
+  private record OutlinedFile(TableSchema.TableFile file, int first, int end) {}
+
   /** Gives those of some sealed sections that it can get. */
   interface SectionFetcher {
     Map<ObjectSlice, ByteBuffer> fetch(Collection<ObjectSlice> sections)
@@ -92,8 +104,12 @@ final class ChunkSkipper {
   private final ScanConditions conditions;
   private final SectionFetcher fetcher;
   private final Function<NamedFile, FileBytes> contents;
-  private final List<ChunkedFile> files = new ArrayList<>();
-  private final List<Chunk> chunks = new ArrayList<>();
+  private final ChunkLister lister;
+  private final List<OutlinedFile> files = new ArrayList<>();
+
+  /** Of the chunks of each file that was listed, by the place of its first. */
+  private final Map<Integer, int[]> lengths = new HashMap<>();
+
   private final long filesHash;
   private BitSet skipped = new BitSet();
 
@@ -106,6 +122,7 @@ final class ChunkSkipper {
       TableSchema table,
       QueryPlan plan,
       int place,
+      ChunkLister lister,
       SectionFetcher fetcher,
       Function<NamedFile, FileBytes> contents) {
     this.table = table;
@@ -114,6 +131,7 @@ final class ChunkSkipper {
             .filter(field -> table.fields().get(field).column().getType() != ColumnType.UNSUPPORTED)
             .toArray();
     conditions = new ScanConditions(plan, place, readable);
+    this.lister = lister;
     this.fetcher = fetcher;
     this.contents = contents;
     // A job takes files in the order of their paths, and a pattern opens them in that of its
@@ -122,14 +140,15 @@ final class ChunkSkipper {
     all.forEach(each -> ordered.put(each.getPath(), each));
     Map<String, TableSchema.TableFile> members = new HashMap<>();
     table.files().forEach(each -> members.put(each.file().getPath(), each));
+    int first = 0;
     for (NamedFile each : ordered.values()) {
-      Manifest own = each.getManifest();
-      List<Chunk> read = (own.hasUnpacked() ? own.getUnpacked() : own).getChunksList();
+      int end =
+          first + Math.max(each.getOutlinedChunks(), TableSchema.asRead(each).getChunksCount());
       TableSchema.TableFile member = members.get(each.getPath());
-      if (member != null) {
-        files.add(new ChunkedFile(member, read, chunks.size(), new HashMap<>()));
+      if (member != null && end > first) {
+        files.add(new OutlinedFile(member, first, end));
       }
-      chunks.addAll(read);
+      first = end;
     }
     filesHash =
         ChunkRuns.hash(
@@ -140,21 +159,15 @@ final class ChunkSkipper {
   }
 
   SkippedChunks find() throws IOException, InterruptedException {
-    List<CarriedIndex> indexes = new ArrayList<>();
-    List<ChunkedFile> parquet = new ArrayList<>();
-    for (ChunkedFile each : conditions.canRuleOut() ? files : List.<ChunkedFile>of()) {
-      if (!conditions.mayMatch(FileFacts.of(table, each.file, each.file.ranges()))) {
-        skipped.set(each.first, each.first + each.chunks.size());
-      } else if (each.manifest().getTailOffset() > 0 && !each.manifest().getIndivisible()) {
-        parquet.add(each);
+    List<OutlinedFile> doubtful = new ArrayList<>();
+    for (OutlinedFile each : conditions.canRuleOut() ? files : List.<OutlinedFile>of()) {
+      if (conditions.mayMatch(FileFacts.of(table, each.file, each.file.ranges()))) {
+        doubtful.add(each);
       } else {
-        each.chunks.stream()
-            .filter(chunk -> chunk.getIndexSections() > 0)
-            .forEach(chunk -> indexes.add(new CarriedIndex(each, chunk)));
+        skipped.set(each.first, each.end);
       }
     }
-    whileItHelps(indexes, INDEXES_AT_ONCE, this::consult);
-    whileItHelps(parquet, FOOTERS_AT_ONCE, this::consultFooters);
+    whileItHelps(doubtful, FILES_AT_ONCE, this::lookInto);
     skipped = ChunkRuns.limited(skipped);
     return SkippedChunks.newBuilder()
         .addAllRuns(ChunkRuns.runs(skipped))
@@ -164,7 +177,43 @@ final class ChunkSkipper {
 
   /** After {@link #find}. */
   long skippedBytes() {
-    return skipped.stream().mapToLong(chunk -> chunks.get(chunk).getLength()).sum();
+    long bytes = 0;
+    for (OutlinedFile each : files) {
+      int[] listed = lengths.get(each.first);
+      if (listed != null) {
+        bytes += skipped.get(each.first, each.end).stream().mapToLong(chunk -> listed[chunk]).sum();
+      } else if (skipped.get(each.first)) {
+        bytes += TableSchema.asRead(each.file.file()).getSize();
+      }
+    }
+    return bytes;
+  }
+
+  private void lookInto(List<OutlinedFile> outlined) throws IOException, InterruptedException {
+    List<CarriedIndex> indexes = new ArrayList<>();
+    List<ChunkedFile> parquet = new ArrayList<>();
+    Iterator<NamedFile> listed =
+        lister.list(outlined.stream().map(each -> each.file.file()).toList()).iterator();
+    for (OutlinedFile outline : outlined) {
+      var file =
+          new TableSchema.TableFile(listed.next(), outline.file.own(), outline.file.fields());
+      var each =
+          new ChunkedFile(
+              file,
+              TableSchema.asRead(file.file()).getChunksList(),
+              outline.first,
+              new HashMap<>());
+      lengths.put(each.first, each.chunks.stream().mapToInt(Chunk::getLength).toArray());
+      if (each.manifest().getTailOffset() > 0 && !each.manifest().getIndivisible()) {
+        parquet.add(each);
+      } else {
+        each.chunks.stream()
+            .filter(chunk -> chunk.getIndexSections() > 0)
+            .forEach(chunk -> indexes.add(new CarriedIndex(each, chunk)));
+      }
+    }
+    whileItHelps(indexes, INDEXES_AT_ONCE, this::consult);
+    whileItHelps(parquet, FOOTERS_AT_ONCE, this::consultFooters);
   }
 
   private interface Consultation<T> {

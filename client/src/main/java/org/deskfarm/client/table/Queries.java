@@ -1,38 +1,29 @@
 package org.deskfarm.client.table;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Store;
-import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.PlanExpression;
-import org.deskfarm.format.wire.QueryPlan;
-import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.query.Cutter;
 import org.deskfarm.query.Fragments;
-import org.deskfarm.query.StoredColumns;
 import org.deskfarm.sql.block.BlockStream;
 import org.deskfarm.sql.block.RowBlock;
 import org.deskfarm.sql.plan.QueryPlanner;
-import org.deskfarm.sql.plan.QueryTables;
 
 /** Plans statements on this PC, submits them, and reads the answers of those with no output. */
 public final class Queries {
@@ -69,9 +60,6 @@ public final class Queries {
 
   private static final int READ_BYTES = 1 << 20;
 
-  /** A query runs in one task if it reads no more than so many small tables' worth. */
-  private static final int TINY_QUERY_TABLES = 8;
-
   private final Tables tables;
   private final Store store;
   private final Jobs jobs;
@@ -83,7 +71,8 @@ public final class Queries {
   }
 
   /**
-   * Adds the statement's plan to a job, with its tables as the job's input.
+   * Adds the statement's plan to a job, with its tables as the job's input. A PIVOT that lists no
+   * values has them found first, by a query of its own.
    *
    * @param watcher hears of any job that has to find a table's types first
    * @throws RefusedStatementException with the reason
@@ -91,66 +80,44 @@ public final class Queries {
   public SubmitJob plan(
       QueryPlanner planner, Statement statement, SubmitJob job, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    SubmitJob.Builder query = job.toBuilder();
-    Map<String, QueryTable> found = new HashMap<>();
-    List<DescribedTable> described = new ArrayList<>();
-    for (String path : planner.paths(statement.text())) {
-      TableDescription description = tables.describe(path, watcher);
-      TableSchema schema = description.table();
-      described.add(new DescribedTable(description.files(), schema));
-      found.put(path, QueryTables.of(path, schema));
-      query.addInputs(path).putRead(path, description.version());
-    }
-    QueryPlan plan =
-        planner.plan(
-            statement.text(),
-            statement.parameters(),
-            path -> requireNonNull(found.get(path)),
-            limits(statement.limits(), found.values()));
-    if (!job.getOutput().isEmpty()) {
-      try {
-        var _ = StoredColumns.of(plan);
-      } catch (IllegalArgumentException e) {
-        throw new NotATable(String.valueOf(e.getMessage()), e);
-      }
-    }
-    QueryPlan.Builder skipping =
-        query
-            .getProgramBuilder()
-            .setQuery(plan)
-            .getQueryBuilder()
-            .setTypedAnswer(statement.typed());
-    try (RangeReader chunks = store.rangeReader()) {
-      for (int place = 0; place < described.size(); place++) {
-        DescribedTable table = described.get(place);
-        var skipper =
-            new ChunkSkipper(
-                table.files,
-                table.schema,
-                plan,
-                place,
-                store::sections,
-                file -> new FetchedBytes(file, chunks));
-        query.addSkipped(skipper.find());
-        skipping.getTablesBuilder(place).setSkippedBytes(skipper.skippedBytes());
-      }
-    }
-    return query.build();
+    var drafter = new QueryDrafter(tables, store, planner, watcher);
+    SubmitJob lookUp =
+        job.toBuilder().clearOutput().clearReplace().clearToken().clearShipped().build();
+    String listed =
+        planner.withPivotValues(
+            statement.text,
+            statement.parameters,
+            (text, parameters) ->
+                values(
+                    drafter.draft(new Statement(text, parameters, statement.limits), lookUp),
+                    watcher));
+    return drafter.draft(
+        new Statement(listed, statement.parameters, statement.limits, statement.typed), job);
   }
 
-  /**
-   * One task is done with a few chunks sooner than several could share them and hand their rows on.
-   */
-  private static CutLimits limits(CutLimits asked, Collection<QueryTable> tables) {
-    boolean tiny =
-        tables.stream().mapToLong(QueryTable::getBytes).sum() / TINY_QUERY_TABLES
-                < asked.getSmallTableBytes()
-            && tables.stream().mapToLong(QueryTable::getRows).sum()
-                < asked.getSmallTableBytes() / Integer.BYTES;
-    return tiny ? asked.toBuilder().setSmallTableBytes(Long.MAX_VALUE).build() : asked;
-  }
+  /** The one column of a query's answer. */
+  private List<String> values(SubmitJob query, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    List<String> values = new ArrayList<>();
+    var sink =
+        new AnswerSink() {
+          @Override
+          public void start(List<SqlColumn> columns) {}
 
-  private record DescribedTable(List<NamedFile> files, TableSchema schema) {}
+          @Override
+          public void accept(RowBlock rows) {
+            IntStream.range(0, rows.rows())
+                .mapToObj(at -> rows.columns().getFirst().text(at))
+                .forEach(values::add);
+          }
+        };
+    JobStatus ended =
+        ask(() -> new SubmittedQuery(jobs.submit(query), Fragments.texts(1)), false, watcher, sink);
+    if (ended.getState() != JobState.COMMITTED) {
+      throw new IOException("a PIVOT's values could not be found: " + ended.getFailure());
+    }
+    return values;
+  }
 
   /** As {@link #plan}, which is done again if a table changes before the submit. */
   public SubmittedQuery submit(
@@ -182,14 +149,22 @@ public final class Queries {
       Jobs.Watcher watcher,
       AnswerSink sink)
       throws IOException, InterruptedException {
+    return ask(() -> submit(planner, statement, job, watcher), statement.typed, watcher, sink);
+  }
+
+  private interface Submitter {
+    SubmittedQuery submit() throws IOException, InterruptedException;
+  }
+
+  private JobStatus ask(Submitter submitter, boolean typed, Jobs.Watcher watcher, AnswerSink sink)
+      throws IOException, InterruptedException {
     while (true) {
-      SubmittedQuery query = submit(planner, statement, job, watcher);
+      SubmittedQuery query = submitter.submit();
       try (var _ = new AnswerClaim(jobs, query.job().getJob())) {
         sink.submitted(query.job());
         JobStatus ended = jobs.await(query.job(), watcher);
         sink.ended(ended);
-        if (ended.getState() != JobState.COMMITTED
-            || read(ended, query.columns(), statement.typed(), sink)) {
+        if (ended.getState() != JobState.COMMITTED || read(ended, query.columns(), typed, sink)) {
           return ended;
         }
       }

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.deskfarm.api.Column;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Jobs;
@@ -66,9 +68,40 @@ public final class Tables {
    */
   public TableDescription describe(String path, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
+    return describe(path, false, watcher);
+  }
+
+  /** As {@link #describe}, but a large table's files list only their first chunks. */
+  TableDescription outline(String path, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    return describe(path, true, watcher);
+  }
+
+  /** Some files of an outline. It is refused as CHANGED if one has gone. */
+  List<NamedFile> withAllChunks(String path, List<NamedFile> files)
+      throws IOException, InterruptedException {
+    if (files.stream().allMatch(file -> file.getOutlinedChunks() == 0)) {
+      return files;
+    }
+    Function<NamedFile, Long> start = file -> PackedManifest.startOf(file.getManifest());
+    Map<Long, NamedFile> whole = new HashMap<>();
+    names
+        .openSome(path, files.stream().map(start).toList())
+        .getFilesList()
+        .forEach(file -> whole.put(start.apply(file), file));
+    if (!files.stream().map(start).allMatch(whole::containsKey)) {
+      throw new Refused(
+          Refusal.Reason.CHANGED, path + " changed while the query was being planned");
+    }
+    return files.stream().map(start).map(whole::get).toList();
+  }
+
+  private TableDescription describe(String path, boolean outlines, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
       try {
-        return describe(path, names.openWithColumns(path), watcher);
+        return describe(
+            path, outlines ? names.outline(path) : names.openWithColumns(path), watcher);
       } catch (Refused refused) {
         if (refused.reason() != Refusal.Reason.CHANGED || tries == Jobs.MOST_SUBMITS) {
           throw refused;

@@ -189,7 +189,14 @@ class ChunkSkipperTest {
             _ -> table,
             CutLimits.getDefaultInstance());
     var skipper =
-        new ChunkSkipper(List.of(put.file()), schema, plan, 0, fetcher, _ -> FileBytes.of(bytes));
+        new ChunkSkipper(
+            List.of(put.file()),
+            schema,
+            plan,
+            0,
+            whole -> whole,
+            fetcher,
+            _ -> FileBytes.of(bytes));
     BitSet skipped = ChunkRuns.unpack(skipper.find());
     NavigableSet<Long> matches = matches(bytes, table, condition);
     assertThat(skipped.stream().mapToObj(put.file().getManifest()::getChunks))

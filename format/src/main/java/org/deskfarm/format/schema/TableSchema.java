@@ -125,6 +125,12 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
         .build();
   }
 
+  /** That of its stored text, if it is compressed and has one. */
+  public static Manifest asRead(NamedFile file) {
+    Manifest own = file.getManifest();
+    return own.hasUnpacked() ? own.getUnpacked() : own;
+  }
+
   public long rows() {
     return files.stream().mapToLong(file -> file.summary().getRows()).sum();
   }

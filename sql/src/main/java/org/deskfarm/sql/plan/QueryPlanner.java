@@ -110,7 +110,7 @@ public final class QueryPlanner implements AutoCloseable {
       String statement, Map<String, PlanExpression> parameters, ValueFinder finder)
       throws IOException, InterruptedException {
     String listed = statement;
-    for (Optional<OpenPivot> open; (open = openPivot(listed)).isPresent(); ) {
+    for (var open = openPivot(listed); open.isPresent(); open = openPivot(listed)) {
       List<String> used = parse(open.get().values()).parameters();
       Map<String, PlanExpression> own = new HashMap<>(parameters);
       own.keySet().removeIf(name -> !used.contains(name.toLowerCase(Locale.ROOT)));
@@ -126,7 +126,9 @@ public final class QueryPlanner implements AutoCloseable {
       }
       return Optional.empty();
     } catch (RefusedStatementException refusal) {
-      return PlanJson.ONLY_SELECT.equals(refusal.getMessage())
+      // DuckDB also objects to parameters in such a PIVOT, which are no trouble here.
+      String reason = String.valueOf(refusal.getMessage());
+      return reason.equals(PlanJson.ONLY_SELECT) || reason.startsWith("PIVOT statements")
           ? OpenPivot.find(statement)
           : Optional.empty();
     }

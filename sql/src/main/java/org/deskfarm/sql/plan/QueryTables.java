@@ -30,7 +30,7 @@ public final class QueryTables {
             .setRows(schema.rows())
             .setBytes(
                 schema.files().stream()
-                    .mapToLong(each -> each.file().getManifest().getSize())
+                    .mapToLong(each -> TableSchema.asRead(each.file()).getSize())
                     .sum());
     for (TableSchema.Field field : schema.fields()) {
       TypedColumn column = field.column();

@@ -161,7 +161,7 @@ FROM (VALUES ('claims', (SELECT count(*) FROM '/claims')), ('policies', (SELECT 
 SELECT quantile_cont(total, 0.9), stddev(total) FROM (SELECT sum(paid_cents * (hash(txn_id, trial) % 3)::INT) AS total FROM '/claims', range(20) t(trial) GROUP BY trial);
 -- columns from a subquery, among comments
 WITH a AS (SELECT line, region, 'pivot (on' AS "on" FROM '/claims')
-, b AS MATERIALIZED (FROM a) PIVOT b /* on ( */ ON line IN (SELECT DISTINCT line FROM a ORDER BY 1 DESC), -- using )
+, b AS MATERIALIZED (FROM a) PIVOT b /* on ( */ ON line IN (SELECT DISTINCT line FROM '/claims' ORDER BY 1 DESC), -- using )
   "on" IN ('pivot (on') ORDER BY region;
 -- one recursion read by the rounds of another
 WITH RECURSIVE curve(y, v) AS (SELECT 1, 100 UNION ALL SELECT y + 1, v - 3 FROM curve WHERE y < 6),

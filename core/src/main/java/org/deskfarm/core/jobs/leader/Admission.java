@@ -190,7 +190,8 @@ public final class Admission {
       admitted.setOutput(storage.planOutput(job.getOutput(), user, job.getReplace()));
     }
     if (job.getProgram().hasQuery()) {
-      return submission.setAdmitted(withTables(job, user, admitted, input, slots));
+      return submission.setAdmitted(
+          withTables(job, submission.getJobBuilder(), user, admitted, input, slots));
     }
     if (input == null) {
       checkRoom(2 * Footprint.ofMessage(job.getSerializedSize()), 0, slots);
@@ -206,6 +207,7 @@ public final class Admission {
   /** A query's plan is for the tables as its client saw them, so it can't wait for others. */
   private Admitted.Builder withTables(
       SubmitJob query,
+      SubmitJob.Builder logged,
       Identity user,
       Admitted.Builder admitted,
       Selection.@Nullable Input input,
@@ -221,9 +223,20 @@ public final class Admission {
     for (String table : query.getInputsList()) {
       FileList files = storage.selection(user).input(List.of(table)).files();
       int place = admitted.getTablesCount();
-      if (place < query.getSkippedCount()
-          && !SkippedInput.fits(query.getSkipped(place), files.asReadBy(query.getProgram()))) {
-        throw new Refused(Reason.CHANGED, table + " changed while the query was being planned");
+      if (place < query.getSkippedCount()) {
+        FileList all = files.asReadBy(query.getProgram());
+        if (!SkippedInput.fits(query.getSkipped(place), all)) {
+          throw new Refused(Reason.CHANGED, table + " changed while the query was being planned");
+        }
+        var unskipped = UnskippedFiles.of(query, place, files);
+        files = unskipped.files();
+        logged.setSkipped(place, unskipped.skipped());
+        admitted
+            .setSkippedFiles(admitted.getSkippedFiles() + all.count() - files.count())
+            .setSkippedFileBytes(
+                admitted.getSkippedFileBytes()
+                    + all.bytes()
+                    - files.asReadBy(query.getProgram()).bytes());
       }
       admitted.addTables(files.ids());
       // A stage that reads it has a list of its own.

@@ -210,8 +210,8 @@ public final class JobHistory {
     }
     status
         .setWaiting(false)
-        .setInputBytes(input.bytes())
-        .setInputFiles(input.count())
+        .setInputBytes(input.bytes() + admitted.getSkippedFileBytes())
+        .setInputFiles(input.count() + admitted.getSkippedFiles())
         .addAllLeftOut(admitted.getLeftOutList())
         .setLeftOutTotal(admitted.getLeftOutTotal())
         .setReducers(admitted.getReducers())

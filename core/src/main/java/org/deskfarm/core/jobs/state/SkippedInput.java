@@ -37,10 +37,6 @@ public final class SkippedInput {
             && skipped.getFiles() == ChunkRuns.hash(starts));
   }
 
-  static boolean isAll(SkippedChunks skipped, FileList files) {
-    return skipped.getRunsCount() > 0 && ChunkRuns.unpack(skipped).cardinality() == files.chunks();
-  }
-
   BitSet next() {
     if (listed.isEmpty()) {
       return ofFragment;

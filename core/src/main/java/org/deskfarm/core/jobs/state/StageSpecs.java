@@ -89,20 +89,13 @@ public final class StageSpecs {
     return StageSources.shared(map)
         .map(query::files)
         .filter(files -> files.count() > 0)
-        .filter(
-            files ->
-                !SkippedInput.isAll(skipped(query, map), files.asReadBy(query.spec().getProgram())))
         .orElseGet(() -> FileList.nameless("no table", Manifest.getDefaultInstance()));
   }
 
   /** The size of the {@link #input} that is not skipped. */
   public static long scannedBytes(LoggedQuery query, SqlProgram program) {
     long skipped =
-        program.getMapsList().stream()
-            .filter(map -> shared(query, map).chunks() > 0)
-            .flatMap(map -> StageSources.shared(map).filter(SqlSource::hasTable).stream())
-            .mapToLong(source -> query.plan().getTables(source.getTable()).getSkippedBytes())
-            .sum();
+        program.getMapsList().stream().mapToLong(map -> skipped(query, map).getBytes()).sum();
     return Math.max(0, input(query, program).asReadBy(query.spec().getProgram()).bytes() - skipped);
   }
 

@@ -102,8 +102,12 @@ public final class FileList {
   }
 
   public FileList withoutEmptyFiles() {
+    return only(file -> manifest(file).chunkCount() > 0);
+  }
+
+  public FileList only(IntPredicate wanted) {
     var kept = new Builder();
-    addTo(kept, file -> manifest(file).chunkCount() > 0);
+    addTo(kept, wanted);
     return kept.build();
   }
 

@@ -25,6 +25,11 @@ public abstract class FilePages implements PagedAnswers.Answer {
   /** Takes a run of one file's chunks, which is empty if the file is. */
   protected abstract void add(String path, PackedManifest manifest, int from, int to);
 
+  /** How many of a file's chunks, the first, the answer goes through. */
+  protected int listed(PackedManifest manifest) {
+    return manifest.chunkCount();
+  }
+
   /** Ends a page. */
   protected abstract StoreReply.Builder page();
 
@@ -42,13 +47,13 @@ public abstract class FilePages implements PagedAnswers.Answer {
   public final StoreReply.Builder next() {
     for (int room = CHUNKS_PER_PAGE; room > 0 && file < files.count(); room--) {
       PackedManifest manifest = begun == null ? files.manifest(file) : begun;
-      int end = Math.min(manifest.chunkCount(), chunk + room);
+      int end = Math.min(listed(manifest), chunk + room);
       String path = files.path(file);
       add(path, manifest, chunk, end);
       room -= end - chunk + (path.length() + manifest.headBytes()) / BYTES_PER_CHUNK;
       chunk = end;
       begun = manifest;
-      if (end == manifest.chunkCount()) {
+      if (end == listed(manifest)) {
         file++;
         chunk = 0;
         begun = null;

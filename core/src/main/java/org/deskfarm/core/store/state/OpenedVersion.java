@@ -26,7 +26,7 @@ public final class OpenedVersion {
 
   static long of(String typed, Namespace names, Identity user) {
     PagedAnswers.Answer pages =
-        Reads.open(OpenFiles.newBuilder().setPath(typed).build(), names, user);
+        Reads.open(OpenFiles.newBuilder().setPath(typed).setOutlines(true).build(), names, user);
     long version = 0;
     do {
       version += of(pages.next().getOpened());

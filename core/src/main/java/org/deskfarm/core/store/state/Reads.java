@@ -29,6 +29,9 @@ import org.deskfarm.format.wire.StoreReply;
 public final class Reads {
   private static final int ENTRIES_PER_PAGE = 10_000;
 
+  /** Listing so many costs less than a second request would. */
+  private static final int FEW_CHUNKS = 1_000;
+
   private Reads() {}
 
   /** Each name or pattern in turn gives its files, in the order of their paths. */
@@ -50,7 +53,19 @@ public final class Reads {
       String base = matches.isEmpty() ? Paths.ROOT : Selection.base(each, matches.firstKey());
       opened.setBase(base).setFolder(requireNonNull(names.findReadable(base)).isFolder());
     }
-    return new FilePages(files.build()) {
+    FileList found = files.build();
+    Set<Long> starts = Set.copyOf(request.getStartsList());
+    boolean outlines = request.getOutlines() && found.chunks() > FEW_CHUNKS;
+    return new FilePages(
+        starts.isEmpty()
+            ? found
+            : found.only(file -> starts.contains(found.manifest(file).start()))) {
+      @Override
+      protected int listed(PackedManifest manifest) {
+        boolean outlined = outlines && !(request.getColumns() && manifest.columns().isEmpty());
+        return Math.min(manifest.chunkCount(), outlined ? 1 : Integer.MAX_VALUE);
+      }
+
       @Override
       protected void add(String path, PackedManifest manifest, int from, int to) {
         var part = manifest.head().addAllChunks(manifest.chunks().subList(from, to));
@@ -58,8 +73,14 @@ public final class Reads {
           part.setColumns(manifest.columns());
         }
         PackedManifest text = manifest.unpacked();
-        if (request.getUnpacked() && text != null && from == 0) {
+        NamedFile.Builder file = NamedFile.newBuilder().setPath(path);
+        if (listed(manifest) < manifest.chunkCount()) {
+          file.setOutlinedChunks((text == null ? manifest : text).chunkCount());
+        } else if (request.getUnpacked() && text != null && from == 0) {
           part.getUnpackedBuilder().addAllChunks(text.chunks());
+        }
+        if (request.getUnpacked() && text != null && from == 0) {
+          part.getUnpackedBuilder().setSize(text.size());
         }
         if (request.getKeptStates()) {
           part.clearKey();
@@ -67,7 +88,7 @@ public final class Reads {
             part.getUnpackedBuilder().clearKey();
           }
         }
-        opened.addFiles(NamedFile.newBuilder().setPath(path).setManifest(part));
+        opened.addFiles(file.setManifest(part));
         opened.setContinued(opened.getContinued() || from > 0);
       }
 

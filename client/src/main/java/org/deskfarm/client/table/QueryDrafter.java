@@ -1,0 +1,118 @@
+package org.deskfarm.client.table;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.client.Jobs;
+import org.deskfarm.client.Store;
+import org.deskfarm.client.get.NotATable;
+import org.deskfarm.client.get.RangeReader;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.CutLimits;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.query.StoredColumns;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.plan.QueryTables;
+
+/**
+ * Makes submits of statements. It describes each table once, so its queries all see the same files,
+ * or are refused as CHANGED.
+ */
+final class QueryDrafter {
+  /** A query runs in one task if it reads no more than so many small tables' worth. */
+  private static final int TINY_QUERY_TABLES = 8;
+
+  private record DescribedTable(
+      TableDescription description, TableSchema schema, QueryTable table) {}
+
+  private final Tables tables;
+  private final Store store;
+  private final QueryPlanner planner;
+  private final Jobs.Watcher watcher;
+  private final Map<String, DescribedTable> described = new HashMap<>();
+
+  /** The watcher hears of any job that has to find a table's types first. */
+  QueryDrafter(Tables tables, Store store, QueryPlanner planner, Jobs.Watcher watcher) {
+    this.tables = tables;
+    this.store = store;
+    this.planner = planner;
+    this.watcher = watcher;
+  }
+
+  /** Adds the statement's plan to a job, with its tables as the job's input. */
+  SubmitJob draft(Queries.Statement statement, SubmitJob job)
+      throws IOException, InterruptedException {
+    SubmitJob.Builder query = job.toBuilder();
+    List<DescribedTable> read = new ArrayList<>();
+    for (String path : planner.paths(statement.text())) {
+      read.add(describe(path));
+      query.addInputs(path).putRead(path, read.getLast().description.version());
+    }
+    QueryPlan plan =
+        planner.plan(
+            statement.text(),
+            statement.parameters(),
+            path -> requireNonNull(described.get(path)).table,
+            limits(statement.limits(), read.stream().map(DescribedTable::table).toList()));
+    if (!job.getOutput().isEmpty()) {
+      try {
+        var _ = StoredColumns.of(plan);
+      } catch (IllegalArgumentException e) {
+        throw new NotATable(String.valueOf(e.getMessage()), e);
+      }
+    }
+    QueryPlan.Builder skipping =
+        query
+            .getProgramBuilder()
+            .setQuery(plan)
+            .getQueryBuilder()
+            .setTypedAnswer(statement.typed());
+    try (RangeReader chunks = store.rangeReader()) {
+      for (int place = 0; place < read.size(); place++) {
+        DescribedTable each = read.get(place);
+        var skipper =
+            new ChunkSkipper(
+                each.description.files(),
+                each.schema,
+                plan,
+                place,
+                files -> tables.withAllChunks(each.table.getPath(), files),
+                store::sections,
+                file -> new FetchedBytes(file, chunks));
+        query.addSkipped(skipper.find());
+        skipping.getTablesBuilder(place).setSkippedBytes(skipper.skippedBytes());
+      }
+    }
+    return query.build();
+  }
+
+  private DescribedTable describe(String path) throws IOException, InterruptedException {
+    DescribedTable known = described.get(path);
+    if (known == null) {
+      TableDescription description = tables.outline(path, watcher);
+      TableSchema schema = description.table();
+      known = new DescribedTable(description, schema, QueryTables.of(path, schema));
+      described.put(path, known);
+    }
+    return known;
+  }
+
+  /**
+   * One task is done with a few chunks sooner than several could share them and hand their rows on.
+   */
+  private static CutLimits limits(CutLimits asked, Collection<QueryTable> tables) {
+    boolean tiny =
+        tables.stream().mapToLong(QueryTable::getBytes).sum() / TINY_QUERY_TABLES
+                < asked.getSmallTableBytes()
+            && tables.stream().mapToLong(QueryTable::getRows).sum()
+                < asked.getSmallTableBytes() / Integer.BYTES;
+    return tiny ? asked.toBuilder().setSmallTableBytes(Long.MAX_VALUE).build() : asked;
+  }
+}
