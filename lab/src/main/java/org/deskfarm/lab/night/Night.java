@@ -104,11 +104,7 @@ public final class Night {
   private NightReport play(int otherJobs) {
     var history = new StoredHistory(site, evening, startMillis);
     NightSeat seat = site.seat;
-    history.load(seat);
-    if (state != null) {
-      history.loadNextDay(seat, state);
-    }
-    history.fillDisks(seat);
+    history.load(state);
     seat.lead();
     open();
     Roofline roofline =

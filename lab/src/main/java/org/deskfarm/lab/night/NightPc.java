@@ -23,7 +23,7 @@ final class NightPc extends ModelPc {
   final int floor;
   final int switchNumber;
   final boolean stores;
-  final Copy copy;
+  
   final Resource cores;
   final Resource drive;
   final Resource portIn;
@@ -54,7 +54,7 @@ final class NightPc extends ModelPc {
     stores = hardware.stores(number);
     ownLink.farFloor = floor;
     switchNumber = hardware.switchOf(number);
-    copy = Copy.newBuilder().setPeer(name()).setDisk(disk.id).build();
+    
     cores = new Resource(hardware.processor().cores());
     drive = new Resource((double) hardware.diskBytesPerSecond());
     portIn = new Resource(hardware.portBytesPerSecond());

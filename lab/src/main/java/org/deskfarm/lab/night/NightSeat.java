@@ -1,5 +1,6 @@
 package org.deskfarm.lab.night;
 
+import org.deskfarm.core.store.state.Catalogue;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -106,19 +107,11 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
     var _ = accepted(coordinator.apply(entry.build()));
   }
 
-  ObjectLifecycle holdings() {
-    return coordinator.catalogue().holdings;
-  }
+  Catalogue catalogue() {
+return coordinator.catalogue();
+}
 
-  StoreRecord.Builder nextParityPlan() {
-    return ParityPlanner.nextPlan(coordinator.catalogue());
-  }
-
-  Long2LongMap tagDigests() {
-    return TagDigests.of(coordinator.catalogue());
-  }
-
-  List<ByteString> snapshot() {
+List<ByteString> snapshot() {
     return coordinator.snapshot();
   }
 

@@ -1,5 +1,15 @@
 package org.deskfarm.lab.night;
 
+import org.deskfarm.core.store.tags.TagDigests;
+import org.deskfarm.core.store.repair.ParityPlanner;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.BulkCopies;
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,11 +46,7 @@ import org.deskfarm.format.wire.TimePassed;
 import org.deskfarm.lab.office.Evening;
 import org.deskfarm.lab.pc.ObjectDisk;
 
-/**
- * Stores every chunk of the history, laid out as the office model's few large chunks are. Each
- * takes after one of those: it has as many copies, on PCs of the same zones that are there or away
- * at the same times. Parity is on any PC.
- */
+/** Stores every chunk of the history, in the catalogue and on the disks. */
 final class StoredHistory {
   static final String FOLDER = "/claims";
 
@@ -55,9 +61,9 @@ final class StoredHistory {
   private static final int LENGTH = ChunkCutter.DEFAULT_CHUNK_SIZE;
   private static final long SIZE = (long) (LENGTH * RiskCosts.STORED);
   private static final int DAYS = 1_200;
-  private static final int DRAWS = 8;
-
-  private record Kind(int zone, boolean stores, boolean present, boolean presentLater) {}
+  
+/** The objects of one lease, whose ids follow each other. A tag's digest is 0 if it has none. */
+private record Leased(long first, LongList sizes, LongList tags) {}
 
   final int chunks;
 
@@ -74,218 +80,182 @@ final class StoredHistory {
   private Duration age = Duration.ZERO;
 
   private final Site site;
-  private final Evening evening;
-  private final BitSet present;
-  private final List<NightPc> desktops;
-  private final RandomGenerator random;
-  private final List<List<NightPc>> alike = new ArrayList<>();
+  private final NightSeat seat;
+private final BitSet present;
+private final HolderDraws draws;
+private final Int2ObjectMap<Leased> leases = new Int2ObjectOpenHashMap<>();
 
-  /** By PC, each object's id and size. Filling one disk at a time spares a cache miss for each. */
-  private final List<LongList> unwritten = new ArrayList<>();
+/** By PC, its number in the catalogue. */
+private final IntList peerNumbers = new IntArrayList();
 
-  /** The job starts at {@code startMillis} of the evening. */
-  StoredHistory(Site site, Evening evening, long startMillis) {
-    this.site = site;
-    this.evening = evening;
-    desktops = site.pcs.stream().filter(pc -> pc.stores).toList();
-    heldOnlyIn = new int[site.scenario.hardware().premises().zones()];
-    heldAlsoIn = new int[heldOnlyIn.length];
-    chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
-    random = site.timeline.random().split();
-    present = evening.presentAt(startMillis);
-    BitSet later = evening.presentAt(startMillis + Evening.HORIZON_MILLIS);
-    Map<Kind, List<NightPc>> kinds = new HashMap<>();
-    for (int number = 0; number < site.pcs.size(); number++) {
-      NightPc pc = site.pcs.get(number);
-      int zone = site.scenario.hardware().premises().zoneOf(pc.floor);
-      var kind = new Kind(zone, pc.stores, present.get(number), later.get(number));
-      alike.add(kinds.computeIfAbsent(kind, _ -> new ArrayList<>()));
-      alike.getLast().add(pc);
-      unwritten.add(new LongArrayList());
-    }
-  }
+/** The job starts at {@code startMillis} of the evening. */
+StoredHistory(Site site, Evening evening, long startMillis) {
+this.site = site;
+seat = site.seat;
+heldOnlyIn = new int[site.scenario.hardware().premises().zones()];
+heldAlsoIn = new int[heldOnlyIn.length];
+chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
+present = evening.presentAt(startMillis);
+draws = new HolderDraws(site.scenario.hardware(), evening, startMillis, site.timeline.random().split());
+}
 
-  void load(NightSeat seat) {
+/** With a state, also that and the next day's claims. */
+void load(@Nullable KeptState state) {
+loadHistory();
+seat.restore(state == null ? seat.snapshot() : withNextDay(state));
+TagDigests.forEach(seat.catalogue(), (object, digest) -> {
+Leased leased = leases.get(ObjectIds.lease(object));
+leased.tags.set((int) (object - leased.first), digest);
+});
+site.pcs.parallelStream().filter(pc -> pc.stores).forEach(this::fillDisk);
+}
+
+private void loadHistory() {
     age = Duration.ofDays(Math.ceilDiv(chunks, CHUNKS_PER_FILE) + 1L);
-    site.pcs.forEach(pc -> seat.load(StoreRecord.newBuilder().setJoined(pc.info), age));
+    for (NightPc pc : site.pcs) {
+seat.load(StoreRecord.newBuilder().setJoined(pc.info), age);
+peerNumbers.add(record(pc).number);
+}
     long all = Math.ceilDiv(site.scenario.dataBytes(), LENGTH);
     for (int first = 0; first < chunks; first += CHUNKS_PER_FILE) {
-      put(seat, FOLDER + "/" + first, Math.min(CHUNKS_PER_FILE, chunks - first), true);
+      put(FOLDER + "/" + first, Math.min(CHUNKS_PER_FILE, chunks - first), true);
       age = age.minusDays(1);
     }
     for (long first = chunks; first < all; first += CHUNKS_PER_FILE) {
-      put(seat, "/older/" + first, (int) Math.min(CHUNKS_PER_FILE, all - first), false);
+      put("/older/" + first, (int) Math.min(CHUNKS_PER_FILE, all - first), false);
     }
   }
 
   /**
    * Adds a day's claims, and the state that a run over the history left, as a day has spread it.
    */
-  void loadNextDay(NightSeat seat, KeptState state) {
+  private List<ByteString> withNextDay( KeptState state) {
     age = Duration.ZERO;
-    put(seat, TODAY, Math.ceilDiv(chunks, DAYS), false);
+    put(TODAY, Math.ceilDiv(chunks, DAYS), false);
     KeptState.Builder stored = state.toBuilder();
     List<ObjectRef.Builder> runs = StateFile.runs(stored);
-    List<List<NightPc>> holders = new ArrayList<>();
+    List<IntList> holders = new ArrayList<>();
     for (var range : state.getBase().getRangesList()) {
       // The PC that folded a range kept a copy of each of its runs.
-      List<NightPc> first = drawHolders();
-      Stream.iterate(first, _ -> withHolder(first.getFirst(), drawHolders()))
+      IntList first = draws.ofChunk();
+      Stream.iterate(first, _ -> draws.ofChunkOn(first.getInt(0)))
           .limit(range.getRunsCount())
           .forEach(holders::add);
     }
-    Stream.generate(this::drawHolders)
+    Stream.generate(draws::ofChunk)
         .limit((long) runs.size() - holders.size())
         .forEach(holders::add);
     long[] sizes = runs.stream().mapToLong(ObjectRef.Builder::getSize).toArray();
-    int lease = put(seat, StateFile.PATH, sizes, holders::get, false);
+    int lease = put(StateFile.PATH, sizes, holders::get, false);
     IntStream.range(0, runs.size())
         .forEach(run -> runs.get(run).setId(ObjectIds.first(lease) + run));
-    seat.restore(StateFile.write(seat.snapshot(), stored.build()));
+    return StateFile.write(seat.snapshot(), stored.build());
   }
 
-  /** Puts all that was loaded on the disks, with the tags that it has had for long. */
-  void fillDisks(NightSeat seat) {
-    Long2LongMap digests = seat.tagDigests();
-    site.pcs.parallelStream()
-        .forEach(pc -> fill(pc.disk, unwritten.set(pc.number, LongList.of()), digests));
-  }
+  /** With the tags that it has had for long. */
+private void fillDisk(NightPc pc) {
+long[] objects;
+synchronized (this) {
+objects = seat.catalogue().objects.objectsOf(record(pc));
+}
+long[] sizes = new long[objects.length];
+long[] tags = new long[objects.length];
+// In a loop of its own, so that the cache misses overlap.
+for (int i = 0; i < objects.length; i++) {
+Leased leased = leases.get(ObjectIds.lease(objects[i]));
+sizes[i] = leased.sizes.getLong((int) (objects[i] - leased.first));
+tags[i] = leased.tags.getLong((int) (objects[i] - leased.first));
+}
+pc.disk.expect(objects.length, (int) Arrays.stream(tags).filter(tag -> tag != 0).count());
+for (int i = 0; i < objects.length; i++) {
+pc.disk.add(objects[i], sizes[i]);
+if (tags[i] != 0) {
+pc.disk.tags.putDigest(objects[i], tags[i]);
+}
+}
+}
 
-  private static void fill(ObjectDisk disk, LongList idsAndSizes, Long2LongMap digests) {
-    // In a loop of its own, so that the cache misses overlap.
-    long[] tags = new long[idsAndSizes.size() / 2];
-    Arrays.setAll(tags, i -> digests.get(idsAndSizes.getLong(2 * i)));
-    disk.expect(tags.length, (int) Arrays.stream(tags).filter(tag -> tag != 0).count());
-    for (int i = 0; i < tags.length; i++) {
-      long object = idsAndSizes.getLong(2 * i);
-      disk.add(object, idsAndSizes.getLong(2 * i + 1));
-      if (tags[i] != 0) {
-        disk.tags.putDigest(object, tags[i]);
-      }
-    }
-  }
+private PeerRecord record(NightPc pc) {
+return requireNonNull(seat.catalogue().peers.named(pc.name()));
+}
 
-  private void write(NightPc holder, long object, long size) {
-    unwritten.get(holder.number).add(object);
-    unwritten.get(holder.number).add(size);
-  }
+private void put(String path, int count, boolean read) {
+put(path, LongStream.generate(() -> SIZE).limit(count).toArray(), _ -> draws.ofChunk(), read);
+}
 
-  private void put(NightSeat seat, String path, int count, boolean read) {
-    put(
-        seat,
-        path,
-        LongStream.generate(() -> SIZE).limit(count).toArray(),
-        _ -> drawHolders(),
-        read);
-  }
-
-  /** Stores objects of these sizes, and returns their lease. */
-  private int put(
-      NightSeat seat,
-      String path,
-      long[] sizes,
-      IntFunction<List<NightPc>> holdersOf,
-      boolean read) {
-    int count = sizes.length;
+/** Stores objects of these sizes, and returns their lease. */
+private int put(String path, long[] sizes, IntFunction<IntList> holdersOf, boolean read) {
+int count = sizes.length;
     var begin = BeginPut.newBuilder().setPath(path).setKey(KEY);
     int lease =
         seat.load(StoreRecord.newBuilder().setBeginPut(begin), age).getPutBegun().getLease();
     var add = AddChunks.newBuilder().setLease(lease);
     for (int i = 0; i < count; i++) {
       long id = ObjectIds.first(lease) + i;
-      PutChunk.Builder put = add.addChunksBuilder();
-      Chunk.Builder chunk = put.getChunkBuilder().setOffset((long) i * LENGTH).setLength(LENGTH);
+      Chunk.Builder chunk = add.addChunksBuilder().getChunkBuilder().setOffset((long) i * LENGTH).setLength(LENGTH);
       chunk.setLine(1 + i).getObjectBuilder().setId(id).setSize(sizes[i]);
-      List<NightPc> holders = holdersOf.apply(i);
-      for (NightPc holder : holders) {
-        write(holder, id, sizes[i]);
-        put.addCopies(holder.copy);
       }
-      if (read) {
-        countReach(id, holders);
-      }
-    }
-    seat.load(StoreRecord.newBuilder().setAddChunks(add), age);
+seat.load(StoreRecord.newBuilder().setAddChunks(add), age);
+for (int i = 0; i < count; i++) {
+long id = ObjectIds.first(lease) + i;
+IntList holders = holdersOf.apply(i);
+holders.forEach(pc -> addCopy(id, pc));
+if (read) {
+countReach(id, holders);
+}
+}
+noteSizes(ObjectIds.first(lease), sizes);
     var file = PutFile.newBuilder().setSize((long) count * LENGTH);
     seat.load(
         StoreRecord.newBuilder()
             .setCommitPut(CommitPut.newBuilder().setLease(lease).addFiles(file)),
         age);
-    while (seat.holdings().deferred.pending()) {
+    while (seat.catalogue().holdings.deferred.pending()) {
       seat.load(StoreRecord.newBuilder().setTimePassed(TimePassed.getDefaultInstance()), age);
     }
     // A large put is planned in batches, and each plan's parity is under the next lease.
-    for (int next = lease + 1; seat.holdings().groups.anyUnplanned(); next++) {
-      loadParity(seat, next, sizes);
+    for (int next = lease + 1; seat.catalogue().holdings.groups.anyUnplanned(); next++) {
+      loadParity(next, sizes);
     }
     return lease;
   }
 
-  private void loadParity(NightSeat seat, int lease, long[] sizes) {
-    StoreRecord.Builder plan = seat.nextParityPlan();
+  private void loadParity( int lease, long[] sizes) {
+    StoreRecord.Builder plan = ParityPlanner.nextPlan(seat.catalogue());
     seat.load(plan, age);
     long firstParity = ParityGroups.startOfParity(lease, plan.getParityPlan().getGroupsList());
     int parity =
         plan.getParityPlan().getGroupsList().stream().mapToInt(GroupFact::getParityCount).sum();
-    for (int i = 0; i < parity; i++) {
-      long id = firstParity + i;
-      NightPc holder = any(desktops);
-      write(holder, id, ObjectWriter.paritySize(sizes[i % sizes.length]));
-      var built = CopiesChanged.newBuilder().setHolder(holder.copy).addGained(id);
-      seat.load(StoreRecord.newBuilder().setCopies(built), age);
-    }
-  }
+    long[] paritySizes = new long[parity];
+for (int i = 0; i < parity; i++) {
+paritySizes[i] = ObjectWriter.paritySize(sizes[i % sizes.length]);
+addCopy(firstParity + i, draws.ofParity());
+}
+noteSizes(firstParity, paritySizes);
+}
 
-  private List<NightPc> drawHolders() {
-    List<NightPc> holders = new ArrayList<>();
-    for (int model : any(evening.holders())) {
-      for (int draw = 0, before = holders.size();
-          draw < DRAWS && holders.size() == before;
-          draw++) {
-        NightPc pc = any(alike.get(model));
-        if (!holders.contains(pc)) {
-          holders.add(pc);
-        }
-      }
-    }
-    while (holders.size() < Replication.COPIES) {
-      NightPc extra = any(desktops);
-      if (!holders.contains(extra)) {
-        holders.add(extra);
-      }
-    }
-    return holders;
-  }
+private void addCopy(long object, int pc) {
+BulkCopies.enter(seat.catalogue(), object, peerNumbers.getInt(pc));
+}
 
-  /** In place of one on the same floor, if there is one. */
-  private static List<NightPc> withHolder(NightPc holder, List<NightPc> holders) {
-    if (!holders.contains(holder)) {
-      NightPc replaced =
-          holders.stream()
-              .filter(pc -> pc.floor == holder.floor)
-              .findFirst()
-              .orElse(holders.getFirst());
-      holders.set(holders.indexOf(replaced), holder);
-    }
-    return holders;
-  }
+private void noteSizes(long first, long[] sizes) {
+leases.put(ObjectIds.lease(first), new Leased(first, LongArrayList.wrap(sizes), LongArrayList.wrap(new long[sizes.length])));
+}
 
-  private void countReach(long chunk, List<NightPc> holders) {
-    var zones = new BitSet();
-    for (NightPc holder : holders) {
-      if (present.get(holder.number)) {
-        zones.set(site.scenario.hardware().premises().zoneOf(holder.floor));
-      }
-    }
-    if (zones.isEmpty()) {
+private void countReach(long chunk, IntList holders) {
+var zones = new BitSet();
+for (int i = 0; i < holders.size(); i++) {
+if (present.get(holders.getInt(i))) {
+zones.set(site.scenario.hardware().zoneOf(holders.getInt(i)));
+}
+}
+if (zones.isEmpty()) {
       orphans++;
       site.orphans.add(chunk);
     }
     int[] counts = zones.cardinality() == 1 ? heldOnlyIn : heldAlsoIn;
-    zones.stream().forEach(zone -> counts[zone]++);
-  }
-
-  private <T> T any(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
+    for (int zone = zones.nextSetBit(0); zone >= 0; zone = zones.nextSetBit(zone + 1)) {
+counts[zone]++;
+}
   }
 }

@@ -81,7 +81,11 @@ public record Hardware(
     return pc % premises.floors();
   }
 
-  public boolean stores(int pc) {
+  public int zoneOf(int pc) {
+return premises.zoneOf(floorOf(pc));
+}
+
+public boolean stores(int pc) {
     return !premises.laptops() || pc / premises.floors() % 3 != 2;
   }
 

@@ -107,7 +107,7 @@ public final class Miniature {
         .collect(
             Collectors.groupingBy(
                 pc ->
-                    2 * hardware.premises().zoneOf(hardware.floorOf(pc))
+                    2 * hardware.zoneOf(pc)
                         + (hardware.stores(pc) ? 1 : 0),
                 TreeMap::new,
                 Collectors.toCollection(ArrayList::new)));

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.tags;
 
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.deskfarm.core.store.state.Catalogue;
@@ -10,11 +11,8 @@ import org.deskfarm.core.store.state.Catalogue;
 public final class TagDigests {
   private TagDigests() {}
 
-  /** By object, the digest of the tag that each of its holders should have. */
-  public static Long2LongMap of(Catalogue catalogue) {
-    var digests = new Long2LongOpenHashMap();
-    TagWalk.ofAll(catalogue)
-        .step(Integer.MAX_VALUE, made -> digests.put(made.object(), made.digest()));
-    return digests;
+  /** Tells of each object, and the digest of the tag that each of its holders should have. */
+public static void forEach(Catalogue catalogue, LongLongBiConsumer action) {
+TagWalk.ofAll(catalogue).step(Integer.MAX_VALUE, made -> action.accept(made.object(), made.digest()));
   }
 }
