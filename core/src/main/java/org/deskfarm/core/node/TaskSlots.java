@@ -14,6 +14,7 @@ import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.format.BoundaryPacking;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.PackedBoundaries;
@@ -126,15 +127,6 @@ public final class TaskSlots {
     if (order.hasBoundaries()) {
       boundaries.put(job, order.getBoundaries());
     }
-    // A task that samples or checks has no boundaries, and may come between two maps.
-    if (order.getTask().getMap().getBandsCount() > 0 && !order.getName().getSample()) {
-      StartAttempt.Builder whole = order.toBuilder();
-      whole
-          .getTaskBuilder()
-          .getMapBuilder()
-          .addAllBoundaries(BoundaryPacking.unpack(requireNonNull(boundaries.get(job))));
-      order = whole.build();
-    }
     var ticket = new Ticket(order);
     tickets.put(order.getTask().getAttempt(), ticket);
     if (ticket.memory <= memoryAllowance) {
@@ -198,6 +190,7 @@ public final class TaskSlots {
     private final boolean ahead;
     private final long memory;
     private final TaskName name;
+    private final PackedBoundaries packed;
     private final AttemptProgress.Builder progress;
     private Runnable compute = () -> {};
     private boolean hasSlot;
@@ -215,6 +208,26 @@ public final class TaskSlots {
               .setJob(order.getTask().getJob())
               .setReplaces(order.getReplaces());
       name = order.getName();
+      // A task that samples or checks has no boundaries, and may come between two maps.
+      packed =
+          order.getTask().getMap().getBandsCount() > 0 && !name.getSample()
+              ? requireNonNull(boundaries.get(order.getTask().getJob()))
+              : PackedBoundaries.getDefaultInstance();
+    }
+
+    /** Those of a map's ranges, which its order leaves out. */
+    public List<Boundary> boundaries() {
+      return BoundaryPacking.unpack(packed);
+    }
+
+    /** The order, as a worker needs it. */
+    public StartAttempt withBoundaries(StartAttempt order) {
+      if (packed.getStepsCount() == 0) {
+        return order;
+      }
+      StartAttempt.Builder whole = order.toBuilder();
+      whole.getTaskBuilder().getMapBuilder().addAllBoundaries(boundaries());
+      return whole.build();
     }
 
     /** All the input that has arrived, and all the output that has been sent. */

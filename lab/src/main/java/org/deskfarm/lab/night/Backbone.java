@@ -9,6 +9,9 @@ import org.deskfarm.lab.office.Premises;
 
 /** The links of the floors and of the sites. */
 final class Backbone {
+  /** The same floor, the same site, and another. */
+  static final int DISTANCES = 3;
+
   private static final long QUEUE_MILLIS = 400;
 
   final List<Resource> intoFloor;
@@ -18,18 +21,18 @@ final class Backbone {
   private final Premises premises;
   private final List<String> paths;
 
-  Backbone(Hardware hardware) {
+  Backbone(Flows flows, Hardware hardware) {
     premises = hardware.premises();
     paths = IntStream.range(0, premises.floors()).mapToObj(premises::floorPath).toList();
-    intoFloor = Site.links(premises.floors(), hardware.trunkBytesPerSecond());
-    outOfFloor = Site.links(premises.floors(), hardware.trunkBytesPerSecond());
-    intoSite = Site.links(premises.sites(), premises.siteBytesPerSecond());
-    outOfSite = Site.links(premises.sites(), premises.siteBytesPerSecond());
+    intoFloor = Site.links(flows, premises.floors(), hardware.trunkBytesPerSecond());
+    outOfFloor = Site.links(flows, premises.floors(), hardware.trunkBytesPerSecond());
+    intoSite = Site.links(flows, premises.sites(), premises.siteBytesPerSecond());
+    outOfSite = Site.links(flows, premises.sites(), premises.siteBytesPerSecond());
   }
 
   /** Adds the sender's half of the way to a floor. */
   void leave(ResourceDemand demand, NightPc from, int toFloor, double bytes) {
-    if (from.floor != toFloor) {
+    if (from.floor != toFloor && bytes > 0) {
       demand.add(outOfFloor.get(from.floor), premises.hasOneTrunk() ? 0 : bytes);
       demand.add(
           outOfSite.get(premises.siteOf(from.floor)), sameSite(from.floor, toFloor) ? 0 : bytes);
@@ -39,7 +42,7 @@ final class Backbone {
 
   /** Adds the receiver's half of the way from a floor. */
   void enter(ResourceDemand demand, int fromFloor, NightPc to, double bytes) {
-    if (fromFloor != to.floor) {
+    if (fromFloor != to.floor && bytes > 0) {
       demand.add(intoFloor.get(to.floor), bytes);
       demand.add(
           intoSite.get(premises.siteOf(to.floor)), sameSite(fromFloor, to.floor) ? 0 : bytes);
@@ -49,11 +52,11 @@ final class Backbone {
 
   /** What a small message loses between these floors, to distance and to a full link. */
   long delayMillis(int from, int to) {
-    boolean full = from != to && (outOfFloor.get(from).full || intoFloor.get(to).full);
+    boolean full = from != to && (outOfFloor.get(from).full() || intoFloor.get(to).full());
     if (sameSite(from, to)) {
       return full ? QUEUE_MILLIS : 0;
     }
-    full |= outOfSite.get(premises.siteOf(from)).full || intoSite.get(premises.siteOf(to)).full;
+    full |= outOfSite.get(premises.siteOf(from)).full() || intoSite.get(premises.siteOf(to)).full();
     return premises.siteMillis() / 2 + (full ? QUEUE_MILLIS : 0);
   }
 

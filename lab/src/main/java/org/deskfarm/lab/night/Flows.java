@@ -1,6 +1,10 @@
 package org.deskfarm.lab.night;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.floats.FloatArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.deskfarm.lab.sim.Timeline;
@@ -17,32 +21,24 @@ final class Flows {
   /** Each step starts from the shares of the last one, so a few rounds are enough. */
   private static final int ROUNDS = 3;
 
-  private static final double FULL = 0.98;
-  private static final double ROUNDING = 1e-9;
+  private static final double ROUNDING = 1e-6;
 
-  static final class Flow {
-    private final Resource[] resources;
-    private final double[] amounts;
-    private final double fastest;
+  final class Flow {
     private final Runnable finished;
     private final Runnable failed;
     private BooleanSupplier waits = () -> false;
-    private boolean stalled;
-    private double left = 1;
-    private double rate;
+    private int row = flows.size();
+    private double leftAtEnd;
     private boolean over;
 
-    private Flow(ResourceDemand demand, Runnable finished, Runnable failed) {
-      resources = demand.amounts.keySet().toArray(Resource[]::new);
-      amounts = demand.amounts.values().toDoubleArray();
-      fastest = 1 / demand.leastSeconds;
+    private Flow(Runnable finished, Runnable failed) {
       this.finished = finished;
       this.failed = failed;
     }
 
     /** From 0 to 1. */
     double progress() {
-      return 1 - left;
+      return 1 - (over ? leftAtEnd : left[row]);
     }
 
     /** For as long as this holds, a resource that is down only makes it stand still. */
@@ -52,107 +48,137 @@ final class Flows {
     }
 
     void cancel() {
-      over = true;
+      if (!over) {
+        over = true;
+        leftAtEnd = left[row];
+        live.clear(row);
+        for (int need = starts[row]; need < starts[row + 1]; need++) {
+          shares.users[resources[need]]--;
+        }
+      }
     }
   }
 
   private final Timeline timeline;
+  private final FairShares shares = new FairShares();
+
+  // By row, in arrays, since a step reads them all four times. Rates are parts of the whole flow.
   private final List<Flow> flows = new ArrayList<>();
-  private final List<Resource> inUse = new ArrayList<>();
+  private final BitSet live = new BitSet();
+  private double[] left = {};
+  private float[] fastest = {};
+  private float[] rates = {};
+
+  // The flows' needs, end to end, and where each row's begin.
+  private int[] starts = {0};
+  private int[] resources = {};
+  private float[] amounts = {};
 
   Flows(Timeline timeline) {
     this.timeline = timeline;
     timeline.after(STEP_MILLIS, this::step);
   }
 
+  /** With so much to give in each second. */
+  Resource newResource(double capacity) {
+    return shares.add(capacity);
+  }
+
   /** It has {@code failed} if one of its resources goes down first. */
   Flow start(ResourceDemand demand, Runnable finished, Runnable failed) {
-    var flow = new Flow(demand, finished, failed);
+    var flow = new Flow(finished, failed);
     flows.add(flow);
+    live.set(flow.row);
+    left = DoubleArrays.grow(left, flows.size());
+    fastest = FloatArrays.grow(fastest, flows.size());
+    rates = FloatArrays.grow(rates, flows.size());
+    starts = IntArrays.grow(starts, flows.size() + 1);
+    left[flow.row] = 1;
+    fastest[flow.row] = (float) (1 / demand.leastSeconds);
+    int needs = demand.resources.size();
+    setNeeds(flow.row, demand.resources.elements(), demand.amounts.elements(), 0, needs);
+    demand.resources.forEach(resource -> shares.users[resource]++);
     return flow;
   }
 
+  private void setNeeds(int row, int[] someResources, float[] someAmounts, int from, int count) {
+    starts[row + 1] = starts[row] + count;
+    resources = IntArrays.grow(resources, starts[row + 1]);
+    amounts = FloatArrays.grow(amounts, starts[row + 1]);
+    System.arraycopy(someResources, from, resources, starts[row], count);
+    System.arraycopy(someAmounts, from, amounts, starts[row], count);
+  }
+
   private void step() {
-    enlist();
+    if (2 * live.cardinality() < flows.size()) {
+      closeGaps();
+    }
+    int[] rows = live.stream().toArray();
     for (int round = 0; round < ROUNDS; round++) {
-      inUse.forEach(Flows::adjustLevel);
-      flows.forEach(Flows::takeShare);
+      shares.adjustLevels();
+      for (int row : rows) {
+        takeShare(row);
+      }
     }
-    for (Resource resource : inUse) {
-      resource.full = resource.load >= FULL * resource.capacity;
-      resource.fullMillis += resource.full ? STEP_MILLIS : 0;
+    shares.noteFull();
+    for (int row : rows) {
+      advance(row);
     }
-    flows.forEach(this::advance);
     timeline.after(STEP_MILLIS, this::step);
   }
 
-  private void enlist() {
-    for (Resource resource : inUse) {
-      resource.users = 0;
-      resource.full = false;
+  private void closeGaps() {
+    int to = 0;
+    for (int row = live.nextSetBit(0); row >= 0; row = live.nextSetBit(row + 1), to++) {
+      flows.set(to, flows.get(row));
+      flows.get(to).row = to;
+      left[to] = left[row];
+      fastest[to] = fastest[row];
+      setNeeds(to, resources, amounts, starts[row], starts[row + 1] - starts[row]);
     }
-    inUse.clear();
-    flows.removeIf(flow -> flow.over);
-    for (Flow flow : flows) {
-      flow.stalled = false;
-      for (Resource resource : flow.resources) {
-        if (resource.users++ == 0) {
-          inUse.add(resource);
-        }
-        flow.stalled |= resource.down;
-      }
-      if (flow.stalled && !flow.waits.getAsBoolean()) {
-        end(flow, flow.failed);
-      }
-    }
+    flows.subList(to, flows.size()).clear();
+    live.clear();
+    live.set(0, to);
   }
 
-  /** By a factor, and not by what is left over, which swings wildly where flows are many. */
-  private static void adjustLevel(Resource resource) {
-    double level = resource.load == 0 ? 0 : resource.largestUse * resource.capacity / resource.load;
-    resource.level = Math.clamp(level, resource.capacity / resource.users, resource.capacity);
-    resource.load = 0;
-    resource.largestUse = 0;
-  }
-
-  private static void takeShare(Flow flow) {
-    double rate = flow.stalled ? 0 : Math.min(flow.fastest, flow.left / STEP_SECONDS);
-    for (int i = 0; i < flow.resources.length; i++) {
-      if (rate * flow.amounts[i] > flow.resources[i].level) {
-        rate = flow.resources[i].level / flow.amounts[i];
-      }
+  private void takeShare(int row) {
+    int end = starts[row + 1];
+    float rate = Math.min(fastest[row], (float) (left[row] / STEP_SECONDS));
+    for (int need = starts[row]; need < end; need++) {
+      rate = Math.min(rate, shares.level(resources[need]) / amounts[need]);
     }
-    for (int i = 0; i < flow.resources.length; i++) {
-      Resource resource = flow.resources[i];
-      double use = rate * flow.amounts[i];
-      resource.load += use;
-      resource.largestUse = use > resource.largestUse ? use : resource.largestUse;
+    for (int need = starts[row]; need < end; need++) {
+      shares.book(resources[need], rate * amounts[need]);
     }
-    flow.rate = rate;
+    rates[row] = rate;
   }
 
   /** The shares are approximate, so a flow is slowed by as much as any resource is overbooked. */
-  private void advance(Flow flow) {
-    double scale = 1;
-    for (Resource resource : flow.resources) {
-      if (resource.load * scale > resource.capacity) {
-        scale = resource.capacity / resource.load;
+  private void advance(int row) {
+    if (rates[row] == 0) {
+      if (!flows.get(row).waits.getAsBoolean()) {
+        end(row, flows.get(row).failed);
       }
+      return;
     }
-    double part = flow.rate * scale * STEP_SECONDS;
-    for (int i = 0; i < flow.resources.length; i++) {
-      flow.resources[i].carried += part * flow.amounts[i];
+    int end = starts[row + 1];
+    float overbooked = 1;
+    for (int need = starts[row]; need < end; need++) {
+      overbooked = Math.max(overbooked, shares.booked(resources[need]));
     }
-    flow.left -= part;
-    if (flow.left < ROUNDING) {
-      end(flow, flow.finished);
+    double part = rates[row] / overbooked * STEP_SECONDS;
+    for (int need = starts[row]; need < end; need++) {
+      shares.carried[resources[need]] += part * amounts[need];
+    }
+    left[row] -= part;
+    if (left[row] < ROUNDING) {
+      left[row] = 0;
+      end(row, flows.get(row).finished);
     }
   }
 
-  private void end(Flow flow, Runnable outcome) {
-    if (!flow.over) {
-      flow.over = true;
-      timeline.after(0, outcome);
-    }
+  private void end(int row, Runnable outcome) {
+    flows.get(row).cancel();
+    timeline.after(0, outcome);
   }
 }

@@ -23,7 +23,7 @@ final class Gauges {
             Stream.of(site.backbone.intoFloor, site.backbone.intoSite, site.uplinks)
                 .flatMap(List::stream),
             site.pcs.stream().flatMap(pc -> Stream.of(pc.cores, pc.drive)))
-        .forEach(resource -> carried.put(resource, resource.carried));
+        .forEach(resource -> carried.put(resource, resource.carried()));
   }
 
   String describe(JobStatus job) {
@@ -82,8 +82,8 @@ final class Gauges {
     double sum = 0;
     List<Resource> all = resources.toList();
     for (Resource resource : all) {
-      sum += (resource.carried - carried.getOrDefault(resource, 0.0)) / resource.capacity;
-      carried.put(resource, resource.carried);
+      sum += (resource.carried() - carried.getOrDefault(resource, 0.0)) / resource.capacity();
+      carried.put(resource, resource.carried());
     }
     return 100 * sum / seconds / Math.max(1, all.size());
   }

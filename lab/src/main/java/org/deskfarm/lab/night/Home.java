@@ -2,6 +2,7 @@ package org.deskfarm.lab.night;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.Band;
@@ -19,12 +21,18 @@ import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.lab.pc.ModelTasks;
 import org.deskfarm.lab.pc.Station;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one peer's ranges of one band, by following the leader's feed along a {@link RunStream}.
  */
 final class Home implements ModelTasks.Gatherer {
   private static final long PAUSE_MILLIS = 200;
+
+  /** Until the maps end, a home that has caught up rests: this long, if it is one of thousands. */
+  private static final long LONGEST_REST_MILLIS = 1_000;
+
+  private static final int PCS_PER_REST_MILLI = 8;
   private static final double LARGEST_BATCH_BYTES = 100e6;
 
   /** A range that has its piece of every run. */
@@ -57,6 +65,7 @@ final class Home implements ModelTasks.Gatherer {
   private List<Integer> ordered = List.of();
   private final double bandShare;
   private double fetchedBytes;
+  private @Nullable Runnable rest;
   private boolean complete;
   private boolean closed;
 
@@ -129,6 +138,9 @@ final class Home implements ModelTasks.Gatherer {
           stream.learn(question.getFrom(), news);
           question.setFeed(news.getFeed()).setFrom(question.getFrom() + news.getEditionsCount());
           complete = news.getComplete();
+          if (complete && rest != null) {
+            rest.run();
+          }
           follow();
         },
         () -> station.loop.after(PAUSE_MILLIS, this::follow));
@@ -143,9 +155,9 @@ final class Home implements ModelTasks.Gatherer {
     wakeReduces();
     long limit = Math.min(stream.sentBytes(), stream.after(question.getFrom()).bytes());
     List<Range> batch = List.copyOf(ranges.values());
-    double lacking = batch.stream().mapToDouble(range -> (limit - range.place) * range.share).sum();
+    double lacking = lacking(batch, limit);
     if (lacking == 0) {
-      station.loop.after(PAUSE_MILLIS, this::fetch);
+      fetchAfter(PAUSE_MILLIS);
       return;
     }
     double bytes = Math.min(lacking, LARGEST_BATCH_BYTES);
@@ -160,8 +172,28 @@ final class Home implements ModelTasks.Gatherer {
           pc.disk.scratchBytes -= heldBytes();
           batch.forEach(range -> advance(range, limit, bytes / lacking));
           pc.disk.scratchBytes += heldBytes();
-          fetch();
+          if (bytes < LARGEST_BATCH_BYTES / 4) {
+            fetchAfter(0);
+          } else {
+            fetch();
+          }
         });
+  }
+
+  private void fetchAfter(long leastMillis) {
+    long restMillis = Math.min(LONGEST_REST_MILLIS, site.pcs.size() / PCS_PER_REST_MILLI);
+    if (complete || restMillis < PAUSE_MILLIS) {
+      station.loop.after(leastMillis, this::fetch);
+      return;
+    }
+    var over = new AtomicBoolean();
+    rest =
+        () -> {
+          if (!over.getAndSet(true)) {
+            fetch();
+          }
+        };
+    station.loop.after(restMillis, rest);
   }
 
   private void advance(Range range, long limit, double part) {
@@ -181,7 +213,15 @@ final class Home implements ModelTasks.Gatherer {
     }
   }
 
+  private static double lacking(Collection<Range> some, long limit) {
+    double bytes = 0;
+    for (Range range : some) {
+      bytes += (limit - range.place) * range.share;
+    }
+    return bytes;
+  }
+
   private double heldBytes() {
-    return ranges.values().stream().mapToDouble(range -> range.place * range.share).sum();
+    return -lacking(ranges.values(), 0);
   }
 }

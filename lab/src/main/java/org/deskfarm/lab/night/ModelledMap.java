@@ -31,7 +31,7 @@ final class ModelledMap extends TaskRun {
   ModelledMap(PcWork work, StartAttempt order, TaskSlots.Ticket ticket) {
     super(work, order, ticket);
     boolean sample = order.getName().getSample();
-    shares = sample ? null : site.shares(order.getTask());
+    shares = sample ? null : site.shares(order.getTask(), ticket);
     for (Split split : order.getTask().getMap().getSplitsList()) {
       Chunk chunk = split.getChunks(0);
       long bytes = chunk.getLength() / split.getSlices();

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.deskfarm.core.node.Work;
-import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Hardware;
@@ -23,14 +22,14 @@ final class NightPc extends ModelPc {
   final int floor;
   final int switchNumber;
   final boolean stores;
-  
+
   final Resource cores;
   final Resource drive;
   final Resource portIn;
   final Resource portOut;
 
   /** Its floor's link, and by place the others that the leader has named. */
-  final PacedLink ownLink = new PacedLink();
+  final PacedLink ownLink;
 
   final Map<String, PacedLink> namedLinks = new TreeMap<>();
 
@@ -52,13 +51,14 @@ final class NightPc extends ModelPc {
     this.number = number;
     floor = hardware.floorOf(number);
     stores = hardware.stores(number);
+    ownLink = new PacedLink(site.flows);
     ownLink.farFloor = floor;
     switchNumber = hardware.switchOf(number);
-    
-    cores = new Resource(hardware.processor().cores());
-    drive = new Resource((double) hardware.diskBytesPerSecond());
-    portIn = new Resource(hardware.portBytesPerSecond());
-    portOut = new Resource(hardware.portBytesPerSecond());
+
+    cores = site.flows.newResource(hardware.processor().cores());
+    drive = site.flows.newResource((double) hardware.diskBytesPerSecond());
+    portIn = site.flows.newResource(hardware.portBytesPerSecond());
+    portOut = site.flows.newResource(hardware.portBytesPerSecond());
     stirred();
   }
 
@@ -100,7 +100,8 @@ final class NightPc extends ModelPc {
   long sendingMicros(Message message) {
     long now = site.timeline.micros();
     sendingUntil =
-        Math.max(sendingUntil, now) + (long) (2e6 * message.getSerializedSize() / portOut.capacity);
+        Math.max(sendingUntil, now)
+            + (long) (2e6 * message.getSerializedSize() / portOut.capacity());
     return sendingUntil - now;
   }
 
@@ -116,6 +117,6 @@ final class NightPc extends ModelPc {
 
   @Override
   protected void stirred() {
-    List.of(cores, drive, portIn, portOut).forEach(resource -> resource.down = !awake());
+    List.of(cores, drive, portIn, portOut).forEach(resource -> resource.setDown(!awake()));
   }
 }

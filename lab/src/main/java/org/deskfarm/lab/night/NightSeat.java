@@ -1,10 +1,8 @@
 package org.deskfarm.lab.night;
 
-import org.deskfarm.core.store.state.Catalogue;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -23,9 +21,7 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quorum.log.Replica;
-import org.deskfarm.core.store.repair.ParityPlanner;
-import org.deskfarm.core.store.state.ObjectLifecycle;
-import org.deskfarm.core.store.tags.TagDigests;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
@@ -108,10 +104,10 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   }
 
   Catalogue catalogue() {
-return coordinator.catalogue();
-}
+    return coordinator.catalogue();
+  }
 
-List<ByteString> snapshot() {
+  List<ByteString> snapshot() {
     return coordinator.snapshot();
   }
 

@@ -6,8 +6,8 @@ import org.deskfarm.format.wire.TrunkUse;
 final class PacedLink {
   private static final double UNLIMITED = 1e15;
 
-  final Resource allowance = new Resource(UNLIMITED);
-  final Resource imports = new Resource(UNLIMITED);
+  final Resource allowance;
+  final Resource imports;
 
   /** The floor at the other end of its latest transfer. */
   int farFloor;
@@ -17,20 +17,25 @@ final class PacedLink {
   private double received;
   private long heldMillis;
 
+  PacedLink(Flows flows) {
+    allowance = flows.newResource(UNLIMITED);
+    imports = flows.newResource(UNLIMITED);
+  }
+
   void limit(long bytesPerSecond) {
-    allowance.capacity = bytesPerSecond == 0 ? UNLIMITED : (double) bytesPerSecond;
+    allowance.setCapacity(bytesPerSecond == 0 ? UNLIMITED : (double) bytesPerSecond);
   }
 
   /** Since the last call. */
   TrunkUse.Builder takeUse() {
     var use =
         TrunkUse.newBuilder()
-            .setSentBytes((long) (allowance.carried - sent))
-            .setReceivedBytes((long) (imports.carried - received))
-            .setHeldMillis((int) (allowance.fullMillis - heldMillis));
-    sent = allowance.carried;
-    received = imports.carried;
-    heldMillis = allowance.fullMillis;
+            .setSentBytes((long) (allowance.carried() - sent))
+            .setReceivedBytes((long) (imports.carried() - received))
+            .setHeldMillis((int) (allowance.fullMillis() - heldMillis));
+    sent = allowance.carried();
+    received = imports.carried();
+    heldMillis = allowance.fullMillis();
     return use;
   }
 }

@@ -43,7 +43,7 @@ final class PacedStorage extends ModelStorage {
     for (TrunkAllowance allowed : allowances) {
       PacedLink link =
           allowed.hasPlace()
-              ? pc.namedLinks.computeIfAbsent(allowed.getPlace(), _ -> new PacedLink())
+              ? pc.namedLinks.computeIfAbsent(allowed.getPlace(), _ -> new PacedLink(site.flows))
               : pc.ownLink;
       link.limit(allowed.getBytesPerSecond());
     }

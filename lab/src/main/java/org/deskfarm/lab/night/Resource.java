@@ -1,29 +1,33 @@
 package org.deskfarm.lab.night;
 
 /** A PC's cores, a disk, or one direction of a link: something that {@link Flows} share. */
-final class Resource {
+record Resource(FairShares shares, int number) {
   /** For each second. */
-  double capacity;
+  double capacity() {
+    return shares.capacity(number);
+  }
 
-  /** Its PC is off or asleep, so no flow that uses it moves. */
-  boolean down;
+  void setCapacity(double capacity) {
+    shares.setCapacity(number, capacity);
+  }
 
-  /** Totals so far: what it has carried, and for how long it had nothing to spare. */
-  double carried;
+  /** While its PC is off or asleep, no flow that uses it moves. */
+  void setDown(boolean down) {
+    shares.down.set(number, down);
+  }
 
-  long fullMillis;
+  /** So far. */
+  double carried() {
+    return shares.carried[number];
+  }
+
+  /** For how long so far it had nothing to spare. */
+  long fullMillis() {
+    return shares.fullSteps[number] * Flows.STEP_MILLIS;
+  }
 
   /** Whether it had nothing to spare in the last step. */
-  boolean full;
-
-  // The state of the search for fair shares. The level is the most that one flow may use.
-  double level;
-  double load;
-  double largestUse;
-  int users;
-
-  Resource(double capacity) {
-    this.capacity = capacity;
-    level = capacity;
+  boolean full() {
+    return shares.full.get(number);
   }
 }

@@ -4,19 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.Edition;
 import org.deskfarm.format.wire.ListedRun;
 import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.lab.office.Premises;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One band's runs, laid end to end in the order in which the feed lists them. All of the band's
@@ -24,19 +23,17 @@ import org.deskfarm.format.wire.MapOutputs;
  *
  * <p>A run's holders send it once, to nobody in particular, and a home may have its part of as much
  * as they have sent. A range that is gathered a second time costs only its new home. The links
- * between the two are charged by a sample of the other end, except on two floors, where a band's
+ * between the two are charged by the mean over the other end, except on two floors, where a band's
  * runs lie on its readers' floor.
  */
 final class RunStream {
-  private static final long SURVEY_MILLIS = 1_000;
-  private static final int SAMPLE = 24;
 
   /** The stream as of some edition: its length, and the sum and count of the runs that count. */
   record Mark(long bytes, long digest, int runs) {}
 
   static final class Run {
     final long digest;
-    private final long offset;
+    final long offset;
     private long object;
     private long size;
     private List<NightPc> holders = List.of();
@@ -49,18 +46,39 @@ final class RunStream {
 
     /** Whether a home that lacks it has to wait. */
     boolean outOfReach() {
-      return !revoked
-          && holders.stream().noneMatch(holder -> holder.awake() && holder.disk.holds(object));
+      return !revoked && source() == null;
+    }
+
+    @Nullable NightPc source() {
+      return holders.stream()
+          .filter(holder -> holder.awake() && holder.disk.holds(object))
+          .findFirst()
+          .orElse(null);
+    }
+  }
+
+  /** Amounts that go to or from one floor, by {@link Backbone#distance}, and a floor so far off. */
+  private static final class ByDistance {
+    final double[] amounts = new double[Backbone.DISTANCES];
+    final int[] farFloors = new int[Backbone.DISTANCES];
+
+    void add(int distance, int farFloor, double amount) {
+      amounts[distance] += amount;
+      farFloors[distance] = farFloor;
     }
   }
 
   private final Site site;
   private final Map<Integer, NightPc> peers = new HashMap<>();
   private final Map<Long, Run> runs = new LinkedHashMap<>();
-  private final NavigableMap<Long, Run> outOfReach = new TreeMap<>();
+  private final RunReach reach;
   private final List<Mark> marks = new ArrayList<>(List.of(new Mark(0, 0, 0)));
-  private final List<Run> sent = new ArrayList<>();
-  private final List<NightPc> homes = new ArrayList<>();
+
+  // By floor: how many homes it has had, and from where they get their bytes.
+  private final int[] homesOn;
+  private final List<ByDistance> arriving;
+
+  private int homes;
   private long bytes;
   private long digest;
   private int counted;
@@ -68,7 +86,13 @@ final class RunStream {
 
   RunStream(Site site) {
     this.site = site;
-    survey();
+    reach = new RunReach(site.timeline);
+    Premises premises = site.scenario.hardware().premises();
+    homesOn = new int[premises.floors()];
+    arriving =
+        Stream.generate(ByDistance::new)
+            .limit(premises.hasOneTrunk() ? 0 : premises.floors())
+            .toList();
   }
 
   /** The answer to a home that had had {@code from} editions. */
@@ -96,7 +120,7 @@ final class RunStream {
   }
 
   Collection<Run> outOfReach(long from, long to) {
-    return outOfReach.subMap(from, to).values();
+    return reach.outOfReach(from, to);
   }
 
   private void learn(Edition edition) {
@@ -112,6 +136,7 @@ final class RunStream {
       run.holders =
           listed.getHoldersList().stream().map(n -> requireNonNull(peers.get(n))).toList();
       count(run, true);
+      reach.listed(run);
       if (fresh) {
         send(run);
       }
@@ -138,42 +163,49 @@ final class RunStream {
     for (NightPc holder : run.holders) {
       site.send(demand, holder, (double) size / run.holders.size(), site.switched());
     }
-    for (NightPc home : sample(homes)) {
-      nearest(run, home)
-          .ifPresent(
-              holder -> site.backbone.leave(demand, holder, home.floor, (double) size / SAMPLE));
+    if (!run.holders.isEmpty()) {
+      route(demand, run);
     }
-    sent.add(run);
     Runnable done = () -> sentBytes += size;
     site.flows.start(demand, done, done);
   }
 
   void isGatheredBy(NightPc home) {
-    homes.add(home);
+    homesOn[home.floor]++;
+    homes++;
   }
 
   /** Adds the links that a home's pieces come in by. */
   void bring(ResourceDemand demand, NightPc home, double bytes) {
-    for (Run run : sample(sent)) {
-      nearest(run, home)
-          .ifPresent(holder -> site.backbone.enter(demand, holder.floor, home, bytes / SAMPLE));
+    for (int distance = 0; distance < Backbone.DISTANCES && !arriving.isEmpty(); distance++) {
+      ByDistance from = arriving.get(home.floor);
+      site.backbone.enter(
+          demand, from.farFloors[distance], home, bytes * from.amounts[distance] / this.bytes);
     }
   }
 
-  private Optional<NightPc> nearest(Run run, NightPc home) {
-    return run.holders.stream()
-        .min(Comparator.comparingInt(holder -> site.backbone.distance(holder.floor, home.floor)));
-  }
-
-  private <T> List<T> sample(List<T> all) {
-    return all.isEmpty() || site.scenario.hardware().premises().hasOneTrunk()
-        ? List.of()
-        : site.timeline.random().ints(SAMPLE, 0, all.size()).mapToObj(all::get).toList();
-  }
-
-  private void survey() {
-    outOfReach.clear();
-    runs.values().stream().filter(Run::outOfReach).forEach(run -> outOfReach.put(run.offset, run));
-    site.timeline.after(SURVEY_MILLIS, this::survey);
+  /** Each floor's homes read it from their nearest holder. Adds the links that it leaves by. */
+  private void route(ResourceDemand demand, Run run) {
+    List<ByDistance> leaving = Stream.generate(ByDistance::new).limit(run.holders.size()).toList();
+    for (int floor = 0; floor < arriving.size(); floor++) {
+      int nearest = 0;
+      int least = Backbone.DISTANCES;
+      for (int holder = 0; holder < run.holders.size(); holder++) {
+        int distance = site.backbone.distance(run.holders.get(holder).floor, floor);
+        nearest = distance < least ? holder : nearest;
+        least = Math.min(least, distance);
+      }
+      arriving.get(floor).add(least, run.holders.get(nearest).floor, (double) run.size);
+      if (homesOn[floor] > 0) {
+        leaving.get(nearest).add(least, floor, (double) run.size * homesOn[floor] / homes);
+      }
+    }
+    for (int holder = 0; holder < run.holders.size(); holder++) {
+      ByDistance to = leaving.get(holder);
+      for (int distance = 0; distance < Backbone.DISTANCES; distance++) {
+        site.backbone.leave(
+            demand, run.holders.get(holder), to.farFloors[distance], to.amounts[distance]);
+      }
+    }
   }
 }

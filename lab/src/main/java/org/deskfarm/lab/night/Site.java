@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.Message;
@@ -82,9 +83,9 @@ final class Site implements World {
     costs = new RiskCosts(scenario);
     keys = new ClaimKeys(timeline.random().split());
     Hardware hardware = scenario.hardware();
-    backbone = new Backbone(hardware);
-    uplinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
-    downlinks = links(hardware.switches(), hardware.uplinkBytesPerSecond());
+    backbone = new Backbone(flows, hardware);
+    uplinks = links(flows, hardware.switches(), hardware.uplinkBytesPerSecond());
+    downlinks = links(flows, hardware.switches(), hardware.uplinkBytesPerSecond());
     IntStream.range(0, hardware.peers())
         .forEach(number -> pcs.add(new NightPc(this, hardware, number)));
   }
@@ -131,9 +132,9 @@ final class Site implements World {
   }
 
   /** The job's first map shows its ranges. */
-  ClaimKeys.Shares shares(Task map) {
+  ClaimKeys.Shares shares(Task map, TaskSlots.Ticket ticket) {
     return shares.computeIfAbsent(
-        map.getJob(), _ -> keys.shares(map.getReducers(), map.getMap().getBoundariesList()));
+        map.getJob(), _ -> keys.shares(map.getReducers(), ticket.boundaries()));
   }
 
   /** A job that reuses a state has its ranges before any map. */
@@ -175,7 +176,7 @@ final class Site implements World {
   /** How long a small message takes through this port, between these floors. */
   long delayMillis(Resource port, int fromFloor, int toFloor) {
     return HOP_MILLIS
-        + (port.full ? PORT_QUEUE_MILLIS : 0)
+        + (port.full() ? PORT_QUEUE_MILLIS : 0)
         + backbone.delayMillis(fromFloor, toFloor);
   }
 
@@ -194,8 +195,8 @@ final class Site implements World {
     return 1_000 * (seat.busyMillis() + delayMillis(pc.portIn, NightSeat.FLOOR, pc.floor));
   }
 
-  static List<Resource> links(int count, double bytesPerSecond) {
-    return Stream.generate(() -> new Resource(Hardware.PAYLOAD * bytesPerSecond))
+  static List<Resource> links(Flows flows, int count, double bytesPerSecond) {
+    return Stream.generate(() -> flows.newResource(Hardware.PAYLOAD * bytesPerSecond))
         .limit(count)
         .toList();
   }

@@ -1,50 +1,43 @@
 package org.deskfarm.lab.night;
 
-import org.deskfarm.core.store.tags.TagDigests;
-import org.deskfarm.core.store.repair.ParityPlanner;
-import org.deskfarm.core.store.state.PeerRecord;
-import org.deskfarm.core.store.state.BulkCopies;
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import static java.util.Objects.requireNonNull;
-import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.store.repair.ParityPlanner;
+import org.deskfarm.core.store.state.BulkCopies;
 import org.deskfarm.core.store.state.ParityGroups;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.tags.TagDigests;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.Replication;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CommitPut;
-import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.GroupFact;
 import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TimePassed;
 import org.deskfarm.lab.office.Evening;
-import org.deskfarm.lab.pc.ObjectDisk;
+import org.jspecify.annotations.Nullable;
 
 /** Stores every chunk of the history, in the catalogue and on the disks. */
 final class StoredHistory {
@@ -61,9 +54,9 @@ final class StoredHistory {
   private static final int LENGTH = ChunkCutter.DEFAULT_CHUNK_SIZE;
   private static final long SIZE = (long) (LENGTH * RiskCosts.STORED);
   private static final int DAYS = 1_200;
-  
-/** The objects of one lease, whose ids follow each other. A tag's digest is 0 if it has none. */
-private record Leased(long first, LongList sizes, LongList tags) {}
+
+  /** The objects of one lease, whose ids follow each other. A tag's digest is 0 if it has none. */
+  private record Leased(long first, LongList sizes, LongList tags) {}
 
   final int chunks;
 
@@ -81,41 +74,45 @@ private record Leased(long first, LongList sizes, LongList tags) {}
 
   private final Site site;
   private final NightSeat seat;
-private final BitSet present;
-private final HolderDraws draws;
-private final Int2ObjectMap<Leased> leases = new Int2ObjectOpenHashMap<>();
+  private final BitSet present;
+  private final HolderDraws draws;
+  private final Int2ObjectMap<Leased> leases = new Int2ObjectOpenHashMap<>();
 
-/** By PC, its number in the catalogue. */
-private final IntList peerNumbers = new IntArrayList();
+  /** By PC, its number in the catalogue. */
+  private final IntList peerNumbers = new IntArrayList();
 
-/** The job starts at {@code startMillis} of the evening. */
-StoredHistory(Site site, Evening evening, long startMillis) {
-this.site = site;
-seat = site.seat;
-heldOnlyIn = new int[site.scenario.hardware().premises().zones()];
-heldAlsoIn = new int[heldOnlyIn.length];
-chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
-present = evening.presentAt(startMillis);
-draws = new HolderDraws(site.scenario.hardware(), evening, startMillis, site.timeline.random().split());
-}
+  /** The job starts at {@code startMillis} of the evening. */
+  StoredHistory(Site site, Evening evening, long startMillis) {
+    this.site = site;
+    seat = site.seat;
+    heldOnlyIn = new int[site.scenario.hardware().premises().zones()];
+    heldAlsoIn = new int[heldOnlyIn.length];
+    chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
+    present = evening.presentAt(startMillis);
+    draws =
+        new HolderDraws(
+            site.scenario.hardware(), evening, startMillis, site.timeline.random().split());
+  }
 
-/** With a state, also that and the next day's claims. */
-void load(@Nullable KeptState state) {
-loadHistory();
-seat.restore(state == null ? seat.snapshot() : withNextDay(state));
-TagDigests.forEach(seat.catalogue(), (object, digest) -> {
-Leased leased = leases.get(ObjectIds.lease(object));
-leased.tags.set((int) (object - leased.first), digest);
-});
-site.pcs.parallelStream().filter(pc -> pc.stores).forEach(this::fillDisk);
-}
+  /** With a state, also that and the next day's claims. */
+  void load(@Nullable KeptState state) {
+    loadHistory();
+    seat.restore(state == null ? seat.snapshot() : withNextDay(state));
+    TagDigests.forEach(
+        seat.catalogue(),
+        (object, digest) -> {
+          Leased leased = leases.get(ObjectIds.lease(object));
+          leased.tags.set((int) (object - leased.first), digest);
+        });
+    site.pcs.parallelStream().filter(pc -> pc.stores).forEach(this::fillDisk);
+  }
 
-private void loadHistory() {
+  private void loadHistory() {
     age = Duration.ofDays(Math.ceilDiv(chunks, CHUNKS_PER_FILE) + 1L);
     for (NightPc pc : site.pcs) {
-seat.load(StoreRecord.newBuilder().setJoined(pc.info), age);
-peerNumbers.add(record(pc).number);
-}
+      seat.load(StoreRecord.newBuilder().setJoined(pc.info), age);
+      peerNumbers.add(record(pc).number);
+    }
     long all = Math.ceilDiv(site.scenario.dataBytes(), LENGTH);
     for (int first = 0; first < chunks; first += CHUNKS_PER_FILE) {
       put(FOLDER + "/" + first, Math.min(CHUNKS_PER_FILE, chunks - first), true);
@@ -129,7 +126,7 @@ peerNumbers.add(record(pc).number);
   /**
    * Adds a day's claims, and the state that a run over the history left, as a day has spread it.
    */
-  private List<ByteString> withNextDay( KeptState state) {
+  private List<ByteString> withNextDay(KeptState state) {
     age = Duration.ZERO;
     put(TODAY, Math.ceilDiv(chunks, DAYS), false);
     KeptState.Builder stored = state.toBuilder();
@@ -153,58 +150,59 @@ peerNumbers.add(record(pc).number);
   }
 
   /** With the tags that it has had for long. */
-private void fillDisk(NightPc pc) {
-long[] objects;
-synchronized (this) {
-objects = seat.catalogue().objects.objectsOf(record(pc));
-}
-long[] sizes = new long[objects.length];
-long[] tags = new long[objects.length];
-// In a loop of its own, so that the cache misses overlap.
-for (int i = 0; i < objects.length; i++) {
-Leased leased = leases.get(ObjectIds.lease(objects[i]));
-sizes[i] = leased.sizes.getLong((int) (objects[i] - leased.first));
-tags[i] = leased.tags.getLong((int) (objects[i] - leased.first));
-}
-pc.disk.expect(objects.length, (int) Arrays.stream(tags).filter(tag -> tag != 0).count());
-for (int i = 0; i < objects.length; i++) {
-pc.disk.add(objects[i], sizes[i]);
-if (tags[i] != 0) {
-pc.disk.tags.putDigest(objects[i], tags[i]);
-}
-}
-}
+  private void fillDisk(NightPc pc) {
+    long[] objects;
+    synchronized (this) {
+      objects = seat.catalogue().objects.objectsOf(record(pc));
+    }
+    long[] sizes = new long[objects.length];
+    long[] tags = new long[objects.length];
+    // In a loop of its own, so that the cache misses overlap.
+    for (int i = 0; i < objects.length; i++) {
+      Leased leased = leases.get(ObjectIds.lease(objects[i]));
+      sizes[i] = leased.sizes.getLong((int) (objects[i] - leased.first));
+      tags[i] = leased.tags.getLong((int) (objects[i] - leased.first));
+    }
+    pc.disk.expect(objects.length, (int) Arrays.stream(tags).filter(tag -> tag != 0).count());
+    for (int i = 0; i < objects.length; i++) {
+      pc.disk.add(objects[i], sizes[i]);
+      if (tags[i] != 0) {
+        pc.disk.tags.putDigest(objects[i], tags[i]);
+      }
+    }
+  }
 
-private PeerRecord record(NightPc pc) {
-return requireNonNull(seat.catalogue().peers.named(pc.name()));
-}
+  private PeerRecord record(NightPc pc) {
+    return requireNonNull(seat.catalogue().peers.named(pc.name()));
+  }
 
-private void put(String path, int count, boolean read) {
-put(path, LongStream.generate(() -> SIZE).limit(count).toArray(), _ -> draws.ofChunk(), read);
-}
+  private void put(String path, int count, boolean read) {
+    put(path, LongStream.generate(() -> SIZE).limit(count).toArray(), _ -> draws.ofChunk(), read);
+  }
 
-/** Stores objects of these sizes, and returns their lease. */
-private int put(String path, long[] sizes, IntFunction<IntList> holdersOf, boolean read) {
-int count = sizes.length;
+  /** Stores objects of these sizes, and returns their lease. */
+  private int put(String path, long[] sizes, IntFunction<IntList> holdersOf, boolean read) {
+    int count = sizes.length;
     var begin = BeginPut.newBuilder().setPath(path).setKey(KEY);
     int lease =
         seat.load(StoreRecord.newBuilder().setBeginPut(begin), age).getPutBegun().getLease();
     var add = AddChunks.newBuilder().setLease(lease);
     for (int i = 0; i < count; i++) {
       long id = ObjectIds.first(lease) + i;
-      Chunk.Builder chunk = add.addChunksBuilder().getChunkBuilder().setOffset((long) i * LENGTH).setLength(LENGTH);
+      Chunk.Builder chunk =
+          add.addChunksBuilder().getChunkBuilder().setOffset((long) i * LENGTH).setLength(LENGTH);
       chunk.setLine(1 + i).getObjectBuilder().setId(id).setSize(sizes[i]);
+    }
+    seat.load(StoreRecord.newBuilder().setAddChunks(add), age);
+    for (int i = 0; i < count; i++) {
+      long id = ObjectIds.first(lease) + i;
+      IntList holders = holdersOf.apply(i);
+      holders.forEach(pc -> addCopy(id, pc));
+      if (read) {
+        countReach(id, holders);
       }
-seat.load(StoreRecord.newBuilder().setAddChunks(add), age);
-for (int i = 0; i < count; i++) {
-long id = ObjectIds.first(lease) + i;
-IntList holders = holdersOf.apply(i);
-holders.forEach(pc -> addCopy(id, pc));
-if (read) {
-countReach(id, holders);
-}
-}
-noteSizes(ObjectIds.first(lease), sizes);
+    }
+    noteSizes(ObjectIds.first(lease), sizes);
     var file = PutFile.newBuilder().setSize((long) count * LENGTH);
     seat.load(
         StoreRecord.newBuilder()
@@ -220,42 +218,44 @@ noteSizes(ObjectIds.first(lease), sizes);
     return lease;
   }
 
-  private void loadParity( int lease, long[] sizes) {
+  private void loadParity(int lease, long[] sizes) {
     StoreRecord.Builder plan = ParityPlanner.nextPlan(seat.catalogue());
     seat.load(plan, age);
     long firstParity = ParityGroups.startOfParity(lease, plan.getParityPlan().getGroupsList());
     int parity =
         plan.getParityPlan().getGroupsList().stream().mapToInt(GroupFact::getParityCount).sum();
     long[] paritySizes = new long[parity];
-for (int i = 0; i < parity; i++) {
-paritySizes[i] = ObjectWriter.paritySize(sizes[i % sizes.length]);
-addCopy(firstParity + i, draws.ofParity());
-}
-noteSizes(firstParity, paritySizes);
-}
+    for (int i = 0; i < parity; i++) {
+      paritySizes[i] = ObjectWriter.paritySize(sizes[i % sizes.length]);
+      addCopy(firstParity + i, draws.ofParity());
+    }
+    noteSizes(firstParity, paritySizes);
+  }
 
-private void addCopy(long object, int pc) {
-BulkCopies.enter(seat.catalogue(), object, peerNumbers.getInt(pc));
-}
+  private void addCopy(long object, int pc) {
+    BulkCopies.enter(seat.catalogue(), object, peerNumbers.getInt(pc));
+  }
 
-private void noteSizes(long first, long[] sizes) {
-leases.put(ObjectIds.lease(first), new Leased(first, LongArrayList.wrap(sizes), LongArrayList.wrap(new long[sizes.length])));
-}
+  private void noteSizes(long first, long[] sizes) {
+    leases.put(
+        ObjectIds.lease(first),
+        new Leased(first, LongArrayList.wrap(sizes), LongArrayList.wrap(new long[sizes.length])));
+  }
 
-private void countReach(long chunk, IntList holders) {
-var zones = new BitSet();
-for (int i = 0; i < holders.size(); i++) {
-if (present.get(holders.getInt(i))) {
-zones.set(site.scenario.hardware().zoneOf(holders.getInt(i)));
-}
-}
-if (zones.isEmpty()) {
+  private void countReach(long chunk, IntList holders) {
+    var zones = new BitSet();
+    for (int i = 0; i < holders.size(); i++) {
+      if (present.get(holders.getInt(i))) {
+        zones.set(site.scenario.hardware().zoneOf(holders.getInt(i)));
+      }
+    }
+    if (zones.isEmpty()) {
       orphans++;
       site.orphans.add(chunk);
     }
     int[] counts = zones.cardinality() == 1 ? heldOnlyIn : heldAlsoIn;
     for (int zone = zones.nextSetBit(0); zone >= 0; zone = zones.nextSetBit(zone + 1)) {
-counts[zone]++;
-}
+      counts[zone]++;
+    }
   }
 }

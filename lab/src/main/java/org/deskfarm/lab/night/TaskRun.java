@@ -15,7 +15,7 @@ abstract class TaskRun extends AttemptSteps {
   final Site site;
   final NightPc pc;
 
-  /** Without its splits and boundaries, which would be most of the simulator's memory. */
+  /** Without its splits, which would be most of the simulator's memory. */
   final StartAttempt order;
 
   private Flows.@Nullable Flow computing;
@@ -27,7 +27,7 @@ abstract class TaskRun extends AttemptSteps {
     pc = NightPc.of(station);
     StartAttempt.Builder slim = order.toBuilder().clearRecipes();
     if (order.getTask().hasMap()) {
-      slim.getTaskBuilder().getMapBuilder().clearSplits().clearBoundaries();
+      slim.getTaskBuilder().getMapBuilder().clearSplits();
     }
     this.order = slim.build();
     site.attempts.add(this);

@@ -82,10 +82,10 @@ public record Hardware(
   }
 
   public int zoneOf(int pc) {
-return premises.zoneOf(floorOf(pc));
-}
+    return premises.zoneOf(floorOf(pc));
+  }
 
-public boolean stores(int pc) {
+  public boolean stores(int pc) {
     return !premises.laptops() || pc / premises.floors() % 3 != 2;
   }
 

@@ -106,9 +106,7 @@ public final class Miniature {
         .boxed()
         .collect(
             Collectors.groupingBy(
-                pc ->
-                    2 * hardware.zoneOf(pc)
-                        + (hardware.stores(pc) ? 1 : 0),
+                pc -> 2 * hardware.zoneOf(pc) + (hardware.stores(pc) ? 1 : 0),
                 TreeMap::new,
                 Collectors.toCollection(ArrayList::new)));
   }

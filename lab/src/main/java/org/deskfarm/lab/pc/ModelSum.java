@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -106,13 +105,14 @@ final class ModelSum {
 
   /** Adds up the terms that have been read, with these coefficients. */
   long with(List<Integer> coefficients) {
-    byte[] sum = new byte[Long.BYTES];
+    long sum = 0;
     for (int i = 0; i < coefficients.size(); i++) {
       long term = terms.get(recipe.getTerms(i).getObject().getId());
-      byte[] block = ByteBuffer.allocate(Long.BYTES).putLong(term).array();
-      Galois.multiplyAndAdd(coefficients.get(i), block, sum, Long.BYTES);
+      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+        sum ^= (long) Galois.multiply(coefficients.get(i), (int) (term >>> shift) & 0xff) << shift;
+      }
     }
-    return ByteBuffer.wrap(sum).getLong();
+    return sum;
   }
 
   private final class Try {

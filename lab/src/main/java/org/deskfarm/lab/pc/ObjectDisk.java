@@ -66,6 +66,7 @@ public final class ObjectDisk {
   private final Deque<Deleted> deleted = new ArrayDeque<>(0);
   private long digest;
   private long used;
+  private long removals;
 
   public ObjectDisk(long id) {
     this(id, USUAL_CAPACITY, Detail.CONTENTS);
@@ -125,6 +126,11 @@ public final class ObjectDisk {
     return used;
   }
 
+  /** How many objects it has lost or deleted. */
+  public long removals() {
+    return removals;
+  }
+
   public long freeBytes() {
     return full ? 0 : Math.max(0, capacity - used - (long) scratchBytes);
   }
@@ -159,6 +165,7 @@ public final class ObjectDisk {
     Held copy = find(object);
     if (copy != null) {
       used -= sizes.remove(object);
+      removals++;
       digest -= ObjectIds.hash(object);
       contents.remove(object);
       rotten.remove(object);

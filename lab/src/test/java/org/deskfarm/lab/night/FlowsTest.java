@@ -14,8 +14,8 @@ class FlowsTest {
 
   @Test
   void whatOneFlowCannotUseGoesToAnother() {
-    var wide = new Resource(100);
-    var narrow = new Resource(20);
+    var wide = flows.newResource(100);
+    var narrow = flows.newResource(20);
     start("held", new ResourceDemand().add(wide, 400).add(narrow, 400));
     start("free", new ResourceDemand().add(wide, 800));
 
@@ -26,10 +26,10 @@ class FlowsTest {
 
   @Test
   void aFlowFailsWithAnyOfItsResources() {
-    var disk = new Resource(100);
+    var disk = flows.newResource(100);
     start("copy", new ResourceDemand().add(disk, 1_000));
     start("paced", new ResourceDemand().lasting(5));
-    timeline.after(3_000, () -> disk.down = true);
+    timeline.after(3_000, () -> disk.setDown(true));
 
     timeline.runFor(30_000);
 
@@ -38,13 +38,13 @@ class FlowsTest {
 
   @Test
   void aFlowThatWaitsStandsStillWhileAPcSleepsAndLeavesItsShareToOthers() {
-    var link = new Resource(100);
-    var sleeper = new Resource(100);
-    sleeper.down = true;
+    var link = flows.newResource(100);
+    var sleeper = flows.newResource(100);
+    sleeper.setDown(true);
     start("waiting", new ResourceDemand().add(link, 500).add(sleeper, 500))
         .waitingWhile(() -> true);
     start("other", new ResourceDemand().add(link, 400));
-    timeline.after(10_000, () -> sleeper.down = false);
+    timeline.after(10_000, () -> sleeper.setDown(false));
 
     timeline.runFor(30_000);
 

@@ -35,7 +35,7 @@ public final class TaskHost implements Work {
   public void start(StartAttempt order, TaskSlots.Ticket ticket) {
     Task task = order.getTask();
     ticket.waiting(tools.workers().mostlyWaits(task.getJob()));
-    var attempt = new AttemptRun(order, ticket, space(task.getJob()), tools);
+    var attempt = new AttemptRun(ticket.withBoundaries(order), ticket, space(task.getJob()), tools);
     attempts.put(task.getAttempt(), PooledThread.start(attempt));
   }
 

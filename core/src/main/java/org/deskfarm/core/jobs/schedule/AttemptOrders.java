@@ -55,15 +55,10 @@ final class AttemptOrders {
       start.getTaskBuilder().getMapBuilder().addBandsBuilder().setRanges(1);
     } else if (task.getSample()) {
       start.getTaskBuilder().getMapBuilder().setSampleKeys(planner.sampler.keysPerTask());
-    } else {
-      start.getTaskBuilder().getMapBuilder().clearBoundaries();
-      if (informed.add(attempt.worker)) {
-        boundaries =
-            boundaries != null
-                ? boundaries
-                : BoundaryPacking.pack(job.shuffle.ranges().boundaries());
-        start.setBoundaries(boundaries);
-      }
+    } else if (informed.add(attempt.worker)) {
+      boundaries =
+          boundaries != null ? boundaries : BoundaryPacking.pack(job.shuffle.ranges().boundaries());
+      start.setBoundaries(boundaries);
     }
     if (planner.rebuilds(attempt)) {
       start.setRecipes(context.store.recipesOn(input(task), floor));

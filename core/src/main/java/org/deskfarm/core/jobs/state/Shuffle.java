@@ -108,7 +108,7 @@ public final class Shuffle {
 
   void instruct(MapTask.Builder map, TaskName name) {
     if (partitions > 0 && !name.getSample()) {
-      map.addAllBoundaries(ranges.boundaries());
+
       Tasks.bands(bandsOf(name)).forEach(band -> map.addBands(bands.get(band)));
     }
   }

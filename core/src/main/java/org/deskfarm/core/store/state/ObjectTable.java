@@ -216,14 +216,14 @@ public final class ObjectTable {
   }
 
   /** See {@link BulkCopies}. */
-void enterHolder(long id, int peerNumber) {
-int row = row(id);
-if (cells.copies(row) < MAX_HOLDERS) {
-cells.addHolder(row, peerNumber);
-}
-}
+  void enterHolder(long id, int peerNumber) {
+    int row = row(id);
+    if (cells.copies(row) < MAX_HOLDERS) {
+      cells.addHolder(row, peerNumber);
+    }
+  }
 
-void dropCopy(long id, PeerRecord peer) {
+  void dropCopy(long id, PeerRecord peer) {
     int row = row(id);
     if (cells.dropHolder(row, peer.number)) {
       countCopies(row, -1);

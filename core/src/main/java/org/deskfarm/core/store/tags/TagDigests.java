@@ -1,8 +1,6 @@
 package org.deskfarm.core.store.tags;
 
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.deskfarm.core.store.state.Catalogue;
 
 /**
@@ -12,7 +10,8 @@ public final class TagDigests {
   private TagDigests() {}
 
   /** Tells of each object, and the digest of the tag that each of its holders should have. */
-public static void forEach(Catalogue catalogue, LongLongBiConsumer action) {
-TagWalk.ofAll(catalogue).step(Integer.MAX_VALUE, made -> action.accept(made.object(), made.digest()));
+  public static void forEach(Catalogue catalogue, LongLongBiConsumer action) {
+    TagWalk.ofAll(catalogue)
+        .step(Integer.MAX_VALUE, made -> action.accept(made.object(), made.digest()));
   }
 }

@@ -42,7 +42,7 @@ class ShuffleTest {
 
     var task = MapTask.newBuilder();
     shuffle.instruct(task, TaskName.newBuilder().addSplits(0).setBands(2).build());
-    assertThat(task.getBoundariesList()).isEqualTo(inSecond("d", "h"));
+    assertThat(shuffle.ranges().boundaries()).isEqualTo(inSecond("d", "h"));
     assertThat(task.getBandsList()).containsExactly(shuffle.bandOf(3));
     assertThat(shuffle.bandOf(3).getFirstRange()).isEqualTo(3);
     assertThat(shuffle.bandOf(2).getNumber()).isZero();

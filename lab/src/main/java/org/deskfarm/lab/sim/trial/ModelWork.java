@@ -21,7 +21,7 @@ final class ModelWork extends ModelTasks<ModelGathering> {
 
   @Override
   protected ModelAttempt newAttempt(StartAttempt order, TaskSlots.Ticket ticket) {
-    office.attempts.add(new ModelAttempt(this, order, ticket));
+    office.attempts.add(new ModelAttempt(this, ticket.withBoundaries(order), ticket));
     return office.attempts.getLast();
   }
 
