@@ -11,10 +11,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.net.Authority;
 
@@ -22,7 +26,7 @@ import org.deskfarm.net.Authority;
 public final class CoordinatorLoad {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration MINUTE = Duration.ofMinutes(1);
-  private static final int SEATS = 7;
+  private static final int COMPANY_REDUCERS = 10_000;
   private static final int REDUCERS = 400;
 
   private interface Step {
@@ -32,40 +36,105 @@ public final class CoordinatorLoad {
   private final SeatHosts hosts;
   private final Crowd crowd;
   private final Operator operator;
+  private final int seats;
 
-  private CoordinatorLoad(Path launcher, Path folder, int peers, List<String> cores)
+  private CoordinatorLoad(
+      Path launcher,
+      Path folder,
+      Workplace workplace,
+      int hostCount,
+      int peers,
+      long objects,
+      List<String> cores)
       throws IOException, InterruptedException {
     var authority = Authority.create();
-    hosts = new SeatHosts(launcher, folder, authority, cores);
+    seats = hostCount < 9 ? 5 : 7;
+    var history =
+        workplace == Workplace.COMPANY
+            ? new SeededHistory(peers, objects)
+            : new SeededHistory(0, 0);
+    List<Contact> contacts =
+        IntStream.range(0, hostCount)
+            .mapToObj(
+                number ->
+                    SeatHosts.contact(ProcessHandle.current(), "host" + number, number)
+                        .setFloor(workplace.floor(number))
+                        .build())
+            .toList();
+    hosts = new SeatHosts(launcher, folder, authority, cores, contacts, history.snapshot());
     Runtime.getRuntime().addShutdownHook(new Thread(hosts::close));
-    crowd = new Crowd(authority, folder, peers);
+    history.writeDisks(folder);
+    crowd = new Crowd(authority, folder, peers, workplace);
     operator = new Operator(authority, hosts.contacts);
   }
 
   /**
-   * Takes deskfarm's launcher, an empty folder, and how many stand-ins, objects and failovers. Any
-   * further arguments are cores, one of which each real peer is held to.
+   * Takes deskfarm's launcher, an empty folder, the workplace, and how many real peers, stand-ins,
+   * objects and failovers. Any further arguments are cores, one of which each real peer is held to.
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    int peers = Integer.parseInt(arguments[2]);
-    List<String> cores = List.of(arguments).subList(5, arguments.length);
-    var load = new CoordinatorLoad(Path.of(arguments[0]), Path.of(arguments[1]), peers, cores);
-    load.awaitPresent(0);
+    var workplace = Workplace.valueOf(arguments[2]);
+    int peers = Integer.parseInt(arguments[4]);
+    long objects = Long.parseLong(arguments[5]);
+    int trials = Integer.parseInt(arguments[6]);
+    var load =
+        new CoordinatorLoad(
+            Path.of(arguments[0]),
+            Path.of(arguments[1]),
+            workplace,
+            Integer.parseInt(arguments[3]),
+            peers,
+            objects,
+            List.of(arguments).subList(7, arguments.length));
     load.operator.keepRenaming();
     System.out.println(
-        "                              seconds  leader's  peak MB,  longest   broken  inventories"
-            + "  leader\n"
-            + "                                          cores  any seat  wait, ms  sessions");
-    if (peers > 0) {
-      load.office(Long.parseLong(arguments[3]));
+        "                              seconds  leader's:       longest  longest   peak MB, "
+            + " longest   broken  inventories  leader\n"
+            + "                                       cores  heap MiB  action  collect.  any seat "
+            + " wait, ms  sessions");
+    load.measure("the seats fill", () -> load.awaitPresent(0));
+    if (workplace == Workplace.COMPANY) {
+      load.company(trials);
+      return;
     }
-    for (int trial = Integer.parseInt(arguments[4]); trial > 0; trial--) {
+    if (peers > 0) {
+      load.office(objects);
+    }
+    for (int trial = 0; trial < trials; trial++) {
       load.loseLeader(false);
       load.loseLeader(true);
     }
     if (peers > 0) {
       load.loseSeats();
     }
+  }
+
+  /** Leaders are killed and frozen in turn, while a job reads the whole history. */
+  private void company(int failovers) throws IOException, InterruptedException {
+    measure(crowd.size + " join", () -> arrive(crowd.size, MINUTE.dividedBy(2)));
+    measure("calm", () -> Thread.sleep(MINUTE.dividedBy(4)));
+    var job = new AtomicLong();
+    measure(
+        "the job begins",
+        () -> {
+          job.set(operator.submit("/claims", 0, COMPANY_REDUCERS));
+          follow(job.get());
+        });
+    measure("it runs", () -> follow(job.get()));
+    for (int failover = 0; failover < failovers; failover++) {
+      loseLeader(failover % 2 == 1);
+      measure("it runs", () -> follow(job.get()));
+    }
+  }
+
+  private void follow(long job) throws IOException, InterruptedException {
+    JobStatus status = operator.follow(job, MINUTE);
+    System.out.printf(
+        "  %.1f%% done, with %d attempts under way, of %d splits %s%n",
+        100 * status.getProgress(),
+        status.getRunningAttempts(),
+        status.getSplits(),
+        status.getStall().getObstacle());
   }
 
   private void office(long objects) throws IOException, InterruptedException {
@@ -77,7 +146,7 @@ public final class CoordinatorLoad {
     measure("calm", () -> Thread.sleep(MINUTE.dividedBy(2)));
     measure("pause", () -> pause(true));
     measure("resume", () -> pause(false));
-    measure(Operator.CHUNKS_PER_PUT + " maps", () -> operator.runJob("/claims/0", REDUCERS));
+    measure(Operator.CHUNKS_PER_PUT + " maps", () -> runJob());
     measure(most + " leave", () -> spread(most, MINUTE, crowd::crash));
     IntStream.range(0, most).forEach(peer -> crowd.tell(new Note(Note.Kind.LOSE_AN_OBJECT, peer)));
     measure(most + " rejoin", () -> arrive(most, MINUTE));
@@ -87,6 +156,13 @@ public final class CoordinatorLoad {
     var random = new SplittableRandom(1);
     for (long put = 0; put * 2 * Operator.CHUNKS_PER_PUT < objects; put++) {
       operator.put("/claims/" + put, crowd, random);
+    }
+  }
+
+  private void runJob() throws IOException, InterruptedException {
+    long job = operator.submit("/claims/0", Operator.CHUNKS_PER_PUT, REDUCERS);
+    if (operator.follow(job, PATIENCE).getState() != JobState.COMMITTED) {
+      throw new IOException("the job did not end in " + PATIENCE.toSeconds() + " s");
     }
   }
 
@@ -138,16 +214,16 @@ public final class CoordinatorLoad {
           }
           await(
               status ->
-                  status.getSeatsCount() == SEATS
+                  status.getSeatsCount() == seats
                       && Collections.disjoint(status.getSeatsList(), lost));
         });
   }
 
   private void awaitPresent(int missing) throws IOException, InterruptedException {
-    int expected = SeatHosts.COUNT + crowd.running();
+    int expected = hosts.contacts.size() + crowd.running();
     await(
         status ->
-            status.getSeatsCount() == SEATS
+            status.getSeatsCount() == seats
                 && status.getPeersList().stream()
                         .filter(peer -> peer.getPresence() == Presence.PRESENT)
                         .count()
@@ -178,6 +254,8 @@ public final class CoordinatorLoad {
   private void measure(String name, Step step) throws IOException, InterruptedException {
     Map<String, Double> cpuBefore = new HashMap<>();
     hosts.contacts.forEach(host -> cpuBefore.put(host.getName(), hosts.cpuSeconds(host.getName())));
+    Map<String, HostLog> logs = new HashMap<>();
+    hosts.contacts.forEach(host -> logs.put(host.getName(), hosts.watch(host.getName())));
     hosts.peakMegabytes();
     operator.longestWaitMillis();
     crowd.brokenSessions.reset();
@@ -186,12 +264,16 @@ public final class CoordinatorLoad {
     step.run();
     operator.awaitCommit();
     String leader = operator.status().getLeader();
+    HostLog log = requireNonNull(logs.get(leader));
     double seconds = (System.nanoTime() - start) / 1e9;
     System.out.printf(
-        "%-29s %7.1f %9.2f %9d %9d %8d %12d  %s%n",
+        "%-29s %7.1f %6.2f %9d %7d %9d %9d %9d %8d %12d  %s%n",
         name,
         seconds,
         (hosts.cpuSeconds(leader) - requireNonNull(cpuBefore.get(leader))) / seconds,
+        log.heapMebibytes(),
+        log.longestActionMillis(),
+        log.longestCollectionMillis(),
         hosts.peakMegabytes(),
         operator.longestWaitMillis(),
         crowd.brokenSessions.sum(),

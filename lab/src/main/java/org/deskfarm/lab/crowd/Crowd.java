@@ -22,10 +22,9 @@ final class Crowd {
   private final List<PrintWriter> rooms = new ArrayList<>();
   private final BitSet running = new BitSet();
 
-  Crowd(Authority authority, Path folder, int size) throws IOException {
+  Crowd(Authority authority, Path folder, int size, Workplace workplace) throws IOException {
     this.size = size;
-    Path file = folder.resolve(Authority.FILE);
-    authority.write(file);
+    authority.write(folder.resolve(Authority.FILE));
     List<BufferedReader> answers = new ArrayList<>();
     for (int first = 0; first < size; first += Room.SIZE) {
       Process room =
@@ -34,13 +33,15 @@ final class Crowd {
                   ProcessHandle.current().info().command().orElseThrow(),
                   "--enable-native-access=ALL-UNNAMED",
                   "--sun-misc-unsafe-memory-access=allow",
-                  "-XX:ActiveProcessorCount=4",
-                  "-Xmx2g",
+                  "-XX:ActiveProcessorCount=2",
+                  "-XX:+UseCompactObjectHeaders",
+                  "-Xmx1500m",
                   "-cp",
                   System.getProperty("java.class.path"),
                   Room.class.getName(),
-                  file.toString(),
-                  Integer.toString(first))
+                  folder.toString(),
+                  Integer.toString(first),
+                  workplace.name())
               .redirectError(Redirect.INHERIT)
               .start();
       rooms.add(new PrintWriter(room.outputWriter(UTF_8)));

@@ -50,10 +50,11 @@ final class Operator {
   static final int CHUNKS_PER_PUT = 9_000;
 
   private static final int SUBNETS = 100;
-  private static final long CHUNK_BYTES = 8_000_000;
+  static final long CHUNK_BYTES = 8_000_000;
   private static final int CHUNKS_PER_REQUEST = 1_500;
   private static final Duration RENAME_PAUSE = Duration.ofMillis(20);
-  private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
+  static final Identity ADMIN = new Identity(Identity.Role.ADMIN, "it");
+  static final ByteString KEY = ByteString.copyFrom(new byte[32]);
 
   private final BlockingRequests requests;
   private final AtomicLong longestWaitMillis = new AtomicLong();
@@ -61,7 +62,7 @@ final class Operator {
 
   Operator(Authority authority, List<Contact> seeds) throws IOException {
     var loop = new EventLoop();
-    var credentials = authority.issue(new Identity(Identity.Role.ADMIN, "it"));
+    var credentials = authority.issue(ADMIN);
     var transport = new Transport(credentials, loop);
     var directory = new Directory(loop, transport, new DirectoryFile(null, credentials), seeds);
     var caller = new Caller(loop, transport, directory);
@@ -134,23 +135,32 @@ final class Operator {
     }
   }
 
-  void runJob(String input, int reducers) throws IOException, InterruptedException {
+  /** With 0 maps, the scheduler sizes them. */
+  long submit(String input, int maps, int reducers) throws IOException, InterruptedException {
     var submit =
         SubmitJob.newBuilder()
             .addInputs(input)
             .setOutput("/output")
             .setReplace(true)
-            .setMaps(CHUNKS_PER_PUT)
+            .setMaps(maps)
             .setReducers(reducers)
             .setKey(KEY);
-    JobStatus job = ask(JobRequest.newBuilder().setSubmit(submit));
-    while (job.getState() == JobState.RUNNING) {
-      var watch = WatchJob.newBuilder().setJob(job.getJob()).setWaitMillis(1_000);
-      job = ask(JobRequest.newBuilder().setWatch(watch));
+    return ask(JobRequest.newBuilder().setSubmit(submit)).getJob();
+  }
+
+  /** Until it has committed, or for so long at most. */
+  JobStatus follow(long job, Duration longest) throws IOException, InterruptedException {
+    long end = System.nanoTime() + longest.toNanos();
+    var watch =
+        JobRequest.newBuilder().setWatch(WatchJob.newBuilder().setJob(job).setWaitMillis(1_000));
+    JobStatus status = ask(watch);
+    while (status.getState() == JobState.RUNNING && System.nanoTime() < end) {
+      status = ask(watch);
     }
-    if (job.getState() != JobState.COMMITTED) {
-      throw new IOException("the job failed: " + job.getFailure());
+    if (status.getState() != JobState.RUNNING && status.getState() != JobState.COMMITTED) {
+      throw new IOException("the job failed: " + status.getFailure());
     }
+    return status;
   }
 
   void keepRenaming() throws IOException, InterruptedException {

@@ -31,6 +31,9 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
   /** A task takes from this long to three times as long. */
   private static final long LEAST_TASK_MILLIS = 2_000;
 
+  /** A large map takes longer. At this pace 20,000 slots map 250 TB in ten minutes. */
+  private static final long BYTES_PER_MILLI = 21_000;
+
   private static final long PAUSE_MILLIS = 150;
   private static final long PATIENCE_MILLIS = 30_000;
   private static final int OUTPUT_BYTES = 3_000_000;
@@ -77,7 +80,16 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
         ticket.moved(gatherer(task.getJob(), order.getBand()).question.getFrom());
         loop.after(PAUSE_MILLIS, this::start);
       } else {
-        long millis = loop.random().nextLong(LEAST_TASK_MILLIS, 3 * LEAST_TASK_MILLIS);
+        long bytes =
+            order.getName().getSample()
+                ? 0
+                : task.getMap().getSplitsList().stream()
+                    .mapToLong(split -> split.getChunks(0).getLength())
+                    .sum();
+        long millis =
+            Math.max(
+                bytes / BYTES_PER_MILLI,
+                loop.random().nextLong(LEAST_TASK_MILLIS, 3 * LEAST_TASK_MILLIS));
         ticket.ready(() -> compute(0, millis));
       }
     }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.Contact;
-import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.EventLoop;
 
@@ -20,31 +19,23 @@ public final class Room {
   /** Each may come to have a socket to every host of a seat, and a process has 20,000 files. */
   static final int SIZE = 1_000;
 
-  private static final int PORTS_PER_SWITCH = 48;
-
   private Room() {}
 
-  /** Takes the authority's file, and the number of its first stand-in. */
+  /** Takes the run's folder, the number of its first stand-in, and their workplace. */
   public static void main(String[] arguments) throws IOException {
-    var authority = Authority.read(Path.of(arguments[0]));
+    Path folder = Path.of(arguments[0]);
+    var authority = Authority.read(folder.resolve(Authority.FILE));
     int first = Integer.parseInt(arguments[1]);
     ProcessHandle run = ProcessHandle.current().parent().orElseThrow();
-    List<Contact> seed = List.of(SeatHosts.contact(run, "host0", 0));
+    List<Contact> seed = List.of(SeatHosts.contact(run, "host0", 0).build());
     var loop = new EventLoop();
     List<StandIn> peers = new ArrayList<>();
     for (int number = first; number < first + SIZE; number++) {
       String name = StandIn.PREFIX + number;
-      var info =
-          PeerInfo.newBuilder()
-              .setContact(SeatHosts.contact(run, name, SeatHosts.COUNT + number))
-              .setDisk(StandIn.copyAt(number).getDisk())
-              .setMachine(name)
-              .setSwitchName(number % 2 + "-" + number / 2 / PORTS_PER_SWITCH)
-              .setSlots(2)
-              .setPortBitsPerSecond(SeatHosts.PORT_BITS_PER_SECOND)
-              .setTrunkBitsPerSecond(SeatHosts.TRUNK_BITS_PER_SECOND);
       var credentials = authority.issue(new Identity(Identity.Role.PEER, name));
-      peers.add(new StandIn(info.build(), credentials, loop));
+      peers.add(
+          new StandIn(Workplace.valueOf(arguments[2]).describe(run, number), credentials, loop));
+      SeededHistory.fill(peers.getLast().objects, name, folder);
     }
     System.out.println("ready");
     Note.readAll(

@@ -3,6 +3,7 @@ package org.deskfarm.lab.crowd;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -10,62 +11,82 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.quorum.raft.StoredSeat;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.Member;
 import org.deskfarm.net.Authority;
+import org.deskfarm.net.Credentials;
 import org.deskfarm.net.PeerConfig;
-import org.deskfarm.peer.Peer;
+import org.deskfarm.peer.seat.Bookmark;
+import org.deskfarm.peer.seat.SeatFiles;
 
 /** The real peer processes that hold the seats. They have no slots, and no room for objects. */
 final class SeatHosts implements AutoCloseable {
-  static final int COUNT = 12;
+  static final int MOST = 12;
   static final long PORT_BITS_PER_SECOND = 1_000_000_000;
   static final long TRUNK_BITS_PER_SECOND = 20_000_000_000L;
 
-  final List<Contact> contacts =
-      IntStream.range(0, COUNT)
-          .mapToObj(number -> contact(ProcessHandle.current(), "host" + number, number))
-          .toList();
+  final List<Contact> contacts;
   private final Path launcher;
   private final Path root;
   private final List<String> cores;
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
 
-  /** Unless {@code cores} is empty, each host may use only one of them. */
-  SeatHosts(Path launcher, Path root, Authority authority, List<String> cores)
-      throws IOException, InterruptedException {
+  /**
+   * Unless {@code cores} is empty, each host may use only one of them. The first begins with this
+   * state.
+   */
+  SeatHosts(
+      Path launcher,
+      Path root,
+      Authority authority,
+      List<String> cores,
+      List<Contact> contacts,
+      List<ByteString> state)
+      throws IOException {
+    this.contacts = contacts;
     this.launcher = launcher;
     this.root = root;
     this.cores = cores;
     for (Contact contact : contacts) {
       Path folder = root.resolve(contact.getName());
-      authority.issue(new Identity(Identity.Role.PEER, contact.getName())).write(folder);
+      Credentials credentials =
+          authority.issue(new Identity(Identity.Role.PEER, contact.getName()));
+      credentials.write(folder);
       if (contact.equals(contacts.getFirst())) {
-        configure(contact, true);
-        try (var _ = new Peer(folder, root, Peer.Limits.NONE)) {
-          while (!Files.exists(folder.resolve("seat/log"))) {
-            Thread.sleep(50);
-          }
-        }
+        found(contact, credentials, state);
       }
-      configure(contact, false);
+      configure(contact);
       start(contact.getName());
     }
   }
 
   /** Runs at the same time get different addresses, so that none calls another's peers. */
-  static Contact contact(ProcessHandle run, String name, int number) {
+  static Contact.Builder contact(ProcessHandle run, String name, int number) {
     return Contact.newBuilder()
         .setName(name)
         .setHost("127." + (1 + run.pid() % 250) + "." + number / 250 + "." + (1 + number % 250))
-        .setPort(9_900)
-        .setFloor(Integer.toString(number % 2))
-        .build();
+        .setPort(9_900);
   }
 
-  private void configure(Contact contact, boolean founder) throws IOException {
+  private void found(Contact host, Credentials credentials, List<ByteString> state)
+      throws IOException {
+    var bookmark = Bookmark.of(root, credentials.cluster(), host.getName());
+    try (var log =
+        new SeatFiles(root.resolve(host.getName(), "seat"), bookmark, Runnable::run, true)) {
+      var _ = log.load();
+      Member member = Member.newBuilder().setName(host.getName()).setId(1).build();
+      log.replace(StoredSeat.founding(1, member, state).at(host).records());
+      var synced = new CompletableFuture<Boolean>();
+      log.sync(() -> synced.complete(true));
+      var _ = synced.join();
+    }
+  }
+
+  private void configure(Contact contact) throws IOException {
     String name = contact.getName();
     new PeerConfig(
             contact,
@@ -79,7 +100,7 @@ final class SeatHosts implements AutoCloseable {
             PORT_BITS_PER_SECOND,
             TRUNK_BITS_PER_SECOND,
             contacts,
-            founder)
+            false)
         .write(root.resolve(name));
     Files.writeString(root.resolve(name).resolve(PeerConfig.FILE), "owner=none\n", APPEND);
   }
@@ -97,6 +118,7 @@ final class SeatHosts implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(root.resolve(name + ".log").toFile()));
     builder.environment().put("CACHE_DIRECTORY", root.toString());
+    builder.environment().merge("JAVA_TOOL_OPTIONS", HostLog.OPTIONS, String::concat);
     if (cores.isEmpty()) {
       // The JVM would size its thread pools for this machine, and not for a desktop.
       builder
@@ -119,6 +141,11 @@ final class SeatHosts implements AutoCloseable {
 
   double cpuSeconds(String name) {
     return process(name).info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+  }
+
+  /** What the host logs from now on. */
+  HostLog watch(String name) {
+    return new HostLog(root.resolve(name + ".log"));
   }
 
   /** The most that any running host has had resident since this was last asked. */

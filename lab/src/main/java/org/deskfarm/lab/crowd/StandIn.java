@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class StandIn implements Directory.Memory {
   static final String PREFIX = "pc";
 
-  private static final long DISK_BYTES = 100_000_000_000L;
+  private static final long DISK_BYTES = 150_000_000_000L;
 
   final PeerInfo info;
-  private final ObjectDisk objects;
+  final ObjectDisk objects;
   private final Credentials credentials;
   private final Loop sharedLoop;
   private volatile Seating remembered = Seating.getDefaultInstance();
@@ -42,7 +42,9 @@ final class StandIn implements Directory.Memory {
 
   StandIn(PeerInfo info, Credentials credentials, Loop sharedLoop) {
     this.info = info;
-    objects = new ObjectDisk(info.getDisk(), DISK_BYTES, ObjectDisk.Detail.TAGS);
+    objects =
+        new ObjectDisk(
+            info.getDisk(), info.getStoresNothing() ? 0 : DISK_BYTES, ObjectDisk.Detail.TAGS);
     this.credentials = credentials;
     this.sharedLoop = sharedLoop;
   }

@@ -1,0 +1,162 @@
+package org.deskfarm.lab.crowd;
+
+import static org.deskfarm.format.text.ChunkCutter.DEFAULT_CHUNK_SIZE;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.deskfarm.core.coordinator.Coordinator;
+import org.deskfarm.core.store.repair.ParityPlanner;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ParityGroup;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.tags.TagDigests;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AddChunks;
+import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.CopiesChanged;
+import org.deskfarm.format.wire.Copy;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.PutChunk;
+import org.deskfarm.format.wire.PutFile;
+import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoreReply;
+import org.deskfarm.lab.pc.ObjectDisk;
+import org.deskfarm.net.EventLoop;
+
+/**
+ * A stored history, made up in a minute where its puts would take hours. Every chunk has its copies
+ * in turn in each site, its parity and its tags.
+ */
+final class SeededHistory {
+  private static final int CHUNKS_PER_FILE = 2_304;
+  private static final int LINES_PER_CHUNK = 200_000;
+
+  /** Chunks differ a little, as real ones do, since that costs the catalogue memory. */
+  private static final int SPREAD = 100;
+
+  private final Coordinator coordinator = new Coordinator(new EventLoop());
+  private final Catalogue catalogue = coordinator.catalogue();
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final List<IntList> desktopsBySite =
+      Stream.<IntList>generate(IntArrayList::new).limit(Workplace.SITES).toList();
+
+  SeededHistory(int peers, long objects) {
+    for (int number = 0; number < peers; number++) {
+      PeerInfo info = Workplace.COMPANY.describe(ProcessHandle.current(), number);
+      apply(StoreRecord.newBuilder().setJoined(info));
+      if (!info.getStoresNothing()) {
+        desktopsBySite.get(number % Workplace.SITES).add(number);
+      }
+    }
+    for (int file = 0; catalogue.objects.count() < objects; file++) {
+      protect(put("/claims/" + file));
+    }
+  }
+
+  List<ByteString> snapshot() {
+    return coordinator.snapshot();
+  }
+
+  /** One file for each stand-in, which {@link #fill} reads. */
+  void writeDisks(Path folder) throws IOException {
+    Long2LongMap tags = TagDigests.of(catalogue);
+    Files.createDirectories(folder.resolve("disks"));
+    for (PeerRecord peer : catalogue.peers.all()) {
+      long[] objects = catalogue.objects.objectsOf(peer);
+      ByteBuffer disk = ByteBuffer.allocate(3 * Long.BYTES * objects.length);
+      for (long object : objects) {
+        disk.putLong(object).putLong(catalogue.objects.size(object)).putLong(tags.get(object));
+      }
+      Files.write(folder.resolve("disks", peer.name()), disk.array());
+    }
+  }
+
+  static void fill(ObjectDisk disk, String peer, Path folder) throws IOException {
+    Path file = folder.resolve("disks", peer);
+    if (Files.exists(file)) {
+      for (ByteBuffer held = ByteBuffer.wrap(Files.readAllBytes(file)); held.hasRemaining(); ) {
+        long object = held.getLong();
+        disk.add(object, held.getLong());
+        long tag = held.getLong();
+        if (tag != 0) {
+          disk.tags.putDigest(object, tag);
+        }
+      }
+      Files.delete(file);
+    }
+  }
+
+  /** Returns the id of its first chunk. */
+  private long put(String path) {
+    var begin = BeginPut.newBuilder().setPath(path).setKey(Operator.KEY);
+    int lease = apply(StoreRecord.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
+    var add = AddChunks.newBuilder().setLease(lease);
+    long offset = 0;
+    long line = 1;
+    for (int i = 0; i < CHUNKS_PER_FILE; i++) {
+      PutChunk.Builder put = add.addChunksBuilder();
+      int length = DEFAULT_CHUNK_SIZE - random.nextInt(SPREAD);
+      put.getChunkBuilder()
+          .setOffset(offset)
+          .setLength(length)
+          .setLine(line)
+          .setChecksum(random.nextInt())
+          .getObjectBuilder()
+          .setId(ObjectIds.first(lease) + i)
+          .setSize(Operator.CHUNK_BYTES - random.nextInt(SPREAD * 1_000));
+      IntStream.range(0, Workplace.SITES).forEach(site -> put.addCopies(anyCopyIn(site)));
+      offset += length;
+      line += LINES_PER_CHUNK + random.nextInt(SPREAD);
+    }
+    apply(StoreRecord.newBuilder().setAddChunks(add));
+    apply(
+        StoreRecord.newBuilder()
+            .setCommitPut(
+                CommitPut.newBuilder()
+                    .setLease(lease)
+                    .addFiles(PutFile.newBuilder().setSize(offset))));
+    return ObjectIds.first(lease);
+  }
+
+  private void protect(long first) {
+    apply(ParityPlanner.nextPlan(catalogue));
+    LongStream.range(first, first + CHUNKS_PER_FILE)
+        .mapToObj(catalogue.objects::group)
+        .filter(Objects::nonNull)
+        .distinct()
+        .flatMapToLong(ParityGroup::all)
+        .forEach(
+            id -> {
+              while (catalogue.objects.copies(id) < catalogue.holdings.wantedCopies(id)) {
+                Copy holder =
+                    anyCopyIn(Math.floorMod(id + catalogue.objects.copies(id), Workplace.SITES));
+                apply(
+                    StoreRecord.newBuilder()
+                        .setCopies(CopiesChanged.newBuilder().setHolder(holder).addGained(id)));
+              }
+            });
+  }
+
+  private Copy anyCopyIn(int site) {
+    IntList desktops = desktopsBySite.get(site);
+    return StandIn.copyAt(desktops.getInt(random.nextInt(desktops.size())));
+  }
+
+  private StoreReply apply(StoreRecord.Builder record) {
+    return catalogue.apply(record.build(), Operator.ADMIN, System.currentTimeMillis()).getStore();
+  }
+}
