@@ -3,7 +3,6 @@ package org.deskfarm.core.coordinator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.access.leader.Authorizer;
@@ -16,6 +15,7 @@ import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.quarantine.state.Quarantine;
 import org.deskfarm.core.quorum.log.Instalments;
@@ -42,8 +42,6 @@ public final class Coordinator implements Replica {
 
   /** That of 0.3.0, to which the converter brings every earlier snapshot. */
   private static final int CONVERTED_VERSION = 2;
-
-  private static final int PART_BYTES = 1 << 20;
 
   /** Time stands still rather than go back by less than this. It is part of the log's format. */
   private static final long SKEW_MILLIS = 600_000;
@@ -110,14 +108,9 @@ public final class Coordinator implements Replica {
     reads.save(image.getAccessBuilder());
     quarantine.save(image.getAccessBuilder().getQuarantineBuilder());
 
-    List<ByteString> parts = new ArrayList<>();
-    parts.add(head.build().toByteString());
-    parts.addAll(store);
-    ByteString rest = image.build().toByteString();
-    for (int from = 0; from < rest.size(); from += PART_BYTES) {
-      parts.add(rest.substring(from, Math.min(rest.size(), from + PART_BYTES)));
-    }
-    return parts;
+    return SnapshotParts.of(List.of(head.build().toByteString()))
+        .followedBy(store)
+        .followedBy(ImageParts.of(image.build()));
   }
 
   public JobTable jobs() {
@@ -162,6 +155,10 @@ public final class Coordinator implements Replica {
       int rest = 1 + head.getStoreParts();
       var image =
           CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())));
+      // A large catalogue doesn't fit in memory twice.
+      catalogue = new Catalogue();
+      jobs = new JobTable(catalogue, CoordinatorImage.getDefaultInstance());
+      register = new PrincipalRegistry(catalogue, AccessImage.getDefaultInstance());
       catalogue = Catalogue.restore(snapshot.subList(1, rest));
       jobs = new JobTable(catalogue, image);
       answers = new Answers(image);

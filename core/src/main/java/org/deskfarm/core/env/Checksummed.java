@@ -4,33 +4,48 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** Bytes that stay in memory for long, and are checked whenever they are used. */
+/**
+ * Bytes that stay in memory for long, and are checked whenever they are used. Any thread may use
+ * them.
+ */
 public final class Checksummed {
-  private final ByteString bytes;
-  private final int checksum;
+
+  private final Supplier<ByteString> source;
+  private final int size;
+  private volatile @Nullable Integer checksum;
 
   public Checksummed(ByteString bytes) {
-    this.bytes = bytes;
+    this(bytes.size(), () -> bytes);
     checksum = checksum(List.of(bytes));
+  }
+
+  /** About so many bytes, which are made anew for each use and must come out as they first did. */
+  Checksummed(int size, Supplier<ByteString> source) {
+    this.size = size;
+    this.source = source;
   }
 
   /** Throws {@link DamagedState} unless they are as they were. */
   public ByteString bytes() {
-    require(checksum, List.of(bytes));
+    ByteString bytes = source.get();
+    check(bytes);
     return bytes;
   }
 
   public int size() {
-    return bytes.size();
+    return size;
   }
 
   /** Checks after parsing, so that no change can come between the check and the use. */
   public <T> T parse(Parser<T> parser) {
     try {
+      ByteString bytes = source.get();
       T message = parser.parseFrom(bytes);
-      require(checksum, List.of(bytes));
+      check(bytes);
       return message;
     } catch (InvalidProtocolBufferException e) {
       throw new DamagedState("a part of the catalogue");
@@ -50,6 +65,15 @@ public final class Checksummed {
   public static void require(int checksum, List<ByteString> parts) {
     if (checksum(parts) != checksum) {
       throw new DamagedState("a part of the catalogue");
+    }
+  }
+
+  private void check(ByteString bytes) {
+    Integer known = checksum;
+    if (known == null) {
+      checksum = checksum(List.of(bytes));
+    } else {
+      require(known, List.of(bytes));
     }
   }
 }

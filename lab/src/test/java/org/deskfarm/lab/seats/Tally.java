@@ -113,8 +113,8 @@ final class Tally implements Replica {
   }
 
   @Override
-  public Digest digest() {
-    return new Digest(digest ^ damagedRest, 24);
+  public List<ByteString> auditedState() {
+    return List.of(ByteString.copyFromUtf8(Long.toString(digest ^ damagedRest)));
   }
 
   @Override

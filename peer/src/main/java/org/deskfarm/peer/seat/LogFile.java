@@ -16,7 +16,9 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.core.quorum.log.SeatDisk.Condition;
 import org.deskfarm.format.wire.FileIdentity;
 import org.deskfarm.format.wire.SeatRecord;
@@ -76,12 +78,17 @@ final class LogFile implements AutoCloseable {
       throws IOException {
     var draft = new LogFile(Files.createTempFile(folder, "draft", ".tmp"), HEADER_BYTES);
     try {
-      List<SeatRecord> marked = new ArrayList<>(records);
-      if (!marked.isEmpty()) {
-        var first = marked.getFirst().toBuilder().setGeneration(generation).setBookmark(bookmark);
-        marked.set(0, first.setWrittenTo(FileIdentities.of(draft.path)).build());
-      }
-      draft.append(marked);
+      var marks =
+          SeatRecord.newBuilder()
+              .setGeneration(generation)
+              .setBookmark(bookmark)
+              .setWrittenTo(FileIdentities.of(draft.path));
+      // A large snapshot's records are made as they are read, and would not fit in memory together.
+      draft.append(
+          () ->
+              IntStream.range(0, records.size())
+                  .mapToObj(i -> i == 0 ? marks.mergeFrom(records.get(i)).build() : records.get(i))
+                  .iterator());
       draft.channel.force(false);
       return draft;
     } catch (IOException e) {
@@ -96,6 +103,7 @@ final class LogFile implements AutoCloseable {
     var unsynced = ByteString.newOutput();
     long end = HEADER_BYTES;
     long generation = 0;
+    int parts = 0;
     String bookmark = "";
     try (var in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 1 << 16))) {
@@ -117,6 +125,9 @@ final class LogFile implements AutoCloseable {
         identity = records.isEmpty() ? record.getWrittenTo() : identity;
         generation = records.isEmpty() ? record.getGeneration() : generation;
         bookmark = records.isEmpty() ? record.getBookmark() : bookmark;
+        if (record.hasPart() && parts++ >= SeatDisk.UNSPOOLED_PARTS) {
+          record.setPart(PartSpool.spool(path.resolveSibling("."), record.getPart()));
+        }
         records.add(record.clearWrittenTo().clearGeneration().clearBookmark().build());
         if (end >= synced) {
           unsynced.write(frame);
@@ -173,7 +184,7 @@ final class LogFile implements AutoCloseable {
   }
 
   /** Adds the records and syncs them. After a failure, it may be called again with the same. */
-  void append(List<SeatRecord> records) throws IOException {
+  void append(Iterable<SeatRecord> records) throws IOException {
     long end = length;
     ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
     for (SeatRecord record : records) {

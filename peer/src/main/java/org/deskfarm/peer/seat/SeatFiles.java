@@ -1,5 +1,6 @@
 package org.deskfarm.peer.seat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -92,6 +93,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           Files.delete(draft);
         }
       }
+      PartSpool.sweep(folder);
       // The last process may have died between making a name and syncing it.
       FolderSync.sync(folder.resolve(".."));
       FolderSync.sync(folder);
@@ -189,6 +191,11 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   }
 
   @Override
+  public ByteString spool(ByteString part) {
+    return PartSpool.spool(folder, part);
+  }
+
+  @Override
   public void append(SeatRecord record) {
     steps.add(new Append(record));
   }
@@ -230,7 +237,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     var started = new Compaction(++lastGeneration);
     compaction = started;
     String named = bookmark.name();
-    background.execute(() -> draft(started, records, named));
+    background.execute(() -> orStop(() -> draft(started, records, named)));
   }
 
   @Override
@@ -256,12 +263,12 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   private void enqueue(Step step) {
     steps.add(step);
-    writer.execute(this::drain);
+    writer.execute(() -> orStop(this::writeBatch));
   }
 
-  private void drain() {
+  private void orStop(Runnable work) {
     try {
-      writeBatch();
+      work.run();
     } catch (RuntimeException | Error fault) {
       // The executor would carry on, and later syncs would vouch for a log with a hole in it.
       writer.shutdownNow();

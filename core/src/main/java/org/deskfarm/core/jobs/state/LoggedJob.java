@@ -79,7 +79,7 @@ public final class LoggedJob {
     release = image.getRelease();
     splits = new JobInput(storage.input(history.id()), spec, image.getSliceBytes());
     shuffle = new Shuffle(spec.getReducers(), image.getShuffle());
-    winners = new Winners(splits.count(), shuffle, image.getShuffle().getSplitHashesList());
+    winners = new Winners(splits.count(), shuffle, image.getShuffle().getSplitHashes());
     agreement = new InputAgreement(spec.getProgram().getRecords());
     var _ = agreement.add(image.getInputTraits());
     for (Winner winner : image.getWinnersList()) {
@@ -107,7 +107,7 @@ public final class LoggedJob {
         .setLeaseHolder(leaseHolder)
         .addAllWinners(winners.maps())
         .addAllWinners(winners.reduces())
-        .setShuffle(shuffle.image().addAllSplitHashes(winners.splitHashes()))
+        .setShuffle(shuffle.image().setSplitHashes(winners.splitHashes()))
         .addAllStrikes(retryBudget.image());
   }
 

@@ -2,7 +2,10 @@ package org.deskfarm.core.jobs.state;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,10 +59,15 @@ public final class Winners {
   private @Nullable Listener listener;
   private long weight;
 
-  Winners(int splits, Shuffle shuffle, List<Integer> splitHashes) {
+  Winners(int splits, Shuffle shuffle, ByteString splitHashes) {
     this.splits = splits;
     this.shuffle = shuffle;
-    this.splitHashes = splitHashes.stream().mapToInt(Integer::intValue).toArray();
+    this.splitHashes = new int[splitHashes.size() / Integer.BYTES];
+    splitHashes
+        .asReadOnlyByteBuffer()
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asIntBuffer()
+        .get(this.splitHashes);
     Arrays.setAll(won, _ -> new BitSet());
   }
 
@@ -84,8 +92,10 @@ public final class Winners {
     return Stream.concat(maps().stream(), reduces().stream());
   }
 
-  List<Integer> splitHashes() {
-    return IntArrayList.wrap(splitHashes);
+  ByteString splitHashes() {
+    ByteBuffer bytes = ByteBuffer.allocate(splitHashes.length * Integer.BYTES);
+    bytes.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(splitHashes);
+    return UnsafeByteOperations.unsafeWrap(bytes.array());
   }
 
   /** The winners that write the job's part files, in the files' order. */

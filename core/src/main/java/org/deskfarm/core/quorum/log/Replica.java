@@ -3,9 +3,9 @@ package org.deskfarm.core.quorum.log;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
-import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Releases;
+import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
@@ -22,17 +22,15 @@ public interface Replica {
   /** Applies a committed record. Deterministic, and never throws: a refusal is a reply. */
   Reply apply(LogRecord record);
 
-  /** The whole state, in parts of about a megabyte at most. */
+  /**
+   * The whole state, in parts of about a megabyte at most. They may be {@link SnapshotParts}, which
+   * are costly to read.
+   */
   List<ByteString> snapshot();
 
-  /** A hash of the whole state, and how many bytes went into it. */
-  record Digest(long value, long bytes) {}
-
-  /** Equal on all seats that have applied the same records. */
-  default Digest digest() {
-    List<ByteString> parts = snapshot();
-    return new Digest(
-        Checksummed.checksum(parts), parts.stream().mapToLong(ByteString::size).sum());
+  /** What seats compare. Equal on all that have applied the same records. */
+  default List<ByteString> auditedState() {
+    return snapshot();
   }
 
   /** A hash of running totals, which any deletion changes. It is taken after each entry. */

@@ -1,13 +1,17 @@
 package org.deskfarm.core.quorum.log;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.deskfarm.format.wire.SeatRecord;
 
 /**
- * A seat's log. Only {@link #load} may block. Writes take effect in order, and never fail: a disk
- * that is full or faulty is a very slow one.
+ * A seat's log. Only {@link #load} and {@link #spool} may block. Writes take effect in order, and
+ * never fail: a disk that is full or faulty is a very slow one.
  */
 public interface SeatDisk {
+  /** So many parts of a snapshot that is loaded or received stay in the heap. */
+  int UNSPOOLED_PARTS = 16;
+
   /** What a peer finds when it starts. */
   enum Condition {
     /** Every record that was ever reported synced is there. There may be none. */
@@ -46,6 +50,11 @@ public interface SeatDisk {
   /** After {@link #load}: where the last process ended. */
   default Stops stops() {
     return Stops.NONE;
+  }
+
+  /** The same bytes, outside the heap if the disk can have them. For a large snapshot's parts. */
+  default ByteString spool(ByteString part) {
+    return part;
   }
 
   void append(SeatRecord record);

@@ -29,6 +29,8 @@ final class KeeperFeed {
   /** If no member agrees with the leader for this long, its snapshot is better than none. */
   private static final long AUDIT_MILLIS = 5_000;
 
+  private static final long AUDITED_BYTES_PER_MILLI = 20_000;
+
   final Contact contact;
 
   private final SeatPorts ports;
@@ -179,7 +181,8 @@ final class KeeperFeed {
     if (base != null) {
       Position at = base.position();
       // Later leaders would continue the copy, with any damage that this PC's memory has done.
-      if (!audit.confirms(at.getIndex()) && ports.loop().now() - baseChosenAt < AUDIT_MILLIS) {
+      long patience = AUDIT_MILLIS + base.bytes() / AUDITED_BYTES_PER_MILLI;
+      if (!audit.confirms(at.getIndex()) && ports.loop().now() - baseChosenAt < patience) {
         return;
       }
       var label =

@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftAppended;
 import org.deskfarm.format.wire.RaftBatch;
 import org.deskfarm.format.wire.RaftOperation;
+import org.deskfarm.format.wire.RaftSnapshotPart;
 import org.deskfarm.format.wire.RaftSnapshotPull;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatMessage;
@@ -43,6 +44,7 @@ public final class Consensus {
   private static final int PADDING_ENTRIES = 64;
 
   private final Loop loop;
+  private final SeatDisk disk;
   private final RaftStateMachine machine;
   private final RaftLogStore journal;
   private final Outbox outbox;
@@ -67,6 +69,7 @@ public final class Consensus {
       Outbox.Sender sender,
       Runnable changed) {
     this.loop = loop;
+    this.disk = disk;
     this.machine = machine;
     this.changed = changed;
     journal = new RaftLogStore(loop, disk, machine.fuse, stored);
@@ -287,13 +290,22 @@ public final class Consensus {
     }
     // Only leaders serve snapshots, though the library would let a deposed one carry on.
     if (!message.hasSnapshotPull() || leading()) {
-      handle(from, message);
+      handle(from, spooled(message));
     }
     if (message.getAppended().getSuccess()) {
       sendHeldEntries(from);
     } else if (message.hasSnapshotPull() && message.getTerm() == term()) {
       sendPartsAhead(from, message.getSnapshotPull());
     }
+  }
+
+  private SeatMessage spooled(SeatMessage message) {
+    RaftSnapshotPart part = message.getSnapshotPart();
+    return part.getNumber() < SeatDisk.UNSPOOLED_PARTS
+        ? message
+        : message.toBuilder()
+            .setSnapshotPart(part.toBuilder().setContent(disk.spool(part.getContent())))
+            .build();
   }
 
   private void sendPartsAhead(Member member, RaftSnapshotPull pull) {

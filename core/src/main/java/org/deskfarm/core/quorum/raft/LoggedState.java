@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.core.quorum.log.ClientChanges;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.LogRecord;
@@ -74,8 +75,8 @@ public final class LoggedState {
     return converter != null ? 0 : replica.summary();
   }
 
-  Replica.Digest digest() {
-    return converter != null ? new Replica.Digest(0, 0) : replica.digest();
+  SnapshotParts auditedState() {
+    return SnapshotParts.of(converter != null ? List.of() : replica.auditedState());
   }
 
   private Effect apply(int logFormat, ByteString bytes) {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Checksummed;
+import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.RaftEntry;
@@ -205,10 +206,10 @@ public final class RaftModels {
     RaftLog log = state.log();
     SnapshotEntry snapshot = log.snapshotEntry();
     RaftSnapshotHead head = RaftSnapshotHead.getDefaultInstance();
-    List<ByteString> parts = new ArrayList<>();
+    List<Checksummed> parts = new ArrayList<>();
     if (log.snapshotIndex() > 0) {
       for (Object chunk : (List<?>) snapshot.getOperation()) {
-        parts.add(content((SnapshotChunk) chunk));
+        parts.add((Checksummed) ((SnapshotChunk) chunk).getOperation());
       }
       head =
           head(
@@ -221,7 +222,12 @@ public final class RaftModels {
         LongStream.rangeClosed(log.snapshotIndex() + 1, log.lastLogOrSnapshotIndex())
             .mapToObj(index -> encode(log.getLogEntry(index)))
             .toList();
-    return new StoredSeat(charter, vote(state.term(), state.votedEndpoint()), head, parts, entries);
+    return new StoredSeat(
+        charter,
+        vote(state.term(), state.votedEndpoint()),
+        head,
+        new SnapshotParts(parts),
+        entries);
   }
 
   private static List<RaftEndpoint> endpoints(List<Member> members) {

@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Releases;
+import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.core.quorum.log.Lineages;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.Replica;
@@ -61,12 +61,12 @@ public final class RaftStateMachine implements StateMachine {
     this.epoch = epoch;
     this.release = release;
     state = new LoggedState(replica, release);
-    digests = new StateDigests(state);
+    digests = new StateDigests(loop, state);
     position = Positions.of(epoch, 0, 0);
   }
 
-  static List<ByteString> snapshotOf(Reigns head, List<ByteString> state) {
-    return Stream.concat(Stream.of(head.toByteString()), state.stream()).toList();
+  static SnapshotParts snapshotOf(Reigns head, List<ByteString> state) {
+    return SnapshotParts.of(List.of(head.toByteString())).followedBy(state);
   }
 
   static Reigns reignsIn(List<ByteString> snapshot) {
@@ -237,8 +237,7 @@ public final class RaftStateMachine implements StateMachine {
                   .setLastSwitch(lastSwitch)
                   .setOutputsKept(outputsKept)
                   .build();
-          List<Checksummed> snapshot =
-              snapshotOf(head, state.snapshot()).stream().map(Checksummed::new).toList();
+          List<Checksummed> snapshot = snapshotOf(head, state.snapshot()).unread();
           recent.snapshotTaken(weigh(snapshot));
           tail.snapshotTaken();
           snapshot.forEach(parts);
@@ -250,7 +249,9 @@ public final class RaftStateMachine implements StateMachine {
     fuse.guard(
         () -> {
           List<Checksummed> parts = snapshot.stream().map(Checksummed.class::cast).toList();
-          install(index, parts.stream().map(Checksummed::bytes).toList());
+          // The last snapshot holds on to the old state, and a large one doesn't fit twice.
+          recent.snapshotInstalled(new RecentLog.Base(position, List.of()));
+          install(index, new SnapshotParts(parts));
           recent.snapshotInstalled(weigh(parts));
           tail.snapshotInstalled();
         });

@@ -1,9 +1,15 @@
 package org.deskfarm.core.quorum.raft;
 
+import com.google.protobuf.ByteString;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.env.Checksummed;
+import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.SnapshotParts;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.SeatEcho;
 import org.deskfarm.format.wire.StateDigest;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +19,7 @@ public final class StateDigests {
   /** A member that is further behind than this is not compared until it has caught up. */
   private static final int SUMMARIES_KEPT = 4_096;
 
+  private final Loop loop;
   private final LoggedState state;
 
   /** By the index at which each began to hold. */
@@ -20,10 +27,12 @@ public final class StateDigests {
 
   private long applied;
   private long wanted;
+  private long begun;
   private StateDigest whole = StateDigest.getDefaultInstance();
   private long wholeBytes;
 
-  StateDigests(LoggedState state) {
+  StateDigests(Loop loop, LoggedState state) {
+    this.loop = loop;
     this.state = state;
   }
 
@@ -34,10 +43,32 @@ public final class StateDigests {
 
   /** Every entry up to this index has been applied, and none after it. */
   public void reached(long index) {
-    if (wanted > whole.getIndex() && applied <= wanted && wanted <= index) {
-      Replica.Digest taken = state.digest();
-      wholeBytes = taken.bytes();
-      whole = digest(wanted, taken.value() + state.summary());
+    if (wanted > begun && applied <= wanted && wanted <= index) {
+      begun = wanted;
+      SnapshotParts parts = state.auditedState();
+      wholeBytes = parts.bytes();
+      hash(wanted, parts.iterator(), state.summary());
+    }
+  }
+
+  /** A large state takes seconds, so it goes a part at a time, between other actions. */
+  private void hash(long index, Iterator<ByteString> parts, long soFar) {
+    long value = soFar;
+    for (int bytes = 0; bytes < SnapshotParts.PART_BYTES / 2 && parts.hasNext(); ) {
+      ByteString part = parts.next();
+      bytes += part.size();
+      value = ObjectIds.hash(value) + Checksummed.checksum(List.of(part));
+    }
+    long reached = value;
+    if (!parts.hasNext()) {
+      whole = digest(index, reached);
+    } else {
+      loop.execute(
+          () -> {
+            if (index == begun) {
+              hash(index, parts, reached);
+            }
+          });
     }
   }
 

@@ -3,6 +3,7 @@ package org.deskfarm.core.quorum.raft;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -121,14 +122,29 @@ public record StoredSeat(
     return new StoredSeat(charter, newVote, snapshot, parts, entries);
   }
 
+  /** A view, which reads each part only when its record is asked for. */
   public List<SeatRecord> records() {
-    List<SeatRecord> records = new ArrayList<>();
-    records.add(SeatRecord.newBuilder().setCharter(charter).build());
-    records.add(SeatRecord.newBuilder().setVote(vote).build());
-    records.add(SeatRecord.newBuilder().setSnapshot(snapshot).build());
-    parts.forEach(part -> records.add(SeatRecord.newBuilder().setPart(part).build()));
-    entries.forEach(entry -> records.add(SeatRecord.newBuilder().setEntry(entry).build()));
-    return records;
+    List<SeatRecord> first =
+        List.of(
+            SeatRecord.newBuilder().setCharter(charter).build(),
+            SeatRecord.newBuilder().setVote(vote).build(),
+            SeatRecord.newBuilder().setSnapshot(snapshot).build());
+    return new AbstractList<>() {
+      @Override
+      public SeatRecord get(int index) {
+        int part = index - first.size();
+        return part < 0
+            ? first.get(index)
+            : part < parts.size()
+                ? SeatRecord.newBuilder().setPart(parts.get(part)).build()
+                : SeatRecord.newBuilder().setEntry(entries.get(part - parts.size())).build();
+      }
+
+      @Override
+      public int size() {
+        return first.size() + parts.size() + entries.size();
+      }
+    };
   }
 
   public Position end() {

@@ -66,7 +66,7 @@ final class CopyAudit {
     }
     row = row < 0 ? loop.random().nextInt(table.rows()) : row;
     int begun = 0;
-    for (int steps = Math.min(ROWS_PER_TICK, table.rows());
+    for (int steps = Math.min(ROWS_PER_TICK, table.count());
         steps > 0 && begun < OBJECTS_PER_TICK && restMillis < TICK_MILLIS;
         steps--) {
       if (due.isEmpty()) {
@@ -79,7 +79,8 @@ final class CopyAudit {
   }
 
   private void nextRow() {
-    row = (row + 1) % table.rows();
+    row = table.nextRow(row + 1);
+    row = row < table.rows() ? row : table.nextRow(0);
     long id = table.idAt(row);
     ParityGroup group = id == 0 ? null : table.group(id);
     if (group == null && isChunk(id)) {

@@ -122,6 +122,7 @@ public final class RedundancyMonitor {
       inspect(suspects.removeFirstLong());
     }
     for (int i = 0; i < SWEEP_ROWS_PER_TICK / slowdown && now >= sweepAt; i++) {
+      sweepRow = table.nextRow(sweepRow);
       if (sweepRow < table.rows()) {
         inspect(table.idAt(sweepRow++));
       } else {

@@ -37,8 +37,7 @@ public final class Footprint {
   private Footprint() {}
 
   static long ofNode(@Nullable PackedManifest manifest) {
-    return NODE
-        + (manifest == null ? 0 : ofManifest(manifest.serialised().size(), manifest.chunkCount()));
+    return NODE + (manifest == null ? 0 : ofManifest(manifest.weight(), manifest.chunkCount()));
   }
 
   /** Its names are short, and each is an object or two. */

@@ -457,10 +457,13 @@ public final class Inode {
 
   void save(String name, @Nullable Naming given, Snapshot.Writer out) {
     if (!isFolder() && out.has(this)) {
-      out.addNode(NodeFact.newBuilder().setName(name).setSameAs(numberInSnapshot));
+      out.add(
+          StoreFact.newBuilder()
+              .setNode(NodeFact.newBuilder().setName(name).setSameAs(numberInSnapshot)));
       return;
     }
-    out.addNode(given == null ? fact(name, out) : fact(name, out).setNaming(given));
+    NodeFact.Builder fact = given == null ? fact(name, out) : fact(name, out).setNaming(given);
+    out.addNode(fact.build(), manifest, StoreFact.Builder::setNode);
     children.forEach(
         (childName, child) -> {
           if (child.belongsIn(out)) {
@@ -475,22 +478,23 @@ public final class Inode {
 
   /** Saves a file that only a running job still has. Whose it was no longer matters. */
   void saveNameless(String name, Snapshot.Writer out) {
-    out.add(
-        StoreFact.newBuilder()
-            .setNameless(
-                fact(name, out)
-                    .clearOwner()
-                    .clearSharing()
-                    .clearCreatedMillis()
-                    .clearBirth()
-                    .clearStamp()
-                    .clearPreparation()));
+    out.addNode(
+        fact(name, out)
+            .clearOwner()
+            .clearSharing()
+            .clearCreatedMillis()
+            .clearBirth()
+            .clearStamp()
+            .clearPreparation()
+            .build(),
+        manifest,
+        StoreFact.Builder::setNameless);
   }
 
   private NodeFact.Builder fact(String name, Snapshot.Writer out) {
     var fact = NodeFact.newBuilder().setName(name).setOwner(owner).setCreatedMillis(createdMillis);
     if (manifest != null) {
-      fact.setManifest(manifest.serialised()).setSize(size);
+      fact.setSize(size);
       out.number(name, this);
       out.addColumns(this, fact);
       fact.setOutput(out.isOutput != null && out.isOutput.test(this));

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ final class ObjectRows {
   static final int NOBODY = -1;
 
   private static final int PAGE_BITS = 8;
-  private static final int PAGE_ROWS = 1 << PAGE_BITS;
+  static final int PAGE_ROWS = 1 << PAGE_BITS;
 
   // A row's cells. The kind has the top bits of the second. Holders are numbers plus one, then 0.
   private static final int SIZE_LOW = 0;
@@ -33,19 +35,38 @@ final class ObjectRows {
 
   private final Int2LongMap oddSizes = new Int2LongOpenHashMap();
   private final Int2IntMap oddHolds = new Int2IntOpenHashMap();
+
+  /** The pages that a snapshot refers to. Each is copied before it is changed. */
+  private final BitSet frozen = new BitSet();
+
   private char[][] pages = {};
-  private @Nullable ParityGroup[][] groups = {};
+  private GroupColumn[] groups = {};
   private int pageCount;
 
   void makeRoom(int rows) {
-    for (; pageCount * PAGE_ROWS < rows; pageCount++) {
-      if (pageCount == pages.length) {
-        pages = Arrays.copyOf(pages, 2 * pageCount + 1);
-        groups = Arrays.copyOf(groups, pages.length);
-      }
-      pages[pageCount] = new char[PAGE_ROWS * (HOLDERS + 1)];
-      groups[pageCount] = new ParityGroup[PAGE_ROWS];
+    while (pageCount * PAGE_ROWS < rows) {
+      append(new char[PAGE_ROWS * (HOLDERS + 1)]);
     }
+  }
+
+  void append(char[] page) {
+    if (pageCount == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageCount + 1);
+      groups = Arrays.copyOf(groups, pages.length);
+    }
+    pages[pageCount] = page;
+    groups[pageCount++] = new GroupColumn();
+  }
+
+  /** The cells as they are now. No later change reaches them. */
+  char[][] freeze() {
+    frozen.set(0, pageCount);
+    return Arrays.copyOf(pages, pageCount);
+  }
+
+  /** Those whose size or holds are not in their cells. */
+  IntStream oddRows() {
+    return IntStream.concat(oddSizes.keySet().intStream(), oddHolds.keySet().intStream());
   }
 
   long size(int row) {
@@ -92,11 +113,11 @@ final class ObjectRows {
   }
 
   @Nullable ParityGroup group(int row) {
-    return groups[row >> PAGE_BITS][row & (PAGE_ROWS - 1)];
+    return groups[row >> PAGE_BITS].get(row & (PAGE_ROWS - 1));
   }
 
   void setGroup(int row, @Nullable ParityGroup group) {
-    groups[row >> PAGE_BITS][row & (PAGE_ROWS - 1)] = group;
+    groups[row >> PAGE_BITS].set(row & (PAGE_ROWS - 1), group);
   }
 
   /** The number of the peer that has this copy, or {@link #NOBODY} past the last. */
@@ -155,6 +176,10 @@ final class ObjectRows {
   }
 
   private void set(int row, int cell, int value) {
+    if (frozen.get(row >> PAGE_BITS)) {
+      frozen.clear(row >> PAGE_BITS);
+      pages[row >> PAGE_BITS] = pages[row >> PAGE_BITS].clone();
+    }
     char[] page = pages[row >> PAGE_BITS];
     page[(row & (PAGE_ROWS - 1)) * (page.length >> PAGE_BITS) + cell] = (char) value;
   }

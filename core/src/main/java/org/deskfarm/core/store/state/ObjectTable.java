@@ -1,20 +1,23 @@
 package org.deskfarm.core.store.state;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ObjectRef;
-import org.deskfarm.format.wire.RowsFact;
+import org.deskfarm.format.wire.OddRowFact;
+import org.deskfarm.format.wire.RowPageFact;
 import org.deskfarm.format.wire.StoreFact;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectTable {
   public static final int MAX_HOLDERS = 8;
 
-  /** So that one fact always fits in a part of a snapshot. */
-  private static final int ROWS_PER_FACT = 16_000;
-
   /** A job's hold counts as this many, which tells it from those of files that share the object. */
   static final int PIN = 1 << 10;
 
-  private static final int MOST_BYTES_PER_ROW = 10 + 10 + 5 + 1 + 1 + 3 * MAX_HOLDERS;
+  private static final int BLOCKS_PER_PAGE = ObjectRows.PAGE_ROWS >> RowIndex.BLOCK_BITS;
 
   private final Peers peers;
   private final RowIndex index = new RowIndex();
@@ -82,6 +82,11 @@ public final class ObjectTable {
     return index.rows();
   }
 
+  /** The first row in use from this one on, or else {@link #rows}. */
+  public int nextRow(int row) {
+    return index.next(row);
+  }
+
   /** Zero for a free row. */
   public long idAt(int row) {
     return index.id(row);
@@ -100,13 +105,13 @@ public final class ObjectTable {
     cells.makeRoom(rows());
     cells.setSize(row, object.getSize());
     cells.setKind(row, kind.code());
-    countObject(row, 1);
+    count(row, 1, 0);
   }
 
   void remove(long id) {
     holders(id).forEach(peer -> dropCopy(id, peer));
     int row = row(id);
-    countObject(row, -1);
+    count(row, -1, 0);
     cells.setSize(row, 0);
     cells.setHolds(row, 0);
     cells.setKind(row, 0);
@@ -129,11 +134,9 @@ public final class ObjectTable {
 
   void setKind(long id, ObjectPurpose kind) {
     int row = row(id);
-    countObject(row, -1);
-    countCopies(row, -cells.copies(row));
+    count(row, -1, -cells.copies(row));
     cells.setKind(row, kind.code());
-    countObject(row, 1);
-    countCopies(row, cells.copies(row));
+    count(row, 1, cells.copies(row));
   }
 
   /** One for each file or put that keeps the object, and {@link #PIN} for each reading job. */
@@ -210,7 +213,7 @@ public final class ObjectTable {
     int copies = cells.copies(row);
     if (copies < MAX_HOLDERS && !cells.heldBy(row, peer.number)) {
       cells.addHolder(row, peer.number);
-      countCopies(row, 1);
+      count(row, 0, 1);
       objectsByPeer.add(peer.number, row, id);
     }
   }
@@ -226,7 +229,7 @@ public final class ObjectTable {
   void dropCopy(long id, PeerRecord peer) {
     int row = row(id);
     if (cells.dropHolder(row, peer.number)) {
-      countCopies(row, -1);
+      count(row, 0, -1);
       objectsByPeer.remove(peer.number, id);
     }
   }
@@ -263,73 +266,98 @@ public final class ObjectTable {
         .mapToLong(index::id);
   }
 
-  /** Keeps to plain loops, since the seat can do nothing else meanwhile. */
   void save(Snapshot.Writer out) {
-    byte[] buffer = new byte[Math.min(rows(), ROWS_PER_FACT) * MOST_BYTES_PER_ROW];
-    for (int from = 0; from < rows(); from += ROWS_PER_FACT) {
-      int length = pack(from, Math.min(rows(), from + ROWS_PER_FACT), buffer);
-      var fact = RowsFact.newBuilder().setRows(ByteString.copyFrom(buffer, 0, length));
-      out.add(StoreFact.newBuilder().setRows(fact.setTotal(rows())));
+    long[] firstIds = index.firstIds();
+    int[] used = index.usedRows();
+    char[][] pages = cells.freeze();
+    for (int number = 0; number < pages.length; number++) {
+      char[] page = pages[number];
+      int from = number * BLOCKS_PER_PAGE;
+      int to = Math.min(used.length, from + BLOCKS_PER_PAGE);
+      out.addLater(
+          page.length * Character.BYTES + (to - from) * (Long.BYTES + Integer.BYTES),
+          part -> {
+            ByteBuffer bytes = ByteBuffer.allocate(page.length * Character.BYTES);
+            bytes.order(ByteOrder.LITTLE_ENDIAN).asCharBuffer().put(page);
+            var fact =
+                part.addFactsBuilder()
+                    .getRowPageBuilder()
+                    .setCells(UnsafeByteOperations.unsafeWrap(bytes.array()));
+            for (int block = from; block < to; block++) {
+              fact.addFirstIds(firstIds[block]).addUsed(used[block]);
+            }
+          });
     }
-    index.saveFreeRows(out);
+    for (int row :
+        IntStream.concat(cells.oddRows(), damaged.stream()).sorted().distinct().toArray()) {
+      var odd = OddRowFact.newBuilder().setRow(row).setDamaged(damaged.get(row));
+      out.add(
+          StoreFact.newBuilder()
+              .setOddRow(odd.setSize(cells.size(row)).setHolds(cells.holds(row))));
+    }
   }
 
   void load(Snapshot.Reader in) {
-    while (in.at(StoreFact.KindCase.ROWS)) {
-      RowsFact fact = in.next().getRows();
-      cells.makeRoom(fact.getTotal());
-      index.expect(fact.getTotal() + fact.getTotal() / 8);
-      unpack(fact.getRows().newCodedInput());
+    while (in.at(StoreFact.KindCase.ROW_PAGE)) {
+      RowPageFact fact = in.next().getRowPage();
+      char[] page = new char[fact.getCells().size() / Character.BYTES];
+      fact.getCells()
+          .asReadOnlyByteBuffer()
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .asCharBuffer()
+          .get(page);
+      cells.append(page);
+      for (int block = 0; block < fact.getUsedCount(); block++) {
+        index.appendBlock(fact.getFirstIds(block), fact.getUsed(block));
+      }
     }
-    index.finishLoading(in);
+    index.rebuild();
+    while (in.at(StoreFact.KindCase.ODD_ROW)) {
+      OddRowFact odd = in.next().getOddRow();
+      cells.setSize(odd.getRow(), odd.getSize());
+      cells.setHolds(odd.getRow(), odd.getHolds());
+      damaged.set(odd.getRow(), odd.getDamaged());
+    }
+    countLoadedRows();
+    while (in.at(StoreFact.KindCase.ROWS) || in.at(StoreFact.KindCase.FREE_ROWS)) {
+      enterRowsOfEarlierRelease(in.next().getRows().getRows().newCodedInput());
+    }
+  }
+
+  private void countLoadedRows() {
+    for (int row = nextRow(0); row < rows(); row = nextRow(row + 1)) {
+      long hash = ObjectIds.hash(index.id(row));
+      int copy = 0;
+      for (int holder; (holder = cells.holder(row, copy)) != ObjectRows.NOBODY; copy++) {
+        objectsByPeer.count(holder, hash);
+      }
+      count(row, 1, copy);
+      pinnedBytes += pinnedSize(row);
+    }
     objectsByPeer.makeRoom();
-    for (int row = 0; row < rows(); row++) {
-      for (int copy = 0, copies = cells.copies(row); copy < copies; copy++) {
-        objectsByPeer.list(cells.holder(row, copy), row);
+    for (int row = 0, rows = rows(); row < rows; row++) {
+      for (int copy = 0, holder; (holder = cells.holder(row, copy)) != ObjectRows.NOBODY; copy++) {
+        objectsByPeer.list(holder, row);
       }
     }
   }
 
-  private int pack(int from, int to, byte[] buffer) {
-    var out = CodedOutputStream.newInstance(buffer);
-    try {
-      for (int row = from; row < to; row++) {
-        int copies = cells.copies(row);
-        out.writeSInt64NoTag(index.id(row) - (row == from ? 0 : index.id(row - 1)));
-        out.writeUInt64NoTag(cells.size(row));
-        out.writeUInt32NoTag(cells.holds(row));
-        out.writeUInt32NoTag(cells.kind(row) * 2 + (damaged.get(row) ? 1 : 0));
-        out.writeUInt32NoTag(copies);
-        for (int i = 0; i < copies; i++) {
-          out.writeUInt32NoTag(cells.holder(row, i));
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return out.getTotalBytesWritten();
-  }
-
-  private void unpack(CodedInputStream in) {
+  private void enterRowsOfEarlierRelease(CodedInputStream in) {
     try {
       for (long id = 0; !in.isAtEnd(); ) {
-        int row = rows();
         id += in.readSInt64();
-        index.appendRow(id);
-        cells.setSize(row, in.readUInt64());
-        cells.setHolds(row, in.readUInt32());
+        long size = in.readUInt64();
+        int holds = in.readUInt32();
         int flags = in.readUInt32();
-        cells.setKind(row, flags / 2);
-        if (flags % 2 == 1) {
-          damaged.set(row);
+        if (id != 0) {
+          insert(
+              ObjectRef.newBuilder().setId(id).setSize(size).build(),
+              ObjectPurpose.of((byte) (flags / 2)));
+          addHolds(id, holds);
+          setDamaged(id, flags % 2 == 1);
         }
-        countObject(row, 1);
-        pinnedBytes += pinnedSize(row);
-        for (int i = 0, copies = in.readUInt32(); i < copies; i++) {
-          int number = in.readUInt32();
-          cells.addHolder(row, number);
-          countCopies(row, 1);
-          objectsByPeer.count(number, id);
+        for (int copies = in.readUInt32(); copies > 0; copies--) {
+          addCopy(id, peers.numbered(in.readUInt32()));
         }
       }
     } catch (IOException e) {
@@ -337,14 +365,16 @@ public final class ObjectTable {
     }
   }
 
-  private void countObject(int row, int change) {
-    dataBytes += cells.kind(row) == ObjectPurpose.PARITY.code() ? 0 : change * cells.size(row);
-    codeBytes += cells.kind(row) == ObjectPurpose.CODE.code() ? change * cells.size(row) : 0;
-  }
-
-  private void countCopies(int row, int change) {
-    storedBytes += change * cells.size(row);
-    storedCodeBytes += cells.kind(row) == ObjectPurpose.CODE.code() ? change * cells.size(row) : 0;
+  /** Adds so many objects, and so many copies, like this row's to the totals. */
+  private void count(int row, int objects, int copies) {
+    long size = cells.size(row);
+    int kind = cells.kind(row);
+    dataBytes += kind == ObjectPurpose.PARITY.code() ? 0 : objects * size;
+    storedBytes += copies * size;
+    if (kind == ObjectPurpose.CODE.code()) {
+      codeBytes += objects * size;
+      storedCodeBytes += copies * size;
+    }
   }
 
   private int row(long id) {

@@ -1,6 +1,7 @@
 package org.deskfarm.core.store.state;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ final class ObjectsByPeer {
 
   private static final class Shelf {
     /** Every row that it holds, and perhaps repeats, and rows that it holds no longer. */
-    IntArrayList rows = new IntArrayList();
+    DeltaList rows = new DeltaList(0);
 
     int count;
     long digest;
@@ -31,7 +32,7 @@ final class ObjectsByPeer {
   }
 
   void add(int peer, int row, long id) {
-    count(peer, id);
+    count(peer, ObjectIds.hash(id));
     list(peer, row);
     Shelf shelf = shelf(peer);
     if (shelf.rows.size() > 2 * shelf.count + 16) {
@@ -61,19 +62,19 @@ final class ObjectsByPeer {
 
   IntList rows(int peer) {
     tidy(peer);
-    return shelf(peer).rows;
+    return IntArrayList.wrap(shelf(peer).rows.toArray());
   }
 
   /** To load a snapshot, count every copy, {@link #makeRoom}, and {@link #list} every copy. */
-  void count(int peer, long id) {
+  void count(int peer, long hash) {
     Shelf shelf = shelf(peer);
     shelf.count++;
-    shelf.digest += ObjectIds.hash(id);
-    totalDigest += ObjectIds.hash(id);
+    shelf.digest += hash;
+    totalDigest += hash;
   }
 
   void makeRoom() {
-    objectsByPeer.forEach(shelf -> shelf.rows = new IntArrayList(shelf.count));
+    objectsByPeer.forEach(shelf -> shelf.rows = new DeltaList(shelf.count));
   }
 
   void list(int peer, int row) {
@@ -90,9 +91,14 @@ final class ObjectsByPeer {
   private void tidy(int peer) {
     Shelf shelf = shelf(peer);
     if (shelf.rows.size() != shelf.count) {
-      shelf.rows =
-          IntArrayList.toList(
-              shelf.rows.intStream().filter(row -> truth.heldBy(row, peer)).distinct());
+      int[] listed = shelf.rows.toArray();
+      IntArrays.radixSort(listed);
+      shelf.rows = new DeltaList(shelf.count);
+      for (int i = 0; i < listed.length; i++) {
+        if ((i == 0 || listed[i] != listed[i - 1]) && truth.heldBy(listed[i], peer)) {
+          shelf.rows.add(listed[i]);
+        }
+      }
     }
   }
 }

@@ -11,10 +11,13 @@ import java.io.IOException;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.RandomAccess;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.deskfarm.core.env.DamagedState;
+import org.deskfarm.core.store.state.ChunkTable.Field;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
@@ -29,7 +32,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Each part is checked whenever it is read, and fails with {@link DamagedState}.
  */
 public final class PackedManifest {
+  private static final int FEWEST_IN_A_TABLE = 16;
+
   private final byte[] bytes;
+
+  /** The chunks of a long file, which {@link #bytes} then leaves out. */
+  private final @Nullable ChunkTable table;
 
   /** Where each chunk's field starts in {@link #bytes}, and then where the last one ends. */
   private final int[] starts;
@@ -58,45 +66,74 @@ public final class PackedManifest {
   private final int columnsChecksum;
 
   PackedManifest(Manifest manifest) {
-    this(manifest, manifest);
+    this(manifest, null, PackedManifest::tabulate);
   }
 
   /** An unpacked copy goes by the {@link #start} of its file. */
-  private PackedManifest(Manifest manifest, Manifest file) {
-    unpacked = manifest.hasUnpacked() ? new PackedManifest(manifest.getUnpacked(), file) : null;
+  private PackedManifest(
+      Manifest manifest,
+      @Nullable Long fileStart,
+      Function<Manifest, @Nullable ChunkTable> tables) {
+    table = tables.apply(manifest);
     columns = manifest.getColumns().toString(ISO_8859_1).intern();
     columnsChecksum = ReadBack.checksum(manifest.getColumns().toByteArray(), 0, columns.length());
-    bytes = manifest.toBuilder().clearUnpacked().clearColumns().build().toByteArray();
+    Manifest.Builder rest = manifest.toBuilder().clearUnpacked().clearColumns().clearChunkTable();
+    bytes = (table == null ? rest : rest.clearChunks()).build().toByteArray();
     starts = chunkStarts(bytes);
     checksums = new int[starts.length];
     Arrays.setAll(checksums, this::checksum);
     size = manifest.getSize();
-    start = startOf(file);
+    start =
+        fileStart != null ? fileStart : table == null ? startOf(manifest) : startOf(table.chunk(0));
+    unpacked =
+        manifest.hasUnpacked() ? new PackedManifest(manifest.getUnpacked(), start, tables) : null;
     indivisible = manifest.getIndivisible();
     hasTail = manifest.getTailOffset() > 0;
-    int longest = 0;
-    boolean lines = true;
-    boolean rows = true;
-    boolean apart = !indivisible && !hasTail && !manifest.getJoined();
-    for (Chunk chunk : manifest.getChunksList()) {
-      longest = Math.max(longest, chunk.getLength());
-      lines &= chunk.getLineStart() >= 0;
-      rows &= chunk.getRowStart() >= 0;
-      apart &= chunk.getLineStart() == 0 && chunk.getRowStart() == 0;
-    }
-    longestChunk = longest;
-    lineInEveryChunk = lines;
-    rowInEveryChunk = rows;
-    selfContainedChunks = apart;
+    longestChunk = (int) range(manifest, Field.LENGTH).getMax();
+    LongSummaryStatistics lines = range(manifest, Field.LINE_START);
+    LongSummaryStatistics rows = range(manifest, Field.ROW_START);
+    lineInEveryChunk = lines.getMin() == 0;
+    rowInEveryChunk = rows.getMin() == 0;
+    selfContainedChunks =
+        !indivisible
+            && !hasTail
+            && !manifest.getJoined()
+            && lineInEveryChunk
+            && rowInEveryChunk
+            && lines.getMax() == 0
+            && rows.getMax() == 0;
   }
 
   static PackedManifest parse(ByteString serialised, ByteString columns) {
     try {
       return new PackedManifest(
-          Manifest.newBuilder().mergeFrom(serialised).setColumns(columns).build());
+          Manifest.newBuilder().mergeFrom(serialised).setColumns(columns).build(),
+          null,
+          saved ->
+              saved.getChunkTable().isEmpty()
+                  ? tabulate(saved)
+                  : new ChunkTable(saved.getChunkTable()));
     } catch (IOException e) {
       throw damaged(e);
     }
+  }
+
+  private static @Nullable ChunkTable tabulate(Manifest manifest) {
+    return manifest.getChunksCount() < FEWEST_IN_A_TABLE
+        ? null
+        : new ChunkTable(manifest.getChunksList());
+  }
+
+  /** Of a field's values, and zero. */
+  private LongSummaryStatistics range(Manifest manifest, Field field) {
+    var range = new LongSummaryStatistics();
+    range.accept(0);
+    if (table == null) {
+      manifest.getChunksList().forEach(chunk -> range.accept(field.of(chunk)));
+    } else {
+      table.values(field, range);
+    }
+    return range;
   }
 
   public long size() {
@@ -105,8 +142,11 @@ public final class PackedManifest {
 
   /** A hash of where the file starts: its first object, and its place among small files there. */
   public static long startOf(Manifest manifest) {
-    Chunk first =
-        manifest.getChunksCount() == 0 ? Chunk.getDefaultInstance() : manifest.getChunks(0);
+    return startOf(
+        manifest.getChunksCount() == 0 ? Chunk.getDefaultInstance() : manifest.getChunks(0));
+  }
+
+  private static long startOf(Chunk first) {
     return ObjectIds.hash(first.getObject().getId()) + first.getBodyStart();
   }
 
@@ -120,7 +160,19 @@ public final class PackedManifest {
   }
 
   public int chunkCount() {
+    return table == null ? spelledChunks() : table.count();
+  }
+
+  /** How many are in {@link #bytes}. */
+  private int spelledChunks() {
     return starts.length - 1;
+  }
+
+  /** About how many bytes it takes, in memory or in a snapshot. */
+  int weight() {
+    return bytes.length
+        + (table == null ? 0 : table.bytes())
+        + (unpacked == null ? 0 : unpacked.weight());
   }
 
   public int longestChunk() {
@@ -169,8 +221,8 @@ public final class PackedManifest {
 
   /** The manifest without its chunks and its columns. */
   public Manifest.Builder head() {
-    verify(chunkCount());
-    int end = starts[chunkCount()];
+    verify(spelledChunks());
+    int end = starts[spelledChunks()];
     try {
       return Manifest.newBuilder()
           .mergeFrom(bytes, 0, starts[0])
@@ -182,12 +234,12 @@ public final class PackedManifest {
 
   /** The serialised size of the {@link #head} and the columns, which can be large. */
   public int headBytes() {
-    return columns.length() + bytes.length - (starts[chunkCount()] - starts[0]);
+    return columns.length() + bytes.length - (starts[spelledChunks()] - starts[0]);
   }
 
   public Chunk chunk(int index) {
     try {
-      return Chunk.parseFrom(inside(index));
+      return table == null ? Chunk.parseFrom(inside(index)) : table.chunk(index);
     } catch (IOException e) {
       throw damaged(e);
     }
@@ -200,6 +252,9 @@ public final class PackedManifest {
 
   /** The id of a chunk's object, several times as quickly as {@link #chunk} gives it. */
   public long object(int index) {
+    if (table != null) {
+      return table.get(index, Field.OBJECT);
+    }
     try {
       // The object is a chunk's first field, and the id is an object's.
       CodedInputStream in = inside(index);
@@ -214,6 +269,9 @@ public final class PackedManifest {
 
   /** A chunk's length, several times as quickly as {@link #chunk} gives it. */
   public int length(int index) {
+    if (table != null) {
+      return (int) table.get(index, Field.LENGTH);
+    }
     try {
       CodedInputStream in = inside(index);
       for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
@@ -242,19 +300,33 @@ public final class PackedManifest {
     return (unpacked == null ? whole : whole.setUnpacked(unpacked.unpack())).build();
   }
 
+  /** For a backup: with a message for every chunk, and without the columns. */
+  ByteString spelledOut() {
+    return unpack().toBuilder().clearColumns().build().toByteString();
+  }
+
+  /** For a snapshot. Protobuf takes a message's fields in any order. */
   ByteString serialised() {
-    if (unpacked != null) {
-      return unpack().toBuilder().clearColumns().build().toByteString();
-    }
     for (int part = 0; part < checksums.length; part++) {
       verify(part);
     }
-    return UnsafeByteOperations.unsafeWrap(bytes);
+    var apart = Manifest.newBuilder();
+    if (table != null) {
+      apart.setChunkTable(table.serialised());
+    }
+    try {
+      if (unpacked != null) {
+        apart.getUnpackedBuilder().mergeFrom(unpacked.serialised());
+      }
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+    return UnsafeByteOperations.unsafeWrap(bytes).concat(apart.build().toByteString());
   }
 
   private int checksum(int part) {
     var crc = new CRC32C();
-    if (part < chunkCount()) {
+    if (part < spelledChunks()) {
       crc.update(bytes, starts[part], starts[part + 1] - starts[part]);
     } else {
       crc.update(bytes, 0, starts[0]);

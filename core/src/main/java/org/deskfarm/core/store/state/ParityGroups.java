@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Which chunks share parity: the groups that the leader has planned, and what awaits a plan. */
 public final class ParityGroups {
+
+  private static final int SAVED_TOGETHER = 500;
+  private static final int USUAL_FACT_BYTES = 300;
 
   private final ObjectTable table;
   private final Leases leases;
@@ -157,9 +161,19 @@ public final class ParityGroups {
   }
 
   void save(Snapshot.Writer out) {
-    for (ParityGroup group : groups.values()) {
-      var fact = group.toFact().setDoubted(doubted.containsKey(group.key()));
-      out.add(StoreFact.newBuilder().setGroup(fact));
+    List<ParityGroup> all = List.copyOf(groups.values());
+    Set<Long> inDoubt = Set.copyOf(doubted.keySet());
+    for (int from = 0; from < all.size(); from += SAVED_TOGETHER) {
+      List<ParityGroup> some = all.subList(from, Math.min(all.size(), from + SAVED_TOGETHER));
+      out.addLater(
+          some.size() * USUAL_FACT_BYTES,
+          part ->
+              some.forEach(
+                  group ->
+                      part.addFacts(
+                          StoreFact.newBuilder()
+                              .setGroup(
+                                  group.toFact().setDoubted(inDoubt.contains(group.key()))))));
     }
     unplanned.forEach(
         batch ->

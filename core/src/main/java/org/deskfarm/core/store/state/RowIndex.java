@@ -1,136 +1,181 @@
 package org.deskfarm.core.store.state;
 
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.wire.FreeRowsFact;
-import org.deskfarm.format.wire.StoreFact;
 
 /**
- * Finds an id's row. It stores only row numbers and keeps each id once, by row, which takes half
- * the memory of a map from ids to rows.
+ * Finds an id's row. Nearly all ids come in long runs, so rows are given out in blocks, each for 16
+ * neighbouring ids. That takes about a byte for an object, and a run's rows lie together.
  */
 final class RowIndex {
   static final int NONE = -1;
+  static final int BLOCK_BITS = 4;
+  private static final int BLOCK_ROWS = 1 << BLOCK_BITS;
 
-  private static final int FREE_ROWS_PER_FACT = 150_000;
-
+  // By block: its first id, and a bit for each row that is used.
   private final LongArrayList ids = new LongArrayList();
-  private final IntArrayList freeRows = new IntArrayList();
+  private final IntArrayList used = new IntArrayList();
 
-  /** Open addressing with linear probing. A slot holds a row plus one, or zero. */
+  private final BitSet taken = new BitSet();
+
+  /** Open addressing with linear probing. A slot holds a block plus one, or zero. */
   private int[] slots = new int[64];
 
-  private int lastFound;
+  private int size;
+  private int lastBlock;
+
+  /** No block before this one is free. */
+  private int firstFree;
 
   int size() {
-    return ids.size() - freeRows.size();
+    return size;
   }
 
-  /** One more than the highest row that was ever used. */
+  /** More than any row that was ever used. */
   int rows() {
-    return ids.size();
+    return ids.size() << BLOCK_BITS;
   }
 
   /** Zero for a free row. */
   long id(int row) {
-    return ids.getLong(row);
+    return isUsed(row) ? ids.elements()[row >> BLOCK_BITS] + (row & (BLOCK_ROWS - 1)) : 0;
   }
 
-  /** Most callers want the last row again, or the next, and those cost no cache miss. */
-  int find(long id) {
-    if (holds(lastFound, id)) {
-      return lastFound;
+  /** The first row in use from this one on, or else {@link #rows}. */
+  int next(int row) {
+    for (int from = row; from < rows(); from = (from | (BLOCK_ROWS - 1)) + 1) {
+      int ahead = used.getInt(from >> BLOCK_BITS) >> (from & (BLOCK_ROWS - 1));
+      if (ahead != 0) {
+        return from + Integer.numberOfTrailingZeros(ahead);
+      }
     }
-    lastFound = holds(lastFound + 1, id) ? lastFound + 1 : slots[slotOf(id)] - 1;
-    return lastFound;
+    return rows();
+  }
+
+  int find(long id) {
+    int block = blockOf(id & -BLOCK_ROWS);
+    int row = rowOf(id, block);
+    return block != NONE && isUsed(row) ? row : NONE;
   }
 
   int insert(long id) {
-    if (size() >= slots.length / 4 * 3) {
-      rebuild();
-    }
-    if (freeRows.isEmpty()) {
-      freeRows.push(ids.size());
-      ids.add(0);
-    }
-    int row = freeRows.popInt();
-    ids.set(row, id);
-    slots[slotOf(id)] = row + 1;
+    int block = blockOf(id & -BLOCK_ROWS);
+    int row = rowOf(id, block == NONE ? open(id & -BLOCK_ROWS) : block);
+    flip(row);
+    size++;
     return row;
   }
 
   void remove(int row) {
-    int slot = slotOf(id(row));
+    flip(row);
+    size--;
+    int block = row >> BLOCK_BITS;
+    if (used.getInt(block) != 0) {
+      return;
+    }
+    int slot = slotOf(ids.getLong(block));
     slots[slot] = 0;
-    ids.set(row, 0);
-    freeRows.push(row);
+    ids.set(block, 0);
+    taken.clear(block);
+    firstFree = Math.min(firstFree, block);
     // The rest of the run may have probed past the slot that is now empty.
-    for (slot = next(slot); slots[slot] != 0; slot = next(slot)) {
+    for (slot = after(slot); slots[slot] != 0; slot = after(slot)) {
       int entry = slots[slot];
       slots[slot] = 0;
-      slots[slotOf(id(entry - 1))] = entry;
+      slots[slotOf(ids.getLong(entry - 1))] = entry;
     }
   }
 
-  /** For loading, which {@link #finishLoading} must follow. */
-  void expect(int rows) {
-    ids.ensureCapacity(rows);
+  /** Copies, for a snapshot. */
+  long[] firstIds() {
+    return ids.toLongArray();
   }
 
-  void appendRow(long id) {
-    ids.add(id);
+  int[] usedRows() {
+    return used.toIntArray();
   }
 
-  void saveFreeRows(Snapshot.Writer out) {
-    for (int from = 0; from < freeRows.size(); from += FREE_ROWS_PER_FACT) {
-      var rows = freeRows.subList(from, Math.min(freeRows.size(), from + FREE_ROWS_PER_FACT));
-      out.add(StoreFact.newBuilder().setFreeRows(FreeRowsFact.newBuilder().addAllRows(rows)));
-    }
-  }
-
-  void finishLoading(Snapshot.Reader in) {
-    while (in.at(StoreFact.KindCase.FREE_ROWS)) {
-      freeRows.addAll(in.next().getFreeRows().getRowsList());
-    }
-    rebuild();
+  /** For loading, which {@link #rebuild} must follow. */
+  void appendBlock(long firstId, int usedRows) {
+    taken.set(ids.size(), usedRows != 0);
+    ids.add(firstId);
+    used.add(usedRows);
+    size += Integer.bitCount(usedRows);
   }
 
   /** No id is there twice, so this needn't look at those that it probes past, which is slow. */
-  private void rebuild() {
-    int length = slots.length;
-    while (size() >= length / 4 * 3) {
-      length *= 2;
-    }
-    slots = new int[length];
-    for (int row = 0; row < rows(); row++) {
-      if (id(row) != 0) {
-        int slot = home(id(row));
+  void rebuild() {
+    slots = new int[HashCommon.arraySize(ids.size() + 1, Hash.DEFAULT_LOAD_FACTOR)];
+    for (int block = 0; block < ids.size(); block++) {
+      if (used.getInt(block) != 0) {
+        int slot = home(ids.getLong(block));
         while (slots[slot] != 0) {
-          slot = next(slot);
+          slot = after(slot);
         }
-        slots[slot] = row + 1;
+        slots[slot] = block + 1;
       }
     }
   }
 
-  private boolean holds(int row, long id) {
-    return id != 0 && row != NONE && row < rows() && id(row) == id;
+  /** The lowest free block is taken, so that every seat takes the same. */
+  private int open(long firstId) {
+    if (ids.size() >= slots.length / 4 * 3) {
+      rebuild();
+    }
+    int block = taken.nextClearBit(firstFree);
+    if (block == ids.size()) {
+      appendBlock(0, 0);
+    }
+    taken.set(block);
+    firstFree = block;
+    ids.set(block, firstId);
+    slots[slotOf(firstId)] = block + 1;
+    return block;
   }
 
-  private int home(long id) {
-    return (int) ObjectIds.hash(id) & (slots.length - 1);
+  /** Most callers stay within a run, whose blocks are in order, and that costs no cache miss. */
+  private int blockOf(long firstId) {
+    long[] firsts = ids.elements();
+    if (ids.isEmpty()) {
+      return NONE;
+    }
+    long guess = lastBlock + ((firstId - firsts[lastBlock]) >> BLOCK_BITS);
+    boolean hit =
+        guess >= 0 && guess < ids.size() && firsts[(int) guess] == firstId && firstId != 0;
+    int block = hit ? (int) guess : slots[slotOf(firstId)] - 1;
+    lastBlock = Math.max(0, block);
+    return block;
   }
 
-  private int slotOf(long id) {
-    int slot = home(id);
-    while (slots[slot] != 0 && id(slots[slot] - 1) != id) {
-      slot = next(slot);
+  private static int rowOf(long id, int block) {
+    return block << BLOCK_BITS | ((int) id & (BLOCK_ROWS - 1));
+  }
+
+  private boolean isUsed(int row) {
+    return (used.elements()[row >> BLOCK_BITS] >> (row & (BLOCK_ROWS - 1)) & 1) != 0;
+  }
+
+  private void flip(int row) {
+    used.elements()[row >> BLOCK_BITS] ^= 1 << (row & (BLOCK_ROWS - 1));
+  }
+
+  private int home(long firstId) {
+    return (int) ObjectIds.hash(firstId) & (slots.length - 1);
+  }
+
+  private int slotOf(long firstId) {
+    int slot = home(firstId);
+    while (slots[slot] != 0 && ids.getLong(slots[slot] - 1) != firstId) {
+      slot = after(slot);
     }
     return slot;
   }
 
-  private int next(int slot) {
+  private int after(int slot) {
     return (slot + 1) & (slots.length - 1);
   }
 }

@@ -1,11 +1,7 @@
 package org.deskfarm.core.store.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.WireFormat;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,7 +11,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.format.wire.NodeFact;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Snapshot {
   private static final int VERSION = 3;
   private static final int FIRST_WITH_RIGHTS = 3;
-  private static final int PART_BYTES = 900_000;
-  private static final int SHARED_BYTES = 4_096;
+
+  /** A smaller node takes less memory serialised than waiting to be. */
+  private static final int SHARED_BYTES = 400;
 
   private Snapshot() {}
 
@@ -59,40 +60,52 @@ final class Snapshot {
   }
 
   static final class Writer extends Numbering {
-    private final List<ByteString> parts = new ArrayList<>();
-    private final List<ByteString> pieces = new ArrayList<>();
-    private final StorePart.Builder part = StorePart.newBuilder();
+    private final SnapshotParts.Builder parts =
+        new SnapshotParts.Builder(
+            StorePart.newBuilder().setVersion(VERSION).build().toByteString());
     private final Map<String, Integer> firstWithColumns = new HashMap<>();
-    private int bytes;
 
     /** Set for a backup, which has no kept states, and no table of objects to tell outputs by. */
     @Nullable Predicate<Inode> isOutput;
 
-    void add(StoreFact.Builder builder) {
-      StoreFact fact = builder.build();
-      count(fact.getSerializedSize());
-      part.addFacts(fact);
+    void add(StoreFact.Builder fact) {
+      parts.add(StorePart.newBuilder().addFacts(fact).build().toByteArray());
     }
 
-    /**
-     * A large manifest is not copied, since manifests are a third of a snapshot and a seat holds
-     * two. Protobuf takes fields in any order, so it can follow the rest of its node.
-     */
-    void addNode(NodeFact.Builder node) {
-      ByteString manifest = node.getManifest();
-      if (manifest.size() < SHARED_BYTES) {
-        add(StoreFact.newBuilder().setNode(node));
-        return;
+    /** Facts of about so many bytes, which are made from values that never change. */
+    void addLater(int bytes, Consumer<StorePart.Builder> facts) {
+      parts.addLater(
+          bytes,
+          () -> {
+            var part = StorePart.newBuilder();
+            facts.accept(part);
+            return part.build().toByteString();
+          });
+    }
+
+    /** A file's manifest joins the rest of its node only when that is serialised. */
+    void addNode(
+        NodeFact node,
+        @Nullable PackedManifest manifest,
+        BiFunction<StoreFact.Builder, NodeFact, StoreFact.Builder> role) {
+      boolean backup = isOutput != null;
+      Supplier<StoreFact.Builder> whole =
+          () ->
+              role.apply(
+                  StoreFact.newBuilder(),
+                  manifest == null
+                      ? node
+                      : node.toBuilder()
+                          .setManifest(backup ? manifest.spelledOut() : manifest.serialised())
+                          .build());
+      int bytes = manifest == null ? 0 : manifest.weight() + node.getKeptState().size();
+      if (bytes < SHARED_BYTES) {
+        add(whole.get());
+      } else {
+        addLater(
+            bytes + node.getSerializedSize() - node.getKeptState().size(),
+            part -> part.addFacts(whole.get()));
       }
-      ByteString whole =
-          node.clearManifest()
-              .build()
-              .toByteString()
-              .concat(field(NodeFact.MANIFEST_FIELD_NUMBER, manifest));
-      ByteString fact = field(StoreFact.NODE_FIELD_NUMBER, whole);
-      count(fact.size());
-      flush();
-      pieces.add(field(StorePart.FACTS_FIELD_NUMBER, fact));
     }
 
     /** Of a file that has its number. Equal columns are written once. */
@@ -109,44 +122,7 @@ final class Snapshot {
     }
 
     List<ByteString> finish() {
-      cut();
-      return parts;
-    }
-
-    private void count(int factBytes) {
-      if (bytes > 0 && bytes + factBytes > PART_BYTES) {
-        cut();
-      }
-      bytes += factBytes;
-    }
-
-    private void flush() {
-      pieces.add(part.build().toByteString());
-      part.clear();
-    }
-
-    private void cut() {
-      part.setVersion(VERSION);
-      flush();
-      parts.add(ByteString.copyFrom(pieces));
-      pieces.clear();
-      bytes = 0;
-    }
-
-    /** A length-delimited field, as a rope. */
-    private static ByteString field(int number, ByteString content) {
-      byte[] head =
-          new byte
-              [CodedOutputStream.computeTagSize(number)
-                  + CodedOutputStream.computeUInt32SizeNoTag(content.size())];
-      var out = CodedOutputStream.newInstance(head);
-      try {
-        out.writeTag(number, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        out.writeUInt32NoTag(content.size());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      return ByteString.copyFrom(head).concat(content);
+      return parts.build();
     }
   }
 

@@ -179,7 +179,7 @@ class WinnersTest {
   private static Winners ledger(int splits, ShuffleLayout.Builder layout) {
     var shuffle = new Shuffle(2, ShuffleImage.getDefaultInstance());
     shuffle.layOut(layout.build());
-    return new Winners(splits, shuffle, List.of());
+    return new Winners(splits, shuffle, ByteString.EMPTY);
   }
 
   /** The map, for one band only. Each of its splits has this hash. */
