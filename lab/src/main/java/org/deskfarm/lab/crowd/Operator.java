@@ -163,9 +163,7 @@ final class Operator {
     return status;
   }
 
-  void keepRenaming() throws IOException, InterruptedException {
-    var commit = CommitPut.newBuilder().setLease(begin("/0")).addEmptyFolders("");
-    ask(StoreRequest.newBuilder().setCommitPut(commit));
+  void keepRenaming() {
     Thread.ofPlatform().daemon().start(this::rename);
   }
 

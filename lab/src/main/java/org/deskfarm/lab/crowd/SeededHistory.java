@@ -62,6 +62,10 @@ final class SeededHistory {
         desktopsBySite.get(number % Workplace.SITES).add(number);
       }
     }
+    // The folder that the operator renames.
+    apply(
+        StoreRecord.newBuilder()
+            .setCommitPut(CommitPut.newBuilder().setLease(begin("/0")).addEmptyFolders("")));
     for (int file = 0; catalogue.objects.count() < objects; file++) {
       protect(put("/claims/" + file));
     }
@@ -102,8 +106,7 @@ final class SeededHistory {
 
   /** Returns the id of its first chunk. */
   private long put(String path) {
-    var begin = BeginPut.newBuilder().setPath(path).setKey(Operator.KEY);
-    int lease = apply(StoreRecord.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
+    int lease = begin(path);
     var add = AddChunks.newBuilder().setLease(lease);
     long offset = 0;
     long line = 1;
@@ -130,6 +133,11 @@ final class SeededHistory {
                     .setLease(lease)
                     .addFiles(PutFile.newBuilder().setSize(offset))));
     return ObjectIds.first(lease);
+  }
+
+  private int begin(String path) {
+    var begin = BeginPut.newBuilder().setPath(path).setKey(Operator.KEY);
+    return apply(StoreRecord.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
   }
 
   private void protect(long first) {
