@@ -23,17 +23,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.core.quorum.log.SeatDisk.Condition;
 import org.deskfarm.core.quorum.log.SeatDisk.Contents;
 import org.deskfarm.core.quorum.log.SeatDisk.Stops;
+import org.deskfarm.core.quorum.raft.StoredSeat;
 import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
+import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.RaftEntry;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.net.Authority;
@@ -50,6 +55,39 @@ class SeatFilesTest {
     write(disk -> disk.replace(records(0, 3)));
     write(disk -> disk.replace(List.of()));
     assertThat(load(true)).isEqualTo(new Contents(Condition.INTACT, List.of()));
+  }
+
+  @Test
+  void aLargeSnapshotIsLoadedOutsideTheHeapAndLeavesNoFile() throws Exception {
+    List<SeatRecord> parts =
+        IntStream.range(0, 40)
+            .mapToObj(
+                i -> SeatRecord.newBuilder().setPart(ByteString.copyFromUtf8("part " + i)).build())
+            .toList();
+    write(disk -> disk.replace(parts));
+
+    List<SeatRecord> loaded = load(false).records();
+
+    assertThat(loaded).isEqualTo(parts);
+    assertThat(loaded.getLast().getPart().asReadOnlyByteBuffer().isDirect()).isTrue();
+    assertThat(folder).isDirectoryNotContaining("glob:**.part");
+  }
+
+  @Test
+  void damageThatShowsWhileASnapshotIsWrittenStopsTheSeatAndSparesItsLog() throws Exception {
+    write(disk -> disk.replace(records(0, 3)));
+    var parts = new SnapshotParts.Builder(ByteString.EMPTY);
+    var flips = new AtomicInteger();
+    parts.addLater(1, () -> ByteString.copyFromUtf8("" + flips.incrementAndGet()));
+    SnapshotParts state = parts.build();
+    var _ = state.getFirst();
+    var onLoop = new CompletableFuture<Runnable>();
+    try (var disk = new SeatFiles(folder, noBookmark(), onLoop::complete, false)) {
+      disk.load();
+      disk.compact(StoredSeat.founding(1, Member.getDefaultInstance(), state).records());
+      assertThatThrownBy(onLoop.get()::run).hasCauseInstanceOf(DamagedState.class);
+    }
+    assertThat(load(false).records()).isEqualTo(records(0, 3));
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.StoredObject;
 import org.junit.jupiter.api.Test;
 
 class ObjectTableTest {
@@ -77,5 +78,30 @@ class ObjectTableTest {
     List<ByteString> snapshot = office.catalogue.snapshot();
     assertThat(snapshot).hasSizeGreaterThan(1).allMatch(part -> part.size() < 1 << 20);
     assertThat(Catalogue.restore(snapshot).snapshot()).isEqualTo(snapshot);
+  }
+
+  @Test
+  void aSnapshotThatIsReadLateHasNoLaterChangeAndItsHeirTakesTheSameRows() {
+    var office = new FakeOffice(12, 2);
+    office.put("/long", 40);
+    int lease = office.catalogue.openLease();
+    List<StoredObject> runs =
+        LongStream.range(0, 300)
+            .mapToObj(
+                run -> office.write(ObjectIds.first(lease) + 7 * run, office.peers.subList(0, 3)))
+            .toList();
+    runs.subList(0, 200).forEach(run -> office.catalogue.add(run, Purpose.MAP_OUTPUT));
+    runs.subList(20, 60).forEach(run -> office.catalogue.release(run.getObject().getId()));
+    List<ByteString> readAtOnce = List.copyOf(office.catalogue.snapshot());
+    List<ByteString> unread = office.catalogue.snapshot();
+    Catalogue heir = Catalogue.restore(readAtOnce);
+
+    for (Catalogue each : List.of(office.catalogue, heir)) {
+      runs.subList(100, 150).forEach(run -> each.release(run.getObject().getId()));
+      runs.subList(200, 300).forEach(run -> each.add(run, Purpose.MAP_OUTPUT));
+    }
+
+    assertThat(unread).isEqualTo(readAtOnce);
+    assertThat(heir.snapshot()).isEqualTo(office.catalogue.snapshot()).isNotEqualTo(readAtOnce);
   }
 }
