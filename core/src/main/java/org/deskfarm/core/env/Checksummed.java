@@ -19,7 +19,12 @@ public final class Checksummed {
   private volatile @Nullable Integer checksum;
 
   public Checksummed(ByteString bytes) {
-    this(bytes.size(), () -> bytes);
+    this(bytes, () -> bytes);
+  }
+
+  /** Bytes that are kept elsewhere, and fetched for each use. */
+  public Checksummed(ByteString bytes, Supplier<ByteString> fetch) {
+    this(bytes.size(), fetch);
     checksum = checksum(List.of(bytes));
   }
 

@@ -92,11 +92,12 @@ public final class CoordinatorLoad {
             + " longest   broken  inventories  leader\n"
             + "                                       cores  heap MiB  action  collect.  any seat "
             + " wait, ms  sessions");
-    load.measure("the seats fill", () -> load.awaitPresent(0));
+
     if (workplace == Workplace.COMPANY) {
       load.company(trials);
       return;
     }
+    load.awaitPresent(0);
     if (peers > 0) {
       load.office(objects);
     }
@@ -111,7 +112,8 @@ public final class CoordinatorLoad {
 
   /** Leaders are killed and frozen in turn, while a job reads the whole history. */
   private void company(int failovers) throws IOException, InterruptedException {
-    measure(crowd.size + " join", () -> arrive(crowd.size, MINUTE.dividedBy(2)));
+    measure("the first seat loads", operator::awaitCommit);
+    measure(crowd.size + " join, and seats load", () -> arrive(crowd.size, MINUTE.dividedBy(3)));
     measure("calm", () -> Thread.sleep(MINUTE.dividedBy(4)));
     var job = new AtomicLong();
     measure(

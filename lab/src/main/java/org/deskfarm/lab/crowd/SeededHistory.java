@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -77,7 +78,8 @@ final class SeededHistory {
 
   /** One file for each stand-in, which {@link #fill} reads. */
   void writeDisks(Path folder) throws IOException {
-    Long2LongMap tags = TagDigests.of(catalogue);
+    Long2LongMap tags = new Long2LongOpenHashMap();
+    TagDigests.forEach(catalogue, tags::put);
     Files.createDirectories(folder.resolve("disks"));
     for (PeerRecord peer : catalogue.peers.all()) {
       long[] objects = catalogue.objects.objectsOf(peer);

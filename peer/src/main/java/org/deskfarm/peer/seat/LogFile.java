@@ -14,11 +14,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.core.quorum.log.SeatDisk.Condition;
 import org.deskfarm.format.wire.FileIdentity;
 import org.deskfarm.format.wire.SeatRecord;
@@ -99,11 +97,10 @@ final class LogFile implements AutoCloseable {
 
   /** Reads as far as it can, and writes nothing. */
   static Found read(Path path) {
-    List<SeatRecord> records = new ArrayList<>();
+    var records = new LoadedRecords(path.resolveSibling("."));
     var unsynced = ByteString.newOutput();
     long end = HEADER_BYTES;
     long generation = 0;
-    int parts = 0;
     String bookmark = "";
     try (var in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 1 << 16))) {
@@ -125,9 +122,6 @@ final class LogFile implements AutoCloseable {
         identity = records.isEmpty() ? record.getWrittenTo() : identity;
         generation = records.isEmpty() ? record.getGeneration() : generation;
         bookmark = records.isEmpty() ? record.getBookmark() : bookmark;
-        if (record.hasPart() && parts++ >= SeatDisk.UNSPOOLED_PARTS) {
-          record.setPart(PartSpool.spool(path.resolveSibling("."), record.getPart()));
-        }
         records.add(record.clearWrittenTo().clearGeneration().clearBookmark().build());
         if (end >= synced) {
           unsynced.write(frame);

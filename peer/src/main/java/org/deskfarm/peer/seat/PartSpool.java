@@ -5,12 +5,13 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.deskfarm.core.env.Checksummed;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,17 +25,17 @@ final class PartSpool {
 
   private PartSpool() {}
 
-  /** Gives the part itself if the disk has no room for it. */
-  static ByteString spool(Path folder, ByteString part) {
+  /** The part stays in the heap if the disk has no room for it. */
+  static Checksummed spool(Path folder, ByteString part) {
     try (var file =
         FileChannel.open(
             Files.createTempFile(folder, "snapshot", SUFFIX), READ, WRITE, DELETE_ON_CLOSE)) {
       part.writeTo(Channels.newOutputStream(file));
-      return UnsafeByteOperations.unsafeWrap(
-          file.map(FileChannel.MapMode.READ_ONLY, 0, part.size()));
+      ByteBuffer mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, part.size());
+      return new Checksummed(part, () -> ByteString.copyFrom(mapped.slice()));
     } catch (IOException e) {
       LOG.debug("A part of a snapshot stays in memory: {}", e.toString());
-      return part;
+      return new Checksummed(part);
     }
   }
 

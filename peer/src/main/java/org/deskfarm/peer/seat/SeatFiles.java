@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.quorum.log.SeatDisk;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.SeatRecord;
@@ -191,7 +192,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   }
 
   @Override
-  public ByteString spool(ByteString part) {
+  public Checksummed spool(ByteString part) {
     return PartSpool.spool(folder, part);
   }
 

@@ -69,7 +69,7 @@ class SeatFilesTest {
     List<SeatRecord> loaded = load(false).records();
 
     assertThat(loaded).isEqualTo(parts);
-    assertThat(loaded.getLast().getPart().asReadOnlyByteBuffer().isDirect()).isTrue();
+    assertThat(loaded.getLast().getPart()).isNotSameAs(loaded.getLast().getPart());
     assertThat(folder).isDirectoryNotContaining("glob:**.part");
   }
 

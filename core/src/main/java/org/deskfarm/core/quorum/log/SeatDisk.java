@@ -2,6 +2,7 @@ package org.deskfarm.core.quorum.log;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.format.wire.SeatRecord;
 
 /**
@@ -29,7 +30,7 @@ public interface SeatDisk {
     FOUNDING
   }
 
-  /** The records of the log, and how far they can be trusted. */
+  /** The records of the log, and how far they can be trusted. The list never changes. */
   record Contents(Condition condition, List<SeatRecord> records) {}
 
   /** So many processes in a row have ended while they replayed this entry of the log. */
@@ -53,8 +54,8 @@ public interface SeatDisk {
   }
 
   /** The same bytes, outside the heap if the disk can have them. For a large snapshot's parts. */
-  default ByteString spool(ByteString part) {
-    return part;
+  default Checksummed spool(ByteString part) {
+    return new Checksummed(part);
   }
 
   void append(SeatRecord record);

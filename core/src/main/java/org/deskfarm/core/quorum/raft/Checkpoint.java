@@ -1,9 +1,9 @@
 package org.deskfarm.core.quorum.raft;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Checksummed;
+import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.RaftEntry;
 import org.deskfarm.format.wire.RaftSnapshotHead;
@@ -44,8 +44,7 @@ public final class Checkpoint {
   public static StoredSeat at(long index, StoredSeat log, RaftStateMachine machine) {
     RaftSnapshotHead.Builder head = log.snapshot().toBuilder();
     if (machine.position().getIndex() < head.getIndex()) {
-      machine.installSnapshot(
-          head.getIndex(), log.parts().stream().<Object>map(Checksummed::new).toList());
+      machine.installSnapshot(head.getIndex(), List.copyOf(SnapshotParts.of(log.parts()).unread()));
     }
     long applied = machine.position().getIndex();
     List<RaftEntry> rest = new ArrayList<>();
@@ -62,9 +61,13 @@ public final class Checkpoint {
         var _ = machine.runOperation(entry.getIndex(), RaftModels.decode(entry.getOperation()));
       }
     }
-    List<ByteString> parts = new ArrayList<>();
-    machine.takeSnapshot(head.getIndex(), part -> parts.add(((Checksummed) part).bytes()));
+    List<Checksummed> parts = new ArrayList<>();
+    machine.takeSnapshot(head.getIndex(), part -> parts.add((Checksummed) part));
     return new StoredSeat(
-        log.charter(), log.vote(), head.setParts(parts.size()).build(), parts, rest);
+        log.charter(),
+        log.vote(),
+        head.setParts(parts.size()).build(),
+        new SnapshotParts(parts),
+        rest);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.SeatDisk;
@@ -290,7 +291,7 @@ public final class Consensus {
     }
     // Only leaders serve snapshots, though the library would let a deposed one carry on.
     if (!message.hasSnapshotPull() || leading()) {
-      handle(from, spooled(message));
+      handle(from, message);
     }
     if (message.getAppended().getSuccess()) {
       sendHeldEntries(from);
@@ -299,13 +300,10 @@ public final class Consensus {
     }
   }
 
-  private SeatMessage spooled(SeatMessage message) {
-    RaftSnapshotPart part = message.getSnapshotPart();
+  private Checksummed keep(RaftSnapshotPart part) {
     return part.getNumber() < SeatDisk.UNSPOOLED_PARTS
-        ? message
-        : message.toBuilder()
-            .setSnapshotPart(part.toBuilder().setContent(disk.spool(part.getContent())))
-            .build();
+        ? new Checksummed(part.getContent())
+        : disk.spool(part.getContent());
   }
 
   private void sendPartsAhead(Member member, RaftSnapshotPull pull) {
@@ -335,7 +333,7 @@ public final class Consensus {
 
   private void handle(Member from, SeatMessage message) {
     step(
-        () -> node.handle(RaftMessages.decode(RaftModels.endpoint(from), message)),
+        () -> node.handle(RaftMessages.decode(RaftModels.endpoint(from), message, this::keep)),
         message.hasSnapshotPart());
   }
 

@@ -17,6 +17,8 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.util.List;
+import java.util.function.Function;
+import org.deskfarm.core.env.Checksummed;
 import org.deskfarm.format.wire.RaftAppend;
 import org.deskfarm.format.wire.RaftAppended;
 import org.deskfarm.format.wire.RaftBallot;
@@ -72,14 +74,15 @@ final class RaftMessages {
     };
   }
 
-  static RaftMessage decode(RaftEndpoint sender, SeatMessage message) {
+  static RaftMessage decode(
+      RaftEndpoint sender, SeatMessage message, Function<RaftSnapshotPart, Checksummed> keep) {
     int term = message.getTerm();
     return switch (message.getKindCase()) {
       case APPEND -> decodeAppend(sender, term, message.getAppend());
       case APPENDED -> decodeAppended(sender, term, message.getAppended());
       case BALLOT -> decodeBallot(sender, term, message.getBallot());
       case VOTE -> decodeVote(sender, term, message.getVote());
-      case SNAPSHOT_PART -> decodePart(sender, term, message.getSnapshotPart());
+      case SNAPSHOT_PART -> decodePart(sender, term, message.getSnapshotPart(), keep);
       case SNAPSHOT_PULL -> decodePull(sender, term, message.getSnapshotPull());
       default -> throw new IllegalArgumentException("not Raft's: " + message.getKindCase());
     };
@@ -199,7 +202,11 @@ final class RaftMessages {
         .build();
   }
 
-  private static RaftMessage decodePart(RaftEndpoint sender, int term, RaftSnapshotPart part) {
+  private static RaftMessage decodePart(
+      RaftEndpoint sender,
+      int term,
+      RaftSnapshotPart part,
+      Function<RaftSnapshotPart, Checksummed> keep) {
     RaftSnapshotHead head = part.getHead();
     return FACTORY
         .createInstallSnapshotRequestBuilder()
@@ -212,7 +219,7 @@ final class RaftMessages {
         .setTotalSnapshotChunkCount(head.getParts())
         .setGroupMembersView(RaftModels.view(head.getMembershipIndex(), head.getMembership()))
         .setSnapshotChunk(
-            part.hasContent() ? RaftModels.chunk(head, part.getNumber(), part.getContent()) : null)
+            part.hasContent() ? RaftModels.chunk(head, part.getNumber(), keep.apply(part)) : null)
         .setSnapshottedMembers(List.of(sender))
         .setQuerySequenceNumber(part.getTag().getQuery())
         .setFlowControlSequenceNumber(part.getTag().getFlow())

@@ -142,7 +142,7 @@ public final class RaftModels {
         .build();
   }
 
-  static SnapshotChunk chunk(RaftSnapshotHead head, int number, ByteString content) {
+  static SnapshotChunk chunk(RaftSnapshotHead head, int number, Checksummed content) {
     return FACTORY
         .createSnapshotChunkBuilder()
         .setIndex(head.getIndex())
@@ -150,7 +150,7 @@ public final class RaftModels {
         .setSnapshotChunkIndex(number)
         .setSnapshotChunkCount(head.getParts())
         .setGroupMembersView(view(head.getMembershipIndex(), head.getMembership()))
-        .setOperation(new Checksummed(content))
+        .setOperation(content)
         .build();
   }
 
@@ -161,6 +161,7 @@ public final class RaftModels {
   static RestoredRaftState restore(StoredSeat stored) {
     RaftSnapshotHead head = stored.snapshot();
     Member self = stored.charter().getMember();
+    List<Checksummed> parts = SnapshotParts.of(stored.parts()).unread();
     SnapshotEntry snapshot = null;
     if (head.getIndex() > 0) {
       snapshot =
@@ -171,7 +172,7 @@ public final class RaftModels {
               .setGroupMembersView(view(head.getMembershipIndex(), head.getMembership()))
               .setSnapshotChunks(
                   IntStream.range(0, head.getParts())
-                      .mapToObj(number -> chunk(head, number, stored.parts().get(number)))
+                      .mapToObj(number -> chunk(head, number, parts.get(number)))
                       .toList())
               .build();
     }

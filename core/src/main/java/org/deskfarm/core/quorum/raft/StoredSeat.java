@@ -7,6 +7,8 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Checksummed;
+import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.core.quorum.log.ClientChanges;
 import org.deskfarm.core.quorum.log.Lineages;
 import org.deskfarm.core.quorum.log.Positions;
@@ -74,14 +76,18 @@ public record StoredSeat(
     SeatCharter charter = null;
     SeatVote vote = SeatVote.getDefaultInstance();
     RaftSnapshotHead snapshot = RaftSnapshotHead.getDefaultInstance();
-    List<ByteString> parts = new ArrayList<>();
+    List<Checksummed> parts = new ArrayList<>();
     List<RaftEntry> entries = new ArrayList<>();
-    for (SeatRecord record : records) {
+    for (int next = 0; next < records.size(); next++) {
+      int place = next;
+      SeatRecord record = records.get(place);
       switch (record.getKindCase()) {
         case CHARTER -> charter = record.getCharter();
         case VOTE -> vote = record.getVote();
         case SNAPSHOT -> snapshot = record.getSnapshot();
-        case PART -> parts.add(record.getPart());
+        // The list may keep a large snapshot outside the heap.
+        case PART ->
+            parts.add(new Checksummed(record.getPart(), () -> records.get(place).getPart()));
         case ENTRY -> {
           int before = Math.toIntExact(record.getEntry().getIndex() - snapshot.getIndex() - 1);
           entries.subList(before, entries.size()).clear();
@@ -93,7 +99,7 @@ public record StoredSeat(
     }
     return charter == null || parts.size() != snapshot.getParts()
         ? null
-        : new StoredSeat(charter, vote, snapshot, parts, entries);
+        : new StoredSeat(charter, vote, snapshot, new SnapshotParts(parts), entries);
   }
 
   public StoredSeat at(Contact address) {

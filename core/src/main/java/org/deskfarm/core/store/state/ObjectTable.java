@@ -37,6 +37,11 @@ public final class ObjectTable {
   private final RowIndex index = new RowIndex();
   private final ObjectRows cells = new ObjectRows();
   private final ObjectsByPeer objectsByPeer = new ObjectsByPeer(cells::heldBy);
+
+  /** The same for runs and uncommitted chunks alone, which are few and are wanted at once. */
+  private final ObjectsByPeer workByPeer =
+      new ObjectsByPeer((row, peer) -> isWork(row) && cells.heldBy(row, peer));
+
   private final BitSet damaged = new BitSet();
   private long dataBytes;
   private long storedBytes;
@@ -135,7 +140,11 @@ public final class ObjectTable {
   void setKind(long id, ObjectPurpose kind) {
     int row = row(id);
     count(row, -1, -cells.copies(row));
+    for (int copy = isWork(row) ? cells.copies(row) : 0; copy > 0; copy--) {
+      workByPeer.remove(cells.holder(row, copy - 1), id);
+    }
     cells.setKind(row, kind.code());
+    listIfWork(row);
     count(row, 1, cells.copies(row));
   }
 
@@ -215,6 +224,9 @@ public final class ObjectTable {
       cells.addHolder(row, peer.number);
       count(row, 0, 1);
       objectsByPeer.add(peer.number, row, id);
+      if (isWork(row)) {
+        workByPeer.add(peer.number, row, id);
+      }
     }
   }
 
@@ -231,6 +243,9 @@ public final class ObjectTable {
     if (cells.dropHolder(row, peer.number)) {
       count(row, 0, -1);
       objectsByPeer.remove(peer.number, id);
+      if (isWork(row)) {
+        workByPeer.remove(peer.number, id);
+      }
     }
   }
 
@@ -259,7 +274,7 @@ public final class ObjectTable {
 
   /** In no particular order. */
   public LongStream objectsOf(PeerRecord peer, ObjectPurpose kind) {
-    return objectsByPeer
+    return (isKindOfWork(kind.code()) ? workByPeer : objectsByPeer)
         .rows(peer.number)
         .intStream()
         .filter(row -> cells.kind(row) == kind.code())
@@ -332,6 +347,7 @@ public final class ObjectTable {
         objectsByPeer.count(holder, hash);
       }
       count(row, 1, copy);
+      listIfWork(row);
       pinnedBytes += pinnedSize(row);
     }
     objectsByPeer.makeRoom();
@@ -375,6 +391,20 @@ public final class ObjectTable {
       codeBytes += objects * size;
       storedCodeBytes += copies * size;
     }
+  }
+
+  private void listIfWork(int row) {
+    for (int copy = isWork(row) ? cells.copies(row) : 0; copy > 0; copy--) {
+      workByPeer.add(cells.holder(row, copy - 1), row, index.id(row));
+    }
+  }
+
+  private boolean isWork(int row) {
+    return isKindOfWork(cells.kind(row));
+  }
+
+  private static boolean isKindOfWork(int code) {
+    return code == ObjectPurpose.MAP_OUTPUT.code() || code == ObjectPurpose.UNCOMMITTED.code();
   }
 
   private int row(long id) {

@@ -45,6 +45,8 @@ class ObjectTableTest {
       } else if (random.nextInt(12) == 0) {
         table.remove(id);
         model.remove(id);
+      } else if (step % 10 == 0) {
+        table.setKind(id, step % 20 == 0 ? ObjectPurpose.UNCOMMITTED : ObjectPurpose.OUTPUT);
       } else if (random.nextInt(4) == 0) {
         table.dropCopy(id, peer);
         holders.remove(peer);
@@ -60,6 +62,12 @@ class ObjectTableTest {
               .mapToLong(id -> id)
               .toArray();
       assertThat(table.objectsOf(peer)).isEqualTo(held);
+      assertThat(table.objectsOf(peer, ObjectPurpose.UNCOMMITTED).sorted().toArray())
+          .isNotEmpty()
+          .isEqualTo(
+              Arrays.stream(held)
+                  .filter(id -> table.kind(id) == ObjectPurpose.UNCOMMITTED)
+                  .toArray());
       assertThat(table.digest(peer)).isEqualTo(Arrays.stream(held).map(ObjectIds::hash).sum());
     }
     assertThat(table.dataBytes()).isEqualTo(model.size());
