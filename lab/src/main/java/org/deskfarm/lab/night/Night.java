@@ -1,5 +1,6 @@
 package org.deskfarm.lab.night;
 
+import org.deskfarm.core.env.Timing;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.util.function.Consumer;
@@ -34,7 +35,7 @@ public final class Night {
     }
   }
 
-  /** The peers have this long to find the leader before the job is submitted. */
+  /** The peers have this long at least to find the leader before the job is submitted. */
   private static final long LEAD_IN_MILLIS = 15_000;
 
   private static final int WATCH_MILLIS = 1_000;
@@ -162,7 +163,7 @@ public final class Night {
             number ->
                 timeline.after(
                     timeline.random().nextLong(WATCH_MILLIS), site.pcs.get(number)::start));
-    timeline.runFor(LEAD_IN_MILLIS);
+    timeline.runFor(Math.max(LEAD_IN_MILLIS, 2 * Timing.arrivalMillis(site.pcs.size())));
     for (Evening.Change change : evening.dozes()) {
       NightPc pc = site.pcs.get(change.pc());
       Runnable follow = () -> pc.dozes = change.event().bringsBack();

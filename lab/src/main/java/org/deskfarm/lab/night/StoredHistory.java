@@ -104,10 +104,18 @@ final class StoredHistory {
           Leased leased = leases.get(ObjectIds.lease(object));
           leased.tags.set((int) (object - leased.first), digest);
         });
-    site.pcs.parallelStream().filter(pc -> pc.stores).forEach(this::fillDisk);
+    logAbsences();
+site.pcs.parallelStream().filter(pc -> pc.stores).forEach(this::fillDisk);
   }
 
-  private void loadHistory() {
+  /** Or the leader, which is new, would take them all to have left this moment. */
+private void logAbsences() {
+var passed = TimePassed.newBuilder();
+site.pcs.stream().filter(pc -> !present.get(pc.number)).forEach(pc -> passed.addAway(pc.name()));
+seat.load(StoreRecord.newBuilder().setTimePassed(passed), Duration.ZERO);
+}
+
+private void loadHistory() {
     age = Duration.ofDays(Math.ceilDiv(chunks, CHUNKS_PER_FILE) + 1L);
     for (NightPc pc : site.pcs) {
       seat.load(StoreRecord.newBuilder().setJoined(pc.info), age);

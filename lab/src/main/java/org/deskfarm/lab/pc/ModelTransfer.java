@@ -96,7 +96,7 @@ final class ModelTransfer {
     }
 
     private void begin() {
-      from.opened.add(this);
+      from.opened(this);
       if (to != null) {
         to.served.add(this);
         cut = !owner.world.carriesStreams(from, to);
@@ -113,7 +113,7 @@ final class ModelTransfer {
     }
 
     private void close() {
-      from.opened.remove(this);
+      from.closed(this);
       if (to != null) {
         to.served.remove(this);
       }

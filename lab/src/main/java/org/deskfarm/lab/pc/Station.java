@@ -1,5 +1,7 @@
 package org.deskfarm.lab.pc;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,9 +41,9 @@ public final class Station {
   final World world;
   final PeerChooser chooser;
 
-  // The transfers that it began; and the streams that it has opened, and that it serves.
+  // The transfers that it began; the streams that it has opened, by the hash of the peer's name; and those that it serves.
   final Set<ModelTransfer> transfers = new LinkedHashSet<>();
-  final Set<ModelTransfer.Hop> opened = new LinkedHashSet<>();
+  private final Int2ObjectMap<List<ModelTransfer.Hop>> opened = new Int2ObjectOpenHashMap<>();
   final Set<ModelTransfer.Hop> served = new LinkedHashSet<>();
 
   private final String name;
@@ -113,14 +115,25 @@ public final class Station {
         bytes, 0, broken -> done.accept(broken == null ? answer.getFirst() : Optional.empty()));
   }
 
-  void fellSilent() {
+  void opened(ModelTransfer.Hop hop) {
+opened.computeIfAbsent(hop.peer.hashCode(), _ -> new ArrayList<>(1)).add(hop);
+}
+
+void closed(ModelTransfer.Hop hop) {
+List<ModelTransfer.Hop> alike = opened.get(hop.peer.hashCode());
+if (alike != null && alike.remove(hop) && alike.isEmpty()) {
+opened.remove(hop.peer.hashCode());
+}
+}
+
+void fellSilent() {
     served.forEach(ModelTransfer.Hop::watch);
   }
 
   /** Gives up the streams to a peer, and prefers others for a while. */
   void avoid(String peer) {
     chooser.suspect(peer);
-    for (ModelTransfer.Hop hop : opened) {
+    for (ModelTransfer.Hop hop : opened.getOrDefault(peer.hashCode(), List.of())) {
       if (hop.peer.equals(peer)) {
         hop.breakSoon();
       }

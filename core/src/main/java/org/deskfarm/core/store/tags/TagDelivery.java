@@ -30,7 +30,10 @@ final class TagDelivery {
   /** Several syncs of a busy hard disk. It doubles each time, in case all disks are slow. */
   private static final long FIRST_PATIENCE_MILLIS = 250;
 
-  private static final class Awaited {
+  /** The leader itself takes so long over the messages. */
+private static final int TAGS_PER_MILLI = 50;
+
+private static final class Awaited {
     final SealedTag tag;
 
     /** All that were sent it, and have not failed. */
@@ -68,7 +71,13 @@ final class TagDelivery {
   /** Of one pass. The fewer they are, the less likely one of them is to be late. */
   private final List<Member> standIns = new ArrayList<>();
 
-  private boolean noStandIn;
+  /** Those whose parcels are still being filled. */
+private final List<Awaited> unsent = new ArrayList<>();
+
+/** It fills the window and then lets half drain, so that a message has many tags and not one. */
+private boolean filling;
+
+private boolean noStandIn;
   private boolean reviewDue;
   private long awaitedBytes;
   private long progressAt;
@@ -120,17 +129,30 @@ final class TagDelivery {
         }
       }
     }
-    if (canStep()) {
-      walk.step(CHUNKS_PER_STEP, this::begin);
-      progressAt = loop.now();
-    }
-    parcels.send();
-    return canStep();
-  }
+    filling |= hasRoomWithin(TagParcels.WINDOW_BYTES / 2);
+if (filling) {
+walk.step(CHUNKS_PER_STEP, this::begin);
+progressAt = loop.now();
+filling = hasRoomWithin(TagParcels.WINDOW_BYTES);
+}
+if (!filling) {
+send();
+}
+return filling;
+}
 
-  private boolean canStep() {
-    return !walk.done() && awaitedBytes * COPIES < TagParcels.WINDOW_BYTES;
-  }
+private boolean hasRoomWithin(long bytes) {
+return !walk.done() && awaitedBytes * COPIES < bytes;
+}
+
+private void send() {
+long sentAt = loop.now() + unsent.size() / TAGS_PER_MILLI;
+for (Awaited tag : unsent) {
+tag.lateAt = sentAt + (long) Math.scalb((double) FIRST_PATIENCE_MILLIS, tag.timesLate);
+}
+unsent.clear();
+parcels.send();
+}
 
   private void begin(TagWalk.Made made) {
     if (wanted.test(made.object())) {
@@ -153,7 +175,8 @@ final class TagDelivery {
     if (tag.counted() >= copies) {
       return;
     }
-    tag.lateAt = loop.now() + (long) Math.scalb((double) FIRST_PATIENCE_MILLIS, tag.timesLate);
+    tag.lateAt = Long.MAX_VALUE;
+unsent.add(tag);
     askHolders(tag);
     // Where one peer has been late, another may well be.
     int enough = copies + Math.min(tag.timesLate, 1);

@@ -1,0 +1,33 @@
+package org.deskfarm.core.jobs.schedule;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.format.wire.TaskName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spaces out the looks through a peer's splits that find no map for it. While the links hold a job
+ * back most peers have a free slot, and one look at each of them passes over the whole backlog.
+ */
+final class VainLooks {
+  private static final int SPLITS_PER_MILLI = 4_000;
+
+  /** Up to this many are looked through as often as anyone asks. */
+  private static final int FREE_SPLITS = 100_000;
+
+  private final Map<String, Long> restsUntil = new HashMap<>();
+
+  @Nullable TaskName unlessResting(
+      WorkerState worker, int pendingSplits, long now, Supplier<@Nullable TaskName> look) {
+    if (now < restsUntil.getOrDefault(worker.name(), Long.MIN_VALUE)) {
+      return null;
+    }
+    TaskName map = look.get();
+    if (map == null && pendingSplits > FREE_SPLITS) {
+      restsUntil.put(worker.name(), now + pendingSplits / SPLITS_PER_MILLI);
+    }
+    return map;
+  }
+}
