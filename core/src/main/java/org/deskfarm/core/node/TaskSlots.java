@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.Boundary;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
+import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.PackedBoundaries;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Stage;
@@ -188,6 +189,7 @@ public final class TaskSlots {
   public final class Ticket {
     private final int priority;
     private final boolean ahead;
+    private final boolean unmeasured;
     private final long memory;
     private final TaskName name;
     private final PackedBoundaries packed;
@@ -201,6 +203,7 @@ public final class TaskSlots {
     private Ticket(StartAttempt order) {
       priority = order.getPriority();
       ahead = order.getAhead();
+      unmeasured = order.getUnmeasured();
       memory = TaskMemory.need(order.getTask().getProgram());
       progress =
           AttemptProgress.newBuilder()
@@ -275,6 +278,12 @@ public final class TaskSlots {
 
     /** The attempt is over, in whatever way. */
     public void close(AttemptDone.Builder done) {
+      if (unmeasured && done.getResult().hasOutput()) {
+        done.getResultBuilder()
+            .getOutputBuilder()
+            .getRunsBuilderList()
+            .forEach(MapOutput.Builder::clearSectionBytes);
+      }
       result =
           done.setAttempt(progress.getAttempt())
               .setJob(progress.getJob())

@@ -91,7 +91,7 @@ final class ModelledMap extends TaskRun {
         long id = task.getAttempt() + output.getRunsCount();
         MapOutput.Builder run = output.addRunsBuilder().setBand(band.getNumber());
         run.getObjectBuilder().setId(id).setSize((long) Math.ceil(bytes / runs));
-        for (int range = 0; range < band.getRanges(); range++) {
+        for (int range = 0; range < band.getRanges() && !order.getUnmeasured(); range++) {
           double share = shares.ofRange().getDouble(band.getFirstRange() + range);
           run.addSectionBytes((long) (emitted * share / runs));
         }

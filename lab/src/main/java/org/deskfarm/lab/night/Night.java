@@ -1,10 +1,10 @@
 package org.deskfarm.lab.night;
 
-import org.deskfarm.core.env.Timing;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;

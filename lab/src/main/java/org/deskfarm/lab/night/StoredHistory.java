@@ -105,17 +105,19 @@ final class StoredHistory {
           leased.tags.set((int) (object - leased.first), digest);
         });
     logAbsences();
-site.pcs.parallelStream().filter(pc -> pc.stores).forEach(this::fillDisk);
+    site.pcs.parallelStream().filter(pc -> pc.stores).forEach(this::fillDisk);
   }
 
   /** Or the leader, which is new, would take them all to have left this moment. */
-private void logAbsences() {
-var passed = TimePassed.newBuilder();
-site.pcs.stream().filter(pc -> !present.get(pc.number)).forEach(pc -> passed.addAway(pc.name()));
-seat.load(StoreRecord.newBuilder().setTimePassed(passed), Duration.ZERO);
-}
+  private void logAbsences() {
+    var passed = TimePassed.newBuilder();
+    site.pcs.stream()
+        .filter(pc -> !present.get(pc.number))
+        .forEach(pc -> passed.addAway(pc.name()));
+    seat.load(StoreRecord.newBuilder().setTimePassed(passed), Duration.ZERO);
+  }
 
-private void loadHistory() {
+  private void loadHistory() {
     age = Duration.ofDays(Math.ceilDiv(chunks, CHUNKS_PER_FILE) + 1L);
     for (NightPc pc : site.pcs) {
       seat.load(StoreRecord.newBuilder().setJoined(pc.info), age);

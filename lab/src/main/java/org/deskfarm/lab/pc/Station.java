@@ -1,7 +1,7 @@
 package org.deskfarm.lab.pc;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,7 +41,8 @@ public final class Station {
   final World world;
   final PeerChooser chooser;
 
-  // The transfers that it began; the streams that it has opened, by the hash of the peer's name; and those that it serves.
+  // The transfers that it began; the streams that it has opened, by the hash of the peer's name;
+  // and those that it serves.
   final Set<ModelTransfer> transfers = new LinkedHashSet<>();
   private final Int2ObjectMap<List<ModelTransfer.Hop>> opened = new Int2ObjectOpenHashMap<>();
   final Set<ModelTransfer.Hop> served = new LinkedHashSet<>();
@@ -116,17 +117,17 @@ public final class Station {
   }
 
   void opened(ModelTransfer.Hop hop) {
-opened.computeIfAbsent(hop.peer.hashCode(), _ -> new ArrayList<>(1)).add(hop);
-}
+    opened.computeIfAbsent(hop.peer.hashCode(), _ -> new ArrayList<>(1)).add(hop);
+  }
 
-void closed(ModelTransfer.Hop hop) {
-List<ModelTransfer.Hop> alike = opened.get(hop.peer.hashCode());
-if (alike != null && alike.remove(hop) && alike.isEmpty()) {
-opened.remove(hop.peer.hashCode());
-}
-}
+  void closed(ModelTransfer.Hop hop) {
+    List<ModelTransfer.Hop> alike = opened.get(hop.peer.hashCode());
+    if (alike != null && alike.remove(hop) && alike.isEmpty()) {
+      opened.remove(hop.peer.hashCode());
+    }
+  }
 
-void fellSilent() {
+  void fellSilent() {
     served.forEach(ModelTransfer.Hop::watch);
   }
 

@@ -60,6 +60,7 @@ final class AttemptOrders {
           boundaries != null ? boundaries : BoundaryPacking.pack(job.shuffle.ranges().boundaries());
       start.setBoundaries(boundaries);
     }
+    start.setUnmeasured(!planner.sizes.measuresNextMap());
     if (planner.rebuilds(attempt)) {
       start.setRecipes(context.store.recipesOn(input(task), floor));
     }

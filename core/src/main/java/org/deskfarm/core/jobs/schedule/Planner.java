@@ -85,7 +85,7 @@ final class Planner {
   private final TaskCosts costs;
   private final Speculator speculator;
   private final AttemptQuota quota;
-private final VainLooks vainLooks = new VainLooks();
+  private final VainLooks vainLooks = new VainLooks();
   private final Set<TaskName> retries = new LinkedHashSet<>();
   private final List<TaskName> reruns = new ArrayList<>();
   private final long startedAt;
@@ -536,7 +536,8 @@ private final VainLooks vainLooks = new VainLooks();
 
   private @Nullable TaskName map(WorkerState worker, Search search, long now) {
     return switch (search) {
-      case LOCAL -> vainLooks.unlessResting(worker, backlog.size(), now, () -> maps.local(worker, backlog));
+      case LOCAL ->
+          vainLooks.unlessResting(worker, backlog.size(), now, () -> maps.local(worker, backlog));
       case ANYWHERE ->
           maps.remote(
               worker, backlog, Math.max(speculator.maps.meanMillis(), now - progressedAt) / 1000.0);

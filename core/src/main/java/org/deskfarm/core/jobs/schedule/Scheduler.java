@@ -51,7 +51,10 @@ public final class Scheduler {
   /** A review looks at every peer and attempt, so above 1,000 peers not every tick has one. */
   private static final int PEERS_PER_REVIEW_MILLI = 10;
 
-  private static final long LONGEST_REVIEW_GAP_MILLIS = 300;
+  private static final long LONGEST_REVIEW_GAP_MILLIS = 1_000;
+
+  /** A longer wait for a review is the leader's own pause, and no job's. */
+  private static final long PAUSE_MILLIS = 300;
 
   /** How many splits all jobs together may look up in one tick. */
   private static final int SURVEY_BUDGET = 15_000;
@@ -239,7 +242,7 @@ public final class Scheduler {
     long gap =
         Math.min(context.workers().size() / PEERS_PER_REVIEW_MILLI, LONGEST_REVIEW_GAP_MILLIS);
     if (!runs.isEmpty() && adopted() && context.now() - reviewedAt >= gap) {
-      long since = Math.min(context.now() - reviewedAt, LONGEST_REVIEW_GAP_MILLIS);
+      long since = Math.min(context.now() - reviewedAt, Math.max(gap, PAUSE_MILLIS));
       reviewedAt = context.now();
       List<JobExecution> ranked = runs.values().stream().sorted(FAIR).toList();
       ranked.forEach(JobExecution::tick);

@@ -3,17 +3,29 @@ package org.deskfarm.core.jobs.shuffle;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Shuffle;
+import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Band;
 import org.deskfarm.format.wire.MapOutput;
 
 /** About how large each of a job's ranges is, going by the maps that this leader saw finish. */
 public final class RangeSizes {
+  /** Maps report about so many sizes each, on average. */
+  private static final int SIZES_PER_MAP = 1_000;
+
   private final LoggedJob job;
   private final LongArrayList seen = new LongArrayList();
   private final long[] seenInBand = new long[Shuffle.MOST_BANDS];
 
+  private int maps;
+
   public RangeSizes(LoggedJob job) {
     this.job = job;
+  }
+
+  /** Whether the map that is about to start should report its sections' sizes. */
+  public boolean measuresNextMap() {
+    return maps++ % Math.max(1, job.shuffle.ranges().count() / SIZES_PER_MAP) == 0
+        || Tasks.bands(job.shuffle.allBands()).anyMatch(band -> seenInBand[band] == 0);
   }
 
   public void add(MapOutput run) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ public final class Winners {
   private final Shuffle shuffle;
   private final NavigableMap<Long, Winner> maps = new TreeMap<>();
   private final NavigableMap<Integer, Winner> reduces = new TreeMap<>();
+  private int partitionsDone;
 
   // By band: the splits that are won, how many they are, and the sum of the runs' digests.
   private final BitSet[] won = new BitSet[Shuffle.MOST_BANDS];
@@ -127,14 +129,16 @@ public final class Winners {
 
   /** How many partitions have a winner for each of their ranges. */
   int partitionsDone() {
+    return partitionsDone;
+  }
+
+  /** Whether every range of this one's partition has a winner. */
+  private boolean partitionIsDone(int range) {
     KeyRanges all = shuffle.ranges();
-    if (reduces.isEmpty() || all.boundaries().isEmpty()) {
-      return reduces.size();
-    }
-    IntStream unfinished = IntStream.range(0, all.count()).filter(r -> !reduces.containsKey(r));
-    return all.count()
-        - all.boundaries().size()
-        - (int) unfinished.map(all::partition).distinct().count();
+    IntPredicate within =
+        other -> other >= 0 && other < all.count() && all.partition(other) == all.partition(range);
+    return IntStream.iterate(range, within, other -> other + 1).allMatch(reduces::containsKey)
+        && IntStream.iterate(range, within, other -> other - 1).allMatch(reduces::containsKey);
   }
 
   /** The winner of exactly this task. */
@@ -257,6 +261,7 @@ public final class Winners {
     }
     if (task.hasRange()) {
       reduces.put(task.getRange(), winner);
+      partitionsDone += partitionIsDone(task.getRange()) ? 1 : 0;
       if (old != null && shuffle.ranges().hasSegment(task.getRange())) {
         ousted.addAll(voidStaleReduces());
       }
@@ -325,6 +330,7 @@ public final class Winners {
 
   private void remove(Winner winner) {
     if (winner.getTask().hasRange()) {
+      partitionsDone -= partitionIsDone(winner.getTask().getRange()) ? 1 : 0;
       reduces.remove(winner.getTask().getRange());
     } else {
       maps.remove(place(winner.getTask()));

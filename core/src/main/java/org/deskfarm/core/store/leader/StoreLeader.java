@@ -455,6 +455,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   @Override
   public void shuffling(boolean shuffling) {
     replicaReports.repairer.shuffling(shuffling);
+    replicaReports.tagger.sweep.shuffling = shuffling;
     if (!shuffling) {
       placer.depots.emptied();
     }

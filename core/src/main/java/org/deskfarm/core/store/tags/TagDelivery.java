@@ -31,9 +31,9 @@ final class TagDelivery {
   private static final long FIRST_PATIENCE_MILLIS = 250;
 
   /** The leader itself takes so long over the messages. */
-private static final int TAGS_PER_MILLI = 50;
+  private static final int TAGS_PER_MILLI = 50;
 
-private static final class Awaited {
+  private static final class Awaited {
     final SealedTag tag;
 
     /** All that were sent it, and have not failed. */
@@ -72,12 +72,12 @@ private static final class Awaited {
   private final List<Member> standIns = new ArrayList<>();
 
   /** Those whose parcels are still being filled. */
-private final List<Awaited> unsent = new ArrayList<>();
+  private final List<Awaited> unsent = new ArrayList<>();
 
-/** It fills the window and then lets half drain, so that a message has many tags and not one. */
-private boolean filling;
+  /** It fills the window and then lets half drain, so that a message has many tags and not one. */
+  private boolean filling;
 
-private boolean noStandIn;
+  private boolean noStandIn;
   private boolean reviewDue;
   private long awaitedBytes;
   private long progressAt;
@@ -130,29 +130,29 @@ private boolean noStandIn;
       }
     }
     filling |= hasRoomWithin(TagParcels.WINDOW_BYTES / 2);
-if (filling) {
-walk.step(CHUNKS_PER_STEP, this::begin);
-progressAt = loop.now();
-filling = hasRoomWithin(TagParcels.WINDOW_BYTES);
-}
-if (!filling) {
-send();
-}
-return filling;
-}
+    if (filling) {
+      walk.step(CHUNKS_PER_STEP, this::begin);
+      progressAt = loop.now();
+      filling = hasRoomWithin(TagParcels.WINDOW_BYTES);
+    }
+    if (!filling) {
+      send();
+    }
+    return filling;
+  }
 
-private boolean hasRoomWithin(long bytes) {
-return !walk.done() && awaitedBytes * COPIES < bytes;
-}
+  private boolean hasRoomWithin(long bytes) {
+    return !walk.done() && awaitedBytes * COPIES < bytes;
+  }
 
-private void send() {
-long sentAt = loop.now() + unsent.size() / TAGS_PER_MILLI;
-for (Awaited tag : unsent) {
-tag.lateAt = sentAt + (long) Math.scalb((double) FIRST_PATIENCE_MILLIS, tag.timesLate);
-}
-unsent.clear();
-parcels.send();
-}
+  private void send() {
+    long sentAt = loop.now() + unsent.size() / TAGS_PER_MILLI;
+    for (Awaited tag : unsent) {
+      tag.lateAt = sentAt + (long) Math.scalb((double) FIRST_PATIENCE_MILLIS, tag.timesLate);
+    }
+    unsent.clear();
+    parcels.send();
+  }
 
   private void begin(TagWalk.Made made) {
     if (wanted.test(made.object())) {
@@ -176,7 +176,7 @@ parcels.send();
       return;
     }
     tag.lateAt = Long.MAX_VALUE;
-unsent.add(tag);
+    unsent.add(tag);
     askHolders(tag);
     // Where one peer has been late, another may well be.
     int enough = copies + Math.min(tag.timesLate, 1);

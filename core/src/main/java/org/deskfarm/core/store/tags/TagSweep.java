@@ -35,6 +35,12 @@ public final class TagSweep {
   /** A few milliseconds of work. */
   private static final int CHUNKS_PER_TICK = 1_000;
 
+  /**
+   * A large job needs the leader. A sweep of so few objects is soon over, and doesn't slow down.
+   */
+  private static final int FEW_OBJECTS = 100_000;
+
+  private static final int SHUFFLING_SLOWDOWN = 5;
   private static final long REST_MILLIS = 1_000;
 
   /** The lists of one sweep have about so many tags in all, unless one alone has more. */
@@ -81,6 +87,7 @@ public final class TagSweep {
   private int discards;
   private long restUntil = Long.MIN_VALUE;
   private boolean listsAskedFor;
+  public boolean shuffling;
 
   /** {@code prepared} knows the tags with no object whose commits are under way. */
   TagSweep(
@@ -146,8 +153,9 @@ public final class TagSweep {
 
   private void step(TagWalk walk, TagParcels parcels) {
     if (parcels.awaitedBytes() < TagParcels.WINDOW_BYTES) {
+      boolean yields = shuffling && catalogue.objects.count() > FEW_OBJECTS;
       walk.step(
-          CHUNKS_PER_TICK,
+          CHUNKS_PER_TICK / (yields ? SHUFFLING_SLOWDOWN : 1),
           made -> {
             List<Member> lacking = count(made);
             if (!lacking.isEmpty()) {
