@@ -42,6 +42,11 @@ One more file in the folder was tried, with each client on local files:
 So the blank line is listed for Arrow's `User-Agent` alone (`HeaderGuard`), under a name that is the message. It costs `autogenerate_column_names`, which now fails too.
 One part that is read by its own key, and a folder read by polars, still lose a row if no names are given. Only refusing the manual's own program would end that.
 
+### A fourth look: bytes that only a reader with names passes over
+
+pandas splits a file into rows before it looks at `names`, so there should be none. We tried 2,223 prefixes of up to four byte order marks, line ends, spaces, quotes, NULs and the like.
+Of those that left the reader with names right, none cured the other or made it fail. So the manual now teaches [queries](python-client.md), whose answers have their names.
+
 ## Its bytes
 
 A header before the parts would cost nothing, but is right only for plain commas: scripts write tabs, trailing tabs, and signs for line breaks.

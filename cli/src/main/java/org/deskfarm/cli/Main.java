@@ -7,17 +7,15 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.deskfarm.cli.command.EarlyConnection;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.ReleaseHandover;
 import org.deskfarm.cli.command.Root;
-import org.deskfarm.cli.command.Size;
+import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.dashboard.DashboardCommand;
 import org.deskfarm.cli.dashboard.MetricsCommand;
 import org.deskfarm.cli.files.CatCommand;
@@ -54,7 +52,6 @@ import org.deskfarm.cli.tables.DescribeCommand;
 import org.deskfarm.cli.tables.HeadCommand;
 import org.deskfarm.cli.text.Causes;
 import org.deskfarm.cli.text.Terminal;
-import org.deskfarm.cli.text.Units;
 import org.deskfarm.cli.windows.TypedArguments;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Releases;
@@ -65,9 +62,7 @@ import org.deskfarm.net.IoThreads;
 import org.deskfarm.peer.owner.Caretaker;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Parses a command line, runs it, and turns what went wrong into a message and an exit status. */
@@ -163,13 +158,11 @@ public final class Main {
   }
 
   private static int execute(CommandLine parser, Terminal terminal, String[] arguments) {
-    return parser
+    return Subcommand.withUnits(parser)
         .setExpandAtFiles(false)
         .setOut(new PrintWriter(terminal.bytes(), true, UTF_8))
         .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(Duration.class, converter(Units::parseDuration))
-        .registerConverter(Size.class, converter(text -> new Size(Units.parseBytes(text))))
         .setParameterExceptionHandler((error, _) -> explainUsage(terminal, error))
         .setExecutionExceptionHandler(
             (error, _, _) -> {
@@ -196,16 +189,6 @@ public final class Main {
       }
     }
     return COMMANDS;
-  }
-
-  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
-    return text -> {
-      try {
-        return parser.apply(text);
-      } catch (IllegalArgumentException e) {
-        throw new TypeConversionException(e.getMessage());
-      }
-    };
   }
 
   private static int explainUsage(Terminal terminal, ParameterException error) {

@@ -24,6 +24,21 @@ final class AnalystTools {
     assumeTrue(installed, why);
   }
 
+  /**
+   * Builds the wheel and installs it in the folder. Gives the variables with which Python finds it.
+   */
+  static Map<String, String> installWheel(Path folder) throws IOException, InterruptedException {
+    bash(
+        folder,
+        Map.of("BUILD", ROOT.resolve("packaging/assemble-wheel").toString()),
+        "\"$BUILD\" 0 wheel && pip install -q --no-index --no-deps --target site wheel/*.whl");
+    return Map.of(
+        "PYTHONPATH",
+        folder.resolve("site") + ":" + ROOT.resolve("python/tests"),
+        "PYTHONDONTWRITEBYTECODE",
+        "1");
+  }
+
   /** Runs a shell script that must succeed, with these tools and deskfarm on its path. */
   static Deskfarm.Result bash(Path folder, Map<String, String> variables, String script)
       throws IOException, InterruptedException {

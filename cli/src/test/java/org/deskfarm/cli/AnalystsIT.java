@@ -35,6 +35,7 @@ class AnalystsIT {
     gateway = farm.begin("gateway", "--json");
     Farm.eventually("the gateway is up", () -> gateway.out().endsWith("\n"));
     JsonObject line = JsonParser.parseString(gateway.out()).getAsJsonObject();
+    variables.putAll(AnalystTools.installWheel(folder));
     variables.put("DESKFARM_PROFILE", farm.profile().toString());
     variables.put("AWS_ENDPOINT_URL", line.get("endpoint").getAsString());
     variables.put("AWS_ACCESS_KEY_ID", line.get("access_key").getAsString());
@@ -151,14 +152,21 @@ class AnalystsIT {
   void theAnalystsPageWorksAsItIsWritten() throws Exception {
     Path root = Deskfarm.LAUNCHER.resolveSibling("");
     String commands =
-        Pattern.compile("(?s)```sh\n(.*?)```")
+        Pattern.compile("(?s)```(sh|python|r)\n(.*?)```")
             .matcher(Files.readString(root.resolve("docs/analysts.md")))
             .results()
-            .map(block -> block.group(1))
+            .map(
+                block ->
+                    switch (block.group(1)) {
+                      case "python" -> "python - <<'END'\n" + block.group(2) + "END\n";
+                      case "r" -> "Rscript - <<'END'\n" + block.group(2) + "END\n";
+                      default -> block.group(2);
+                    })
             .collect(Collectors.joining());
     String copy = "cp -r '" + root + "/examples/streaming/triangle' .\ncd triangle\n";
 
-    assertThat(bash(copy + commands).out()).contains("1200.50");
+    assertThat(bash(copy + commands).out())
+        .contains("1200.50", "Northgate 3626.25", "one year in 200: ", "capped: ");
 
     assertThat(farm.lines("/ann/years"))
         .containsExactly("2022,1950.75", "2023,2800.00", "2024,125.75");

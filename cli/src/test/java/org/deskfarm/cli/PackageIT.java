@@ -136,6 +136,7 @@ class PackageIT {
   private static Path outsideJob() throws Exception {
     assertThat(home.resolve("api/javadoc/org/deskfarm/api/Row.html")).exists();
     assertThat(home.resolve("examples/java/org/deskfarm/examples/RiskJob.java")).exists();
+    assertThat(home.resolve("python")).isDirectoryContaining("glob:**/deskfarm-*-py3-none-any.whl");
     Path project = home.resolve("examples/project");
     Files.writeString(project.resolve("src/test/java/example/BorrowerTest.java"), BORROWER);
     String jdk = System.getProperty("java.home");

@@ -223,7 +223,11 @@ public final class Store {
 
   /** For parts of the files that {@link Names#open} gives. */
   public RangeReader rangeReader() {
-    return new RangeReader(transfers);
+    return rangeReader(Crew.transferBudget());
+  }
+
+  public RangeReader rangeReader(int cacheBytes) {
+    return new RangeReader(transfers, cacheBytes);
   }
 
   /** Those of some objects' sections that can be had now, still sealed. */

@@ -27,6 +27,7 @@ public final class TaskContext {
   private volatile String status = "";
   private volatile boolean started;
   private volatile boolean cancelled;
+  private volatile boolean workerSound;
   private Runnable onCancel = () -> {};
 
   public TaskContext(long memoryBytes) {
@@ -125,6 +126,15 @@ public final class TaskContext {
 
   public Set<String> changedCopies() {
     return Set.copyOf(changedCopies);
+  }
+
+  /** Notes that the task is failing for a cause that lies outside its worker. */
+  public void vouchForWorker() {
+    workerSound = true;
+  }
+
+  public boolean isWorkerSound() {
+    return workerSound;
   }
 
   /** Makes the task's next sign of life throw. */

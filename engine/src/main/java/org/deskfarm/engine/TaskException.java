@@ -58,6 +58,13 @@ public final class TaskException extends RuntimeException {
         cause);
   }
 
+  public static TaskException outOfMemory(String subject, long capBytes) {
+    return new TaskException(
+        Blame.PROGRAM,
+        "%s ran out of memory. Its cap is %d MB; --memory raises it."
+            .formatted(subject, capBytes / 1_000_000));
+  }
+
   /** Decoded input failed its check. */
   public static TaskException rowsChanged(String file) {
     return new TaskException(

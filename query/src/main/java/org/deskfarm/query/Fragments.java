@@ -12,6 +12,12 @@ import org.deskfarm.format.wire.SqlType.Kind;
 
 /** Fragments that a task makes of those that it was given. */
 public final class Fragments {
+  /**
+   * Of an answer that went through a function: the pieces of each thing that it gave, and a NULL.
+   */
+  public static final List<SqlColumn> FUNCTION_OUTPUT =
+      List.of(SqlColumn.newBuilder().setType(SqlTypes.of(Kind.BLOB)).build());
+
   private static final SqlColumn TEXT =
       SqlColumn.newBuilder().setType(SqlTypes.of(Kind.VARCHAR)).build();
 

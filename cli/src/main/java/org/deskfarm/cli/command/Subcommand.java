@@ -7,19 +7,31 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 /** What every command needs: the terminal, the cluster, and a way to object to its arguments. */
 @Command(abbreviateSynopsis = true, sortOptions = false, synopsisSubcommandLabel = "COMMAND")
 public abstract class Subcommand {
   @Spec private @Nullable CommandSpec spec;
+
+  /** Has a parser read sizes and durations. */
+  public static CommandLine withUnits(CommandLine parser) {
+    return parser
+        .registerConverter(Duration.class, converter(Units::parseDuration))
+        .registerConverter(Size.class, converter(text -> new Size(Units.parseBytes(text))));
+  }
 
   protected final Terminal terminal() {
     return root().terminal;
@@ -77,6 +89,16 @@ public abstract class Subcommand {
 
   public final ParameterException usage(String objection) {
     return new ParameterException(Objects.requireNonNull(spec).commandLine(), objection);
+  }
+
+  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
   }
 
   private Root root() {

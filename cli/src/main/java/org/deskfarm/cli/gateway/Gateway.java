@@ -3,15 +3,8 @@ package org.deskfarm.cli.gateway;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Instant;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.deskfarm.client.get.NotATable;
@@ -19,17 +12,14 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Refusal.Reason;
 
 /**
- * The part of S3 that readers use, for this PC alone. It holds the user's credentials, so every
- * request must be signed, which keeps out the PC's other accounts and web sites.
+ * Queries, and the part of S3 that readers use, for this PC alone. It holds the user's credentials,
+ * so every request must be signed, which keeps out the PC's other accounts and web sites.
  */
 final class Gateway implements AutoCloseable {
   /**
    * Any is accepted. This one never had Signature Version 2, so boto3 signs links with version 4.
    */
   static final String REGION = "us-east-2";
-
-  private static final String LOOPBACK = "127.0.0.1";
-  private static final int BACKLOG = 256;
 
   /** Three times what one put may hold. About 70 MB. */
   static final int PATHS_REMEMBERED = 3_000_000;
@@ -45,70 +35,67 @@ final class Gateway implements AutoCloseable {
   private final Consumer<String> log;
   private final Listings listings = new Listings();
   private final ObjectReads reads;
-  private final HttpServer http;
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final SqlEndpoint sql;
+  private final LoopbackServer http;
 
   /**
    * With port 0, the system picks one.
    *
    * @param log hears of changed files, since an answer to HEAD can't say why it refuses
    */
-  Gateway(int port, Signatures signatures, Files files, CsvTables tables, Consumer<String> log)
+  Gateway(
+      int port,
+      Signatures signatures,
+      Files files,
+      CsvTables tables,
+      SqlEndpoint sql,
+      Consumer<String> log)
       throws IOException {
     this.signatures = signatures;
     this.log = log;
     views = new Views(files, PATHS_REMEMBERED);
     reads = new ObjectReads(files, tables);
-    // Otherwise each small answer waits 40 ms for the acknowledgement of its headers.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    try {
-      http =
-          HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port), BACKLOG);
-    } catch (BindException e) {
-      throw new IOException("can't listen on port " + port + ": " + e.getMessage(), e);
-    }
-    http.setExecutor(threads);
-    http.createContext("/", this::handle);
-    http.start();
+    this.sql = sql;
+    http = new LoopbackServer(port, this::handle);
   }
 
   String endpoint() {
-    return "http://" + LOOPBACK + ":" + http.getAddress().getPort();
+    return http.endpoint();
   }
 
   @Override
   public void close() {
-    http.stop(0);
-    threads.shutdownNow();
+    http.close();
   }
 
-  private void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      try {
-        answer(exchange);
-      } catch (S3Exception e) {
-        if (e.status == HTTP_PRECON_FAILED) {
-          log.accept(String.valueOf(e.getMessage()));
-        }
-        refuse(exchange, e);
-      } catch (NotATable e) {
+  private void handle(Exchange exchange) throws IOException {
+    try {
+      answer(exchange);
+    } catch (S3Exception e) {
+      if (e.status == HTTP_PRECON_FAILED) {
         log.accept(String.valueOf(e.getMessage()));
-        refuse(exchange, S3Exception.invalid(String.valueOf(e.getMessage())));
-      } catch (Refused | IOException | InterruptedException e) {
-        String why = String.valueOf(e.getMessage());
-        refuse(
-            exchange,
-            e instanceof Refused refused && refused.reason() == Reason.FORBIDDEN
-                ? S3Exception.denied(why)
-                : new S3Exception(503, "ServiceUnavailable", why));
       }
+      refuse(exchange, e);
+    } catch (NotATable e) {
+      log.accept(String.valueOf(e.getMessage()));
+      refuse(exchange, S3Exception.invalid(String.valueOf(e.getMessage())));
+    } catch (Refused | IOException | InterruptedException e) {
+      String why = String.valueOf(e.getMessage());
+      refuse(
+          exchange,
+          e instanceof Refused refused && refused.reason() == Reason.FORBIDDEN
+              ? S3Exception.denied(why)
+              : new S3Exception(503, "ServiceUnavailable", why));
     }
   }
 
-  private void answer(HttpExchange exchange) throws IOException, InterruptedException {
-    var request =
-        S3Request.of(
-            exchange.getRequestMethod(), exchange.getRequestURI(), exchange.getRequestHeaders());
+  private void answer(Exchange exchange) throws IOException, InterruptedException {
+    S3Request request = exchange.request();
+    if (request.method().equals("POST") && request.path().equals(SqlEndpoint.PATH)) {
+      signatures.check(request, exchange.requestBody(), Instant.now());
+      sql.answer(request, exchange);
+      return;
+    }
     signatures.check(request, Instant.now());
     if (!request.isHead() && !request.method().equals("GET")) {
       throw S3Exception.denied("The gateway only reads. Store files with `deskfarm put`.");
@@ -127,7 +114,7 @@ final class Gateway implements AutoCloseable {
     if (!request.key().isEmpty()) {
       reads.answer(view, request, exchange);
     } else if (request.isHead() || request.query().containsKey("location")) {
-      exchange.getResponseHeaders().set("x-amz-bucket-region", REGION);
+      exchange.responseHeaders().set("x-amz-bucket-region", REGION);
       new Xml("LocationConstraint").text(REGION).send(exchange, 200);
     } else {
       listings.list(view, request).send(exchange, 200);
@@ -135,11 +122,11 @@ final class Gateway implements AutoCloseable {
   }
 
   /** Once a body has begun, only a broken connection tells the reader that it is short. */
-  private static void refuse(HttpExchange exchange, S3Exception refusal) throws IOException {
-    if (exchange.getResponseCode() >= 0) {
+  private static void refuse(Exchange exchange, S3Exception refusal) throws IOException {
+    if (exchange.hasBegun()) {
       throw new IOException(refusal);
     }
-    exchange.getResponseHeaders().clear();
+    exchange.responseHeaders().clear();
     if (wouldBePassedOver(exchange, refusal)) {
       // Where a date belongs, the message raises a ValueError that quotes it.
       new Xml("ListBucketResult")
@@ -155,9 +142,9 @@ final class Gateway implements AutoCloseable {
   }
 
   /** s3fs's glob and walk take a folder for empty if its listing gets any status of error. */
-  private static boolean wouldBePassedOver(HttpExchange exchange, S3Exception refusal) {
-    String agent = String.valueOf(exchange.getRequestHeaders().getFirst("User-Agent"));
-    String query = String.valueOf(exchange.getRequestURI().getRawQuery());
+  private static boolean wouldBePassedOver(Exchange exchange, S3Exception refusal) {
+    String agent = exchange.userAgent();
+    String query = exchange.target().replaceFirst("[^?]*", "");
     // Its version 0.4, which conda picks beside a recent boto3, lists by folder with botocore
     // itself.
     boolean old = agent.startsWith("Botocore/") && query.contains("delimiter=%2F");

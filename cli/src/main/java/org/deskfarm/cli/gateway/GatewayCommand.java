@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
     name = "gateway",
     description = {
       "Let pandas, R, rclone and other S3 clients on this PC read the store, with your rights.",
+      "It also answers POST /sql.",
       "Prints an address and new keys, and serves until Ctrl-C."
     })
 public final class GatewayCommand extends Subcommand implements Callable<Integer> {
@@ -27,9 +28,19 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
   @Option(names = "--json", description = "Print the address and keys as one line of JSON.")
   private boolean json;
 
+  @Option(
+      names = "--attached",
+      description =
+          "For the Python package: end when standard input does, and let queries store their"
+              + " answers and run functions.")
+  private boolean attached;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(port >= 0 && port <= 0xFFFF, "--port must be from 0 to 65535");
+    if (attached) {
+      Thread.ofPlatform().daemon().start(GatewayCommand::exitAtInput);
+    }
     var signatures = Signatures.withNewKeys();
     try (Cluster cluster = connect();
         RangeReader reader = cluster.store().rangeReader();
@@ -37,21 +48,33 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
       // Fails now, and not at the first read, if the cluster is away or refuses this user.
       cluster.names().list("/");
       var files = new StoredFiles(cluster.names(), reader, terminal()::message);
-      try (var gateway = new Gateway(port, signatures, files, tables, terminal()::message)) {
+      var sql = new SqlEndpoint(cluster, terminal(), attached);
+      try (var gateway = new Gateway(port, signatures, files, tables, sql, terminal()::message)) {
         announce(gateway.endpoint(), signatures);
-        giveBackMemoryWhenIdle(reader, tables);
+        giveBackMemoryWhenIdle(reader, tables, sql);
       }
     }
     return ExitStatus.DONE;
   }
 
+  /** As at Ctrl-C, that cancels the queries which clients are waiting for. */
+  @SuppressWarnings("SystemExitOutsideMain")
+  private static void exitAtInput() {
+    try {
+      var _ = System.in.read();
+    } catch (IOException e) {
+      // A broken input has ended too.
+    }
+    System.exit(ExitStatus.DONE);
+  }
+
   /** Until interrupted. An idle JVM never collects, and so would keep its largest heap all day. */
-  private static void giveBackMemoryWhenIdle(RangeReader reader, CsvTables tables)
+  private static void giveBackMemoryWhenIdle(RangeReader reader, CsvTables tables, SqlEndpoint sql)
       throws IOException, InterruptedException {
     while (true) {
       Thread.sleep(IDLE);
       tables.dropIdle();
-      if (reader.dropIfIdle()) {
+      if (reader.dropIfIdle() || sql.hasBecomeIdle()) {
         System.gc();
       }
     }

@@ -2,8 +2,7 @@ package org.deskfarm.cli.gateway;
 
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -40,7 +39,7 @@ final class ObjectReads {
     this.tables = tables;
   }
 
-  void answer(View view, S3Request request, HttpExchange exchange)
+  void answer(View view, S3Request request, Exchange exchange)
       throws IOException, InterruptedException {
     String path = "/" + request.key();
     Entry file = view.find(path);
@@ -77,14 +76,14 @@ final class ObjectReads {
     }
   }
 
-  private static void send(S3Request request, Entry file, Body body, HttpExchange exchange)
+  private static void send(S3Request request, Entry file, Body body, Exchange exchange)
       throws IOException, InterruptedException {
-    Headers headers = exchange.getResponseHeaders();
+    HttpHeaders headers = exchange.responseHeaders();
     headers.set("ETag", Files.entityTag(file));
     headers.set("Last-Modified", HTTP_DATE.format(ModifiedDates.modified(file)));
     headers.set("x-amz-meta-mtime", ModifiedDates.exactTime(file));
     if (readerHasIt(request, file)) {
-      exchange.sendResponseHeaders(304, -1);
+      exchange.begin(304);
       return;
     }
     Range asked = range(request, file);
@@ -100,9 +99,7 @@ final class ObjectReads {
                 "Content-Range",
                 "bytes " + range.from + "-" + (range.to - 1) + "/" + file.getSize());
           }
-          exchange.sendResponseHeaders(
-              asked != null ? 206 : 200, request.isHead() || length == 0 ? -1 : length);
-          return exchange.getResponseBody();
+          return exchange.begin(asked != null ? 206 : 200);
         };
     if (request.isHead()) {
       target.open();

@@ -16,6 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.deskfarm.client.Secrets;
 import org.deskfarm.client.s3.SignatureV4;
+import org.deskfarm.format.Digests;
 
 /** Checks AWS Signature Version 4, in a header or in a presigned link, for any region. */
 record Signatures(String accessKey, String secretKey) {
@@ -41,7 +42,20 @@ record Signatures(String accessKey, String secretKey) {
   }
 
   void check(S3Request request, Instant now) {
-    Claim claim = claim(request);
+    verify(request, claim(request, SignatureV4.NO_PAYLOAD), now);
+  }
+
+  /** The signature must cover the body too. */
+  void check(S3Request request, byte[] body, Instant now) {
+    String bodyHash = HEX.formatHex(Digests.sha256().digest(body));
+    Claim claim = claim(request, bodyHash);
+    verify(request, claim, now);
+    if (!claim.payloadHash.equals(bodyHash)) {
+      throw S3Exception.denied("The signature must cover the request's body.");
+    }
+  }
+
+  private void verify(S3Request request, Claim claim, Instant now) {
     String[] credential = claim.credential.split("/", 2);
     if (credential.length < 2 || !credential[0].equals(accessKey)) {
       throw new S3Exception(
@@ -60,7 +74,7 @@ record Signatures(String accessKey, String secretKey) {
     }
   }
 
-  private static Claim claim(S3Request request) {
+  private static Claim claim(S3Request request, String bodyHash) {
     Matcher header = HEADER.matcher(request.header("Authorization"));
     if (header.matches()) {
       String payloadHash = request.header("x-amz-content-sha256");
@@ -70,7 +84,7 @@ record Signatures(String accessKey, String secretKey) {
           header.group(3),
           request.header("x-amz-date"),
           SKEW,
-          payloadHash.isEmpty() ? SignatureV4.NO_PAYLOAD : payloadHash);
+          payloadHash.isEmpty() ? bodyHash : payloadHash);
     } else if (request.parameter("X-Amz-Algorithm").equals(SignatureV4.ALGORITHM)
         && request.parameter("X-Amz-Expires").matches("\\d{1,6}")) {
       return new Claim(

@@ -1,8 +1,5 @@
 package org.deskfarm.cli.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -48,17 +45,10 @@ final class Xml {
     return this;
   }
 
-  void send(HttpExchange exchange, int status) throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", "application/xml");
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(status, -1);
-      return;
-    }
+  void send(Exchange exchange, int status) throws IOException {
     while (!open.isEmpty()) {
       end();
     }
-    byte[] body = text.toString().getBytes(UTF_8);
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
+    exchange.answer(status, "application/xml", text.toString());
   }
 }

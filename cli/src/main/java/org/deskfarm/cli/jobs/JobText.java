@@ -22,7 +22,7 @@ import org.deskfarm.format.wire.Stall;
 import org.deskfarm.format.wire.VersionRead;
 
 /** Jobs, described for people. */
-final class JobText {
+public final class JobText {
   private JobText() {}
 
   static String state(JobStatus job) {
@@ -85,7 +85,7 @@ final class JobText {
   }
 
   /** One line for a job that has ended, and then the cause if it failed. */
-  static String outcome(JobStatus job) {
+  public static String outcome(JobStatus job) {
     String ended = "job " + job.getJob() + " " + state(job);
     String time = duration(job.getElapsedMillis());
     return switch (job.getState()) {
@@ -125,7 +125,7 @@ final class JobText {
   }
 
   /** Empty if the job reads all that its input folders hold, litter aside. */
-  static String leftOut(JobStatus job) {
+  public static String leftOut(JobStatus job) {
     int more = job.getLeftOutTotal() - job.getLeftOutCount();
     return job.getLeftOutTotal() == 0
         ? ""
@@ -211,7 +211,7 @@ final class JobText {
   }
 
   /** The standard error of the attempt whose failure ended the job, if it wrote any. */
-  static String lastWords(JobStatus job, List<AttemptLog> logs) {
+  public static String lastWords(JobStatus job, List<AttemptLog> logs) {
     return logs.reversed().stream()
         .filter(
             attempt ->

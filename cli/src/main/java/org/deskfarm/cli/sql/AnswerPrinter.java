@@ -17,27 +17,37 @@ import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.Fragments;
+import org.deskfarm.sql.arrow.ArrowStream;
 import org.deskfarm.sql.block.BlockColumn;
 import org.deskfarm.sql.block.BlockCsv;
 import org.deskfarm.sql.block.RowBlock;
 
 /** Prints an answer, block by block. Nothing is printed before the first block, or the end. */
-interface AnswerPrinter {
+public interface AnswerPrinter {
+  String CUT_SHORT = "the answer was cut short";
+
   enum Format {
     TABLE,
     CSV,
-    JSON
+    JSON,
+    ARROW
   }
 
   void accept(RowBlock rows) throws IOException;
 
   void finish() throws IOException;
 
+  /**
+   * Ends an answer that has failed in a way that its readers refuse, if it could pass for whole.
+   */
+  default void abandon(String reason) throws IOException {}
+
   static AnswerPrinter of(Format format, List<SqlColumn> columns, OutputStream out) {
     return switch (format) {
       case TABLE -> new Aligned(columns, out);
       case CSV -> new Csv(columns, out);
       case JSON -> new Json(columns, out);
+      case ARROW -> new Arrow(new ArrowStream(columns, out));
     };
   }
 
@@ -114,6 +124,30 @@ interface AnswerPrinter {
     public void finish() throws IOException {
       csv.write(header, out);
       header.clear();
+    }
+
+    /** The quote is never closed. */
+    @Override
+    public void abandon(String reason) throws IOException {
+      out.write(("\"" + reason.replace('"', '\'')).getBytes(UTF_8));
+    }
+  }
+
+  /** Unlike the others, it takes typed blocks. */
+  record Arrow(ArrowStream stream) implements AnswerPrinter {
+    @Override
+    public void accept(RowBlock block) throws IOException {
+      var _ = stream.add(block);
+    }
+
+    @Override
+    public void finish() throws IOException {
+      stream.finish();
+    }
+
+    @Override
+    public void abandon(String reason) throws IOException {
+      stream.abandon(reason);
     }
   }
 

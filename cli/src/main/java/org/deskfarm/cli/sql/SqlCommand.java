@@ -77,7 +77,7 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "table, csv or json. Default: table on a terminal, and otherwise csv.")
+      description = "table, csv, json or arrow. Default: table on a terminal, and otherwise csv.")
   private AnswerPrinter.@Nullable Format format;
 
   @Option(names = "--explain", description = "Show the query's stages, and run nothing.")
@@ -127,7 +127,11 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
         new Queries.Statement(text, typed, cut.limits(job.getProgram().getMemoryBytes()));
     waiting.prepare();
     try (Cluster cluster = connect()) {
-      return run(cluster, planner, statement, job);
+      return run(
+          cluster,
+          planner,
+          format == AnswerPrinter.Format.ARROW ? statement.withTypedAnswer() : statement,
+          job);
     } catch (RefusedStatementException e) {
       throw new IOException(e.getMessage(), e);
     } catch (ExecutionException e) {
@@ -138,12 +142,16 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
     }
   }
 
-  private SubmitJob job(String text, Map<String, String> values) {
+  /** It is named by the start of its statement. */
+  static SubmitJob.Builder newJob(String text) {
     String line = text.strip().replaceAll("\\s+", " ");
     boolean fits = line.codePointCount(0, line.length()) <= NAME_LENGTH;
-    SubmitJob.Builder job =
-        Jobs.newSubmit(
-            fits ? line : line.substring(0, line.offsetByCodePoints(0, NAME_LENGTH)) + "...");
+    return Jobs.newSubmit(
+        fits ? line : line.substring(0, line.offsetByCodePoints(0, NAME_LENGTH)) + "...");
+  }
+
+  private SubmitJob job(String text, Map<String, String> values) {
+    SubmitJob.Builder job = newJob(text);
     job.setOutput(output).getProgramBuilder().putAllParameters(values);
     options.apply(this, job);
     cut.apply(this, job);
@@ -165,13 +173,7 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
         var _ = cluster.jobs().await(cluster.jobs().status(earlier), watch);
       }
       if (output.isEmpty()) {
-        var printing = new Printing(watch);
-        if (cluster.queries().ask(planner.get(), statement, job, watch, printing).getState()
-            != JobState.COMMITTED) {
-          return ExitStatus.FAILED;
-        }
-        requireNonNull(printing.printer).finish();
-        return ExitStatus.DONE;
+        return new Printing(watch).ask(cluster, planner.get(), statement, job);
       }
       submitted = cluster.queries().submit(planner.get(), statement, job, watch).job();
     } catch (IOException e) {
@@ -189,6 +191,24 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
 
     Printing(JobWatch watch) {
       this.watch = watch;
+    }
+
+    int ask(Cluster cluster, QueryPlanner planner, Queries.Statement statement, SubmitJob job)
+        throws IOException, InterruptedException {
+      try {
+        if (cluster.queries().ask(planner, statement, job, watch, this).getState()
+            != JobState.COMMITTED) {
+          return ExitStatus.FAILED;
+        }
+      } catch (IOException | RuntimeException e) {
+        if (printer != null) {
+          // The reader of a pipe may never see the exit status.
+          printer.abandon(AnswerPrinter.CUT_SHORT);
+        }
+        throw e;
+      }
+      requireNonNull(printer).finish();
+      return ExitStatus.DONE;
     }
 
     @Override

@@ -18,16 +18,18 @@ final class StatementFile {
   private StatementFile() {}
 
   static String read(Path file) throws IOException {
-    byte[] bytes;
     try (InputStream in = Files.newInputStream(file)) {
-      bytes = in.readNBytes(MOST_BYTES);
+      return decode(in.readNBytes(MOST_BYTES), file.toString());
     }
+  }
+
+  static String decode(byte[] bytes, String name) throws IOException {
     boolean wide = bytes.length > 0 && Byte.toUnsignedInt(bytes[0]) >= 0xfe;
     try {
       String text = (wide ? UTF_16 : UTF_8).newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
       return text.startsWith("\ufeff") ? text.substring(1) : text;
     } catch (CharacterCodingException e) {
-      throw new IOException(file + " is not UTF-8 text; save it as that", e);
+      throw new IOException(name + " is not UTF-8 text; save it as that", e);
     }
   }
 }

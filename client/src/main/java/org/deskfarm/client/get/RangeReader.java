@@ -24,7 +24,6 @@ import org.deskfarm.transfer.Transfers;
  * and readers come back for its next megabyte, so the latest chunks are kept decoded.
  */
 public final class RangeReader implements AutoCloseable {
-  private static final int BUDGET = Crew.transferBudget();
   private static final int MOST_AHEAD = 6;
   private static final int THREADS = 12;
 
@@ -43,7 +42,8 @@ public final class RangeReader implements AutoCloseable {
           THREADS, Thread.ofPlatform().name("read-", 0).daemon().factory());
   private final AtomicInteger readers = new AtomicInteger();
 
-  private final ChunkLoans loans = new ChunkLoans(BUDGET, Duration.ofMillis(500));
+  private final int budget;
+  private final ChunkLoans loans;
 
   // Guarded by this. A chunk names its object, whose id is never used again.
   private final LinkedHashMap<Chunk, Future<byte[]>> cache = new LinkedHashMap<>(16, 0.75f, true);
@@ -60,12 +60,19 @@ public final class RangeReader implements AutoCloseable {
     byte[] decode(NamedFile file, Chunk chunk) throws IOException, InterruptedException;
   }
 
-  public RangeReader(Transfers transfers) {
-    this((file, chunk) -> decode(file, chunk, transfers));
+  /** It keeps chunks of up to {@code budget} bytes in all. */
+  public RangeReader(Transfers transfers, int budget) {
+    this((file, chunk) -> decode(file, chunk, transfers), budget);
   }
 
   RangeReader(Decoder decoder) {
+    this(decoder, Crew.transferBudget());
+  }
+
+  private RangeReader(Decoder decoder, int budget) {
     this.decoder = decoder;
+    this.budget = budget;
+    loans = new ChunkLoans(budget, Duration.ofMillis(500));
   }
 
   /** Writes the bytes from {@code from} up to {@code to}, each only after it has been checked. */
@@ -120,7 +127,7 @@ public final class RangeReader implements AutoCloseable {
     used = true;
     boolean sequential = index == 0 ? to >= PEEK_BYTES : cache.containsKey(chunks.get(index - 1));
     Future<byte[]> wanted = fetch(file, chunks.get(index));
-    long room = BUDGET / 2L / readers.get() - chunks.get(index).getLength();
+    long room = budget / 2L / readers.get() - chunks.get(index).getLength();
     for (Chunk next : chunks.subList(index + 1, Math.min(chunks.size(), index + 1 + MOST_AHEAD))) {
       room -= next.getLength();
       if (room >= 0 && (sequential || next.getOffset() < to)) {
@@ -138,7 +145,7 @@ public final class RangeReader implements AutoCloseable {
       bytes = threads.submit(() -> decoder.decode(file, chunk));
       cache.put(chunk, bytes);
       cachedBytes += chunk.getLength() + OVERHEAD_BYTES;
-      while (cachedBytes > BUDGET && cache.size() > 1) {
+      while (cachedBytes > budget && cache.size() > 1) {
         forget(cache.firstEntry().getKey());
       }
     }

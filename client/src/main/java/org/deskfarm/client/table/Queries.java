@@ -60,6 +60,9 @@ public final class Queries {
 
   private static final int READ_BYTES = 1 << 20;
 
+  /** An answer is read once, and a gateway reads many at a time. */
+  private static final int CACHE_BYTES = 24 << 20;
+
   private final Tables tables;
   private final Store store;
   private final Jobs jobs;
@@ -82,7 +85,13 @@ public final class Queries {
       throws IOException, InterruptedException {
     var drafter = new QueryDrafter(tables, store, planner, watcher);
     SubmitJob lookUp =
-        job.toBuilder().clearOutput().clearReplace().clearToken().clearShipped().build();
+        job.toBuilder()
+            .clearOutput()
+            .clearReplace()
+            .clearToken()
+            .clearShipped()
+            .setProgram(job.getProgram().toBuilder().clearPythons())
+            .build();
     String listed =
         planner.withPivotValues(
             statement.text,
@@ -127,7 +136,10 @@ public final class Queries {
       SubmitJob query = plan(planner, statement, job, watcher);
       try {
         return new SubmittedQuery(
-            jobs.submit(query), Cutter.answerColumns(query.getProgram().getQuery()));
+            jobs.submit(query),
+            job.getShippedCount() > 0
+                ? Fragments.FUNCTION_OUTPUT
+                : Cutter.answerColumns(query.getProgram().getQuery()));
       } catch (Refused refused) {
         if (refused.reason() != Refusal.Reason.CHANGED || tries == Jobs.MOST_SUBMITS) {
           throw refused;
@@ -186,7 +198,7 @@ public final class Queries {
             .setManifest(committed.getQuery().getAnswer())
             .build();
     boolean started = false;
-    try (RangeReader chunks = store.rangeReader()) {
+    try (RangeReader chunks = store.rangeReader(CACHE_BYTES)) {
       var in = new BufferedInputStream(new FetchedBytes(file, chunks).asStream(), READ_BYTES);
       var blocks = new BlockStream();
       RowBlock rows = RowBlock.of(typed ? columns : Fragments.texts(columns.size()));

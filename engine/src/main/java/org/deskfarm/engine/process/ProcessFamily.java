@@ -138,6 +138,17 @@ public final class ProcessFamily implements Closeable {
     }
   }
 
+  public void killAllButHead() {
+    List<ProcessHandle> killed;
+    do {
+      killed =
+          members().stream()
+              .filter(member -> member.pid() != head.pid() && member.destroyForcibly())
+              .toList();
+      killed.forEach(Platform.CURRENT::reap);
+    } while (killed.stream().anyMatch(member -> !member.isAlive()));
+  }
+
   /** Parents come before their children. */
   private List<ProcessHandle> members() {
     List<ProcessHandle> members = new ArrayList<>();

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.function.Interpreter;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
@@ -25,6 +26,12 @@ public final class StageRunner {
   private @Nullable DuckDbLibrary library;
 
   public TaskOutput run(Workload workload, TaskContext context) throws IOException {
+    return run(workload, context, null);
+  }
+
+  /** With an interpreter, the task's rows go through its function. */
+  public TaskOutput run(Workload workload, TaskContext context, @Nullable Interpreter python)
+      throws IOException {
     long cap = workload.getTask().getProgram().getMemoryBytes();
     FragmentRunner kept = idle.poll();
     FragmentRunner runner =
@@ -32,7 +39,7 @@ public final class StageRunner {
     context.start();
     context.onCancel(runner::interrupt);
     try (var files = new ExtentFiles()) {
-      return new StageTask(workload, runner, files, context).run();
+      return new StageTask(workload, runner, files, context, python).run();
     } finally {
       context.onCancel(() -> {});
       idle.push(runner);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.function.Interpreter;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.MapOutput;
@@ -44,15 +45,22 @@ final class StageTask {
   private final List<Split> splits;
   private final StoredSources stored;
   private final @Nullable ExchangeReader exchange;
+  private final @Nullable Interpreter python;
   private BlockSink sink;
 
   private long rowsOut;
 
-  StageTask(Workload workload, FragmentRunner runner, ExtentFiles files, TaskContext context)
+  StageTask(
+      Workload workload,
+      FragmentRunner runner,
+      ExtentFiles files,
+      TaskContext context,
+      @Nullable Interpreter python)
       throws IOException {
     this.workload = workload;
     this.runner = runner;
     this.context = context;
+    this.python = python;
     Task task = workload.getTask();
     program = task.getProgram().getStage().getSql();
     splits = task.getMap().getSplitsList();
@@ -169,6 +177,8 @@ final class StageTask {
     numbered.getTaskBuilder().setAttempt(firstId);
     if (routes()) {
       return new ExchangeWriter(numbered.build());
+    } else if (python != null) {
+      return new FunctionSink(program, python, new BlockChunks(numbered.build()));
     }
     return publishes() ? new CsvPart(numbered.build()) : new BlockChunks(numbered.build());
   }

@@ -22,7 +22,7 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
  * Finds what a command runs. A shipped script's interpreter is looked up here and not by the
  * kernel, so that a PC that lacks it is told from a broken script.
  */
-final class Executables {
+public final class Executables {
   private static final Pattern SPACES = Pattern.compile("\\s+");
 
   /** For scripts that have no "#!" line. */
@@ -35,7 +35,7 @@ final class Executables {
   private final Path workingFolder;
   private final String searchPath;
 
-  Executables(Path workingFolder, String searchPath) {
+  public Executables(Path workingFolder, String searchPath) {
     this.workingFolder = workingFolder;
     this.searchPath = searchPath;
   }
@@ -53,6 +53,14 @@ final class Executables {
     }
     words.addAll(command.subList(1, command.size()));
     return words;
+  }
+
+  /** The path of the first of these programs that this PC has. */
+  public String firstInstalled(List<String> programs) {
+    return programs.stream()
+        .flatMap(program -> installed(program).stream())
+        .findFirst()
+        .orElseThrow(() -> notInstalled(programs.getLast()));
   }
 
   /** Empty for a program that needs none. */

@@ -10,7 +10,7 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Task;
 
 /** The variables that Hadoop gives a script, under their current names and their older ones. */
-final class ScriptEnvironment {
+public final class ScriptEnvironment {
   private static final Pattern PUNCTUATION = Pattern.compile("[^A-Za-z0-9]");
   private static final Pattern ASSIGNMENT = Pattern.compile("(?s)\\s*([A-Za-z_]\\w*)=(.*)");
   private static final Pattern REFERENCE = Pattern.compile("\\$(?:([A-Za-z_]\\w*)|\\{(\\w+)})");
@@ -27,12 +27,25 @@ final class ScriptEnvironment {
       Path temporaryFolder) {
     Map<String, String> fromSettings = assignments(settings, task.hasMap());
     Map<String, String> own = task.getProgram().getStreaming().getEnvironmentMap();
-    // The same on every PC, so that sort, awk and R order and print things alike everywhere.
-    environment.keySet().removeIf(ScriptEnvironment::isLocale);
-    if (own.keySet().stream().noneMatch(ScriptEnvironment::isLocale)
-        && fromSettings.keySet().stream().noneMatch(ScriptEnvironment::isLocale)) {
-      environment.put("LC_ALL", "C.UTF-8");
+    standardise(environment, workingFolder, temporaryFolder);
+    if (own.keySet().stream().anyMatch(ScriptEnvironment::isLocale)
+        || fromSettings.keySet().stream().anyMatch(ScriptEnvironment::isLocale)) {
+      environment.remove("LC_ALL");
     }
+    fromSettings.forEach((name, value) -> environment.put(name, expand(value, environment)));
+
+    Map<String, String> exported = new HashMap<>(settings.all());
+    exported.put("mapreduce.job.local.dir", temporaryFolder.toString());
+    describe(task, exported);
+    environment.putAll(asVariables(exported));
+    environment.putAll(own);
+  }
+
+  /** The same on every PC, so that sort, awk and R order and print things alike everywhere. */
+  public static void standardise(
+      Map<String, String> environment, Path workingFolder, Path temporaryFolder) {
+    environment.keySet().removeIf(ScriptEnvironment::isLocale);
+    environment.put("LC_ALL", "C.UTF-8");
     // Python on Windows ignores LC_ALL, and would read its pipes in the ANSI code page.
     environment.put("PYTHONUTF8", "1");
     environment.remove("PYTHONIOENCODING");
@@ -45,13 +58,6 @@ final class ScriptEnvironment {
     environment.put("TZ", "UTC");
     environment.put("PWD", workingFolder.toString());
     environment.put("TMPDIR", temporaryFolder.toString());
-    fromSettings.forEach((name, value) -> environment.put(name, expand(value, environment)));
-
-    Map<String, String> exported = new HashMap<>(settings.all());
-    exported.put("mapreduce.job.local.dir", temporaryFolder.toString());
-    describe(task, exported);
-    environment.putAll(asVariables(exported));
-    environment.putAll(own);
   }
 
   private static void describe(Task task, Map<String, String> settings) {

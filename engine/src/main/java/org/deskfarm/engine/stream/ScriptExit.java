@@ -6,7 +6,7 @@ import org.deskfarm.engine.process.ProcessTree;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
 /** How a script, or a process of its own, ended, as a shell would put it. */
-record ScriptExit(int value) {
+public record ScriptExit(int value) {
   /** "Can't execute" and "not found" from a shell, the same from cmd.exe, and "DLL not found". */
   private static final Set<Integer> NOT_FOUND = Set.of(126, 127, 9009, 0xC0000135);
 
@@ -31,7 +31,7 @@ record ScriptExit(int value) {
     return value == KILLED_BY_SIGNAL + SIGPIPE;
   }
 
-  TaskException failure(String subject, String advice) throws InterruptedException {
+  public TaskException failure(String subject, String advice) throws InterruptedException {
     ProcessTree.allowForDeparture(value);
     String message = subject + " exited with status " + value;
     if (NOT_FOUND.contains(value)) {

@@ -143,10 +143,7 @@ final class ScriptRun {
 
   private void checkMemory() {
     if (family.holdsMoreThan(memoryBytes)) {
-      throw new TaskException(
-          Blame.PROGRAM,
-          "%s ran out of memory. Its cap is %d MB; --memory raises it."
-              .formatted(subject, memoryBytes / 1_000_000));
+      throw TaskException.outOfMemory(subject, memoryBytes);
     }
   }
 

@@ -2,6 +2,7 @@ package org.deskfarm.engine.worker;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.deskfarm.engine.process.MemoryMeter;
 import org.deskfarm.engine.process.Platform;
@@ -46,11 +47,12 @@ final class OutsideHeap {
     if (tasks++ == 0) {
       Platform platform = Platform.CURRENT;
       boolean java = task.getProgram().hasJava();
+      Supplier<List<ProcessHandle>> processes =
+          java ? OutsideHeap::descendants : platform::taskProcesses;
+      // An interpreter outlasts its task, and watches its own processes.
       programs =
           platform.meter(
-              java ? OutsideHeap::descendants : platform::taskProcesses,
-              List.of(workingFolder),
-              true);
+              Tenant.callsFunction(task) ? List::of : processes, List.of(workingFolder), true);
       withWorker = java ? platform.meter(OutsideHeap::everyProcess, List.of(), false) : null;
     }
     allowedBytes += capOf(task);
@@ -85,7 +87,9 @@ final class OutsideHeap {
     if (programs != null && programs.exceeds(everAllowedBytes) && succeeded) {
       throw tooMuch();
     }
-    ProcessTree.killTaskProcesses();
+    if (!Tenant.callsFunction(task)) {
+      ProcessTree.killTaskProcesses();
+    }
     Platform.CURRENT.freeSharedMemory();
     programs = null;
     withWorker = null;

@@ -102,8 +102,9 @@ final class RunningTask {
     }
   }
 
-  boolean cancelled() {
-    return context.cancelled();
+  /** Whether its failure is known to say nothing against the worker. */
+  boolean isExplained() {
+    return context.cancelled() || context.isWorkerSound();
   }
 
   Set<String> changedCopies() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.function.Interpreters;
 import org.deskfarm.engine.isolation.Isolator;
 import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.job.JavaTasks;
@@ -25,10 +26,12 @@ final class TaskRunner {
   private final Path folder;
   private final UnpackedCode code;
   private final Isolator isolator;
+  private final Interpreters interpreters;
   private final StageRunner stages = new StageRunner();
 
   TaskRunner(Path folder) {
     this.folder = folder;
+    interpreters = new Interpreters(folder);
     code = new UnpackedCode(folder);
     isolator = new Isolator(TaskJvm.workingFolder(folder));
   }
@@ -36,7 +39,14 @@ final class TaskRunner {
   TaskOutput run(Workload workload, TaskContext context, LogTail log)
       throws IOException, InterruptedException {
     loadCompression();
-    if (workload.getTask().getProgram().hasStage()) {
+    if (Tenant.callsFunction(workload.getTask())) {
+      return interpreters.lend(
+          workload.getTask(),
+          () -> UnpackedCode.read(workload.getTask().getShipped(0), workload, context),
+          context,
+          log,
+          python -> stages.run(workload, context, python));
+    } else if (workload.getTask().getProgram().hasStage()) {
       return stages.run(workload, context);
     }
     return code.use(workload, context, shipped -> run(workload, shipped, context, log));

@@ -8,10 +8,14 @@ import org.deskfarm.format.wire.Task;
  * Tasks of equal tenants may use the same worker, whatever their code and parameters.
  *
  * @param owner a user; or one job, if workers are confined and its code can reach files, or if it
- *     ships a copy of stored files, which a busy worker would keep after they are purged
+ *     ships a copy of stored files, which a busy worker would keep after they are purged. All of a
+ *     user's Python functions have workers of their own
  */
 record Tenant(String owner, long memoryBytes) {
   static Tenant of(Task task, Launcher launcher) {
+    if (callsFunction(task)) {
+      return new Tenant("functions:" + task.getUser(), task.getProgram().getMemoryBytes());
+    }
     boolean byJob =
         (launcher.keepsApart() && !isSelfContained(task))
             || task.getShippedList().stream().anyMatch(file -> file.getCopiedFromCount() > 0);
@@ -21,7 +25,12 @@ record Tenant(String owner, long memoryBytes) {
 
   /** Whether it can reach no file and start no program. */
   static boolean isSelfContained(Task task) {
-    return task.getProgram().getJava().getSelfContained() || task.getProgram().hasStage();
+    return task.getProgram().getJava().getSelfContained()
+        || (task.getProgram().hasStage() && !callsFunction(task));
+  }
+
+  static boolean callsFunction(Task task) {
+    return task.getProgram().getPythonsCount() > 0 && (task.hasReduce() || task.getReducers() == 0);
   }
 
   /** Whether the task's code could notice or disturb another task in the same process. */

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.worker;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -169,26 +170,40 @@ final class UnpackedCode {
   private static void unseal(
       ShippedFile file, List<Extent> extents, Path to, Inventory inventory, TaskContext context)
       throws IOException {
-    MessageDigest digest = Digests.sha256();
     var checksum = new CRC32C();
+    long size =
+        copy(file, extents, new CheckedOutputStream(Files.newOutputStream(to), checksum), context);
+    inventory.addFile(to, size, checksum.getValue());
+  }
+
+  /** For code that needn't lie on the disk. */
+  static byte[] read(ShippedFile file, Workload workload, TaskContext context) throws IOException {
+    var content = new ByteArrayOutputStream();
+    copy(file, workload.getShippedList(), content, context);
+    return content.toByteArray();
+  }
+
+  /** Closes the target, and gives the size. */
+  private static long copy(
+      ShippedFile file, List<Extent> extents, OutputStream target, TaskContext context)
+      throws IOException {
+    MessageDigest digest = Digests.sha256();
     long size = 0;
     byte[] key = file.getManifest().getKey().toByteArray();
     try (ExtentFiles files = new ExtentFiles();
-        OutputStream out =
-            new DigestOutputStream(
-                new CheckedOutputStream(Files.newOutputStream(to), checksum), digest)) {
+        OutputStream out = new DigestOutputStream(target, digest)) {
       for (Chunk chunk : file.getManifest().getChunksList()) {
         size +=
             files.open(extentOf(chunk, extents), key, Cut.BODY_SECTION).asStream().transferTo(out);
         context.alive();
       }
     }
-    inventory.addFile(to, size, checksum.getValue());
     if (!HexFormat.of().formatHex(digest.digest()).equals(file.getDigest())) {
       throw new TaskException(
           Blame.INPUT,
           file.getName() + " changed while it was being shipped. Submit the job again.");
     }
+    return size;
   }
 
   private static Extent extentOf(Chunk chunk, List<Extent> extents) {

@@ -151,7 +151,7 @@ public final class WorkerMain {
     boolean suspect =
         result.hasFailure()
             && blame != Blame.NOBODY
-            && (blame == Blame.CORRUPTION || !task.cancelled());
+            && (blame == Blame.CORRUPTION || !task.isExplained());
     results.add(report.setSpent(suspect || runner.isSpent()).build());
   }
 

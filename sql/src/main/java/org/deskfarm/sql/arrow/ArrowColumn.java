@@ -41,7 +41,7 @@ final class ArrowColumn {
   }
 
   void add(BlockColumn block) throws IOException {
-    values = withRoom(values, block.count * block.width + Integer.BYTES);
+    values = withRoom(values, block.count * width(block) + Integer.BYTES);
     valid.set(count, count + block.count);
     if (block.hasNull()) {
       flip(valid, block.nulls, block.count);
@@ -106,8 +106,12 @@ final class ArrowColumn {
     }
   }
 
+  private int width(BlockColumn block) {
+    return kind == Kind.DECIMAL ? 2 * Long.BYTES : block.width;
+  }
+
   private void addNumbers(BlockColumn block) {
-    int width = kind == Kind.DECIMAL ? 2 * Long.BYTES : block.width;
+    int width = width(block);
     boolean wide = block.layout == BlockColumn.Layout.WIDE;
     for (int at = 0; at < block.count; at++) {
       long low = block.low[at];

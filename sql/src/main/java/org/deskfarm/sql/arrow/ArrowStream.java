@@ -55,10 +55,11 @@ public final class ArrowStream {
     return full;
   }
 
-  /** Writes the rows that are left, and the mark of the end. */
+  /** Writes the rows that are left, and the mark of the end. Further blocks begin a new stream. */
   public void finish() throws IOException {
     writeBatch();
     announce(0);
+    begun = false;
   }
 
   /**
@@ -71,7 +72,8 @@ public final class ArrowStream {
     out.write(text);
   }
 
-  private int rows() {
+  /** Those that have not been written yet. */
+  public int rows() {
     return columns.getFirst().count();
   }
 
@@ -104,6 +106,7 @@ public final class ArrowStream {
     for (ByteBuffer buffer : body) {
       write(buffer);
     }
+    flattened.forEach(ArrowColumn::clear);
   }
 
   private void writeHeader(FlatBufferBuilder builder, byte kind, int header, long bodyBytes)

@@ -47,16 +47,16 @@ final class ParsedStatement {
   }
 
   /** The statement, with each parameter read from the variable of its name. */
-  String withVariables() {
+  String withVariables(Set<String> lists) {
     byte[] bytes = text.getBytes(UTF_8);
     var result = new StringBuilder();
     int done = 0;
     for (var each : parameters.entrySet()) {
       result.append(new String(bytes, done, each.getKey() - done, UTF_8));
-      result
-          .append("(getvariable(")
-          .append(SqlText.literal(parameter(each.getValue())))
-          .append("))");
+      String name = parameter(each.getValue());
+      String variable = "getvariable(" + SqlText.literal(name) + ")";
+      // After IN, a list in brackets would be one value.
+      result.append(lists.contains(name) ? " " + variable : "(" + variable + ")");
       done = each.getKey() + each.getValue().get("query_location_length").getAsInt();
     }
     return result + new String(bytes, done, bytes.length - done, UTF_8);

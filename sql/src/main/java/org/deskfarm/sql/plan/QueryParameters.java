@@ -1,6 +1,7 @@
 package org.deskfarm.sql.plan;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
@@ -8,6 +9,9 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import java.math.BigDecimal;
 import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanExpression.Form;
@@ -55,12 +59,20 @@ public final class QueryParameters {
     } else if (value instanceof JsonPrimitive plain) {
       String text = plain.getAsString();
       if (plain.isNumber() && NUMBER.matcher(text).matches()) {
-        return PlanExpressions.constant(type(new BigDecimal(text)), text);
+        return exact(text);
       }
       Kind kind = plain.isNumber() ? Kind.DOUBLE : plain.isBoolean() ? Kind.BOOLEAN : Kind.VARCHAR;
       return PlanExpressions.constant(SqlTypes.of(kind), text);
     }
     return untyped.setForm(Form.NULL).build();
+  }
+
+  /** Their names, in lower case. */
+  static Set<String> listsAmong(Map<String, PlanExpression> parameters) {
+    return parameters.entrySet().stream()
+        .filter(each -> each.getValue().getForm() == Form.NESTED)
+        .map(each -> each.getKey().toLowerCase(Locale.ROOT))
+        .collect(toSet());
   }
 
   static String print(PlanExpression value) {
@@ -76,15 +88,24 @@ public final class QueryParameters {
 
   private static PlanExpression spelled(JsonObject value) {
     for (Kind kind : EnumSet.range(Kind.BOOLEAN, Kind.BLOB)) {
-      if (kind != Kind.DECIMAL
-          && new JsonPrimitive(kind.name()).equals(value.get("type"))
+      if (new JsonPrimitive(kind.name()).equals(value.get("type"))
           && value.get("value") instanceof JsonPrimitive text) {
-        return PlanExpressions.constant(SqlTypes.of(kind), text.getAsString());
+        return kind == Kind.DECIMAL
+            ? exact(text.getAsString())
+            : PlanExpressions.constant(SqlTypes.of(kind), text.getAsString());
       }
     }
     throw new RefusedStatementException(
         "A parameter must be text, a number, true, false, null, a list, or like"
             + " {\"type\": \"DATE\", \"value\": \"2024-12-31\"}.");
+  }
+
+  private static PlanExpression exact(String number) {
+    if (!NUMBER.matcher(number).matches() || number.replaceAll("\\D", "").length() > MOST_DIGITS) {
+      throw new RefusedStatementException(
+          "An exact number must be finite, and have 38 digits at most.");
+    }
+    return PlanExpressions.constant(type(new BigDecimal(number)), number);
   }
 
   private static SqlType type(BigDecimal number) {

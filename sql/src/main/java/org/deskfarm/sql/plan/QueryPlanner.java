@@ -87,7 +87,7 @@ public final class QueryPlanner implements AutoCloseable {
       for (int place = 0; place < plan.getTablesCount(); place++) {
         run(LeafReader.standIn(plan.getTables(place), place));
       }
-      String bound = SqlText.literal(parsed.withVariables());
+      String bound = SqlText.literal(parsed.withVariables(QueryParameters.listsAmong(parameters)));
       plan.addAllNames(select("column_name FROM (DESCRIBE FROM query(" + bound + "))"));
       OperatorReader.read(
           select("json_serialize_plan(" + bound + ", optimize := true)::VARCHAR").getFirst(), plan);

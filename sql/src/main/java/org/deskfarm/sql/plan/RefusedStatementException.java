@@ -5,7 +5,7 @@ package org.deskfarm.sql.plan;
  * user.
  */
 public final class RefusedStatementException extends IllegalArgumentException {
-  RefusedStatementException(String message) {
+  public RefusedStatementException(String message) {
     super(message);
   }
 

@@ -176,6 +176,7 @@ public final class LoggedQueries {
     for (int place = 0; place < query.spec().getInputsCount(); place++) {
       storage.releaseInput(StageIds.of(query.id(), place));
     }
+    LoggedJob.code(query.spec()).forEach(chunk -> storage.unpin(chunk.getObject().getId()));
     if (state != JobState.COMMITTED && !query.spec().getOutput().isEmpty()) {
       storage.unreserve(query.spec().getOutput());
     }

@@ -54,6 +54,11 @@ public final class StageSpecs {
       stage.setPublishes(true);
       spec.setOutput(whole.getOutput()).setPartSuffix(".csv");
     }
+    if (program.getAnswer() && whole.getShippedCount() > 0) {
+      spec.addShipped(0, whole.getShipped(0))
+          .getProgramBuilder()
+          .addAllPythons(whole.getProgram().getPythonsList());
+    }
     spec.getProgramBuilder()
         .setStage(stage)
         .setRecords(RecordKind.CSV_ROWS)

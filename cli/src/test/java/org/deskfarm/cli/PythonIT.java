@@ -1,0 +1,112 @@
+package org.deskfarm.cli;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.deskfarm.net.PeerConfig;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the tests in python/tests on real clusters, with the package installed from its wheel. */
+final class PythonIT {
+  private static final int PEERS = 5;
+
+  @TempDir static Path folder;
+  private static Farm farm;
+  private static Map<String, String> wheel;
+
+  @BeforeAll
+  static void start() throws Exception {
+    AnalystTools.assumeInstalled();
+    wheel = AnalystTools.installWheel(folder);
+    farm = Farm.start(folder, PEERS);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    if (farm != null) {
+      farm.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sql.Values",
+        "sql.Queries",
+        "post",
+        "functions.Map",
+        "functions.Failures",
+        "functions.UnfitPcs",
+        "functions.Cancelling",
+        "functions.MapBatches"
+      })
+  void onACalmCluster(String tests) throws Exception {
+    unittest(farm.profile(), tests);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"map", "map_batches"})
+  void aFunctionOutlivesItsPcAndTheLeader(String call) throws Exception {
+    Path gate = Files.createDirectory(folder.resolve(call));
+    var python = new FutureTask<>(() -> unittest(farm.profile(), "offices.Churn.test_" + call));
+    Thread.ofPlatform().start(python);
+    Farm.eventually(
+        "a function is at the gate", () -> python.isDone() || !waitingAt(gate).isEmpty());
+    int leader = farm.leader();
+    int asleep =
+        waitingAt(gate).stream()
+            .filter(peer -> peer != leader)
+            .findFirst()
+            .orElse((leader + 1) % PEERS);
+    farm.awaitQuorumWithout(Set.of(leader, asleep));
+    farm.peer(leader).crash();
+    farm.peer(asleep).sleep();
+    try {
+      Files.createFile(gate.resolve("open"));
+      python.get();
+    } finally {
+      farm.peer(asleep).wake();
+      farm.up();
+    }
+  }
+
+  @Test
+  void onAPcThatConfinesItsJobs(@TempDir Path own) throws Exception {
+    try (var office = new Rollout(Deskfarm.LAUNCHER, own)) {
+      office.found("a");
+      assumeTrue(
+          Files.readString(own.resolve("a").resolve(PeerConfig.FILE)).contains("jobs = true"));
+      String token = office.invite("--uses=2");
+      office.add("b", token, "--laptop");
+      office.add("c", token, "--laptop");
+      office.awaitPresent(3);
+      office.ok("user", "add", "bob");
+      unittest(own.resolve("admin/profile"), "offices.Confined");
+    }
+  }
+
+  private static List<Integer> waitingAt(Path gate) {
+    return IntStream.range(0, PEERS)
+        .filter(peer -> Files.exists(gate.resolve("" + peer)))
+        .boxed()
+        .toList();
+  }
+
+  private static Deskfarm.Result unittest(Path profile, String tests) throws Exception {
+    Map<String, String> variables = new HashMap<>(wheel);
+    variables.put("DESKFARM_PROFILE", profile.toString());
+    return AnalystTools.bash(folder, variables, "python -m unittest test_" + tests);
+  }
+}

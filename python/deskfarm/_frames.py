@@ -1,0 +1,77 @@
+"""Arrow's columns in the types of pandas, polars and plain Python, where their own conversions would lose something."""
+
+from typing import Any
+
+import pyarrow as pa  # type: ignore[import]
+
+from ._errors import DataError
+
+_MICROS_PER_DAY = 86_400_000_000
+
+
+def sql_type(field: Any) -> str:
+    return str((field.metadata or {}).get(b"sql_type", b"").decode())
+
+
+def to_pandas(table: Any) -> Any:
+    import pandas  # type: ignore[import]
+    columns = {place: _series(pandas, field, table.column(place)) for place, field in enumerate(table.schema)}
+    frame = pandas.DataFrame(columns, copy=False)
+    frame.columns = table.column_names
+    return frame
+
+
+def to_polars(table: Any) -> Any:
+    import polars  # type: ignore[import]
+    columns = []
+    for field, column in zip(table.schema, table.columns):
+        series = polars.from_arrow(_with_plain_times(field, column), rechunk=False).alias(field.name)
+        columns.append(series.to_physical() if sql_type(field) == "HUGEINT" else series)
+    return polars.DataFrame(columns)
+
+
+def to_values(field: Any, column: Any) -> list[Any]:
+    if sql_type(field) == "HUGEINT":
+        return [None if value is None else int(value) for value in _narrowed(column).to_pylist()]
+    try:
+        values: list[Any] = _with_plain_times(field, column).to_pylist()
+    except OverflowError as error:
+        raise _inexact(field, "a date outside the years 1 to 9999") from error
+    return values
+
+
+def _series(pandas: Any, field: Any, column: Any) -> Any:
+    if sql_type(field) == "HUGEINT":
+        column = _narrowed(column)
+    kind = column.type
+    if column.null_count and (pa.types.is_integer(kind) or pa.types.is_boolean(kind)):
+        # Otherwise whole numbers become floats.
+        name = "boolean" if pa.types.is_boolean(kind) else str(kind).replace("u", "U").replace("i", "I")
+        return column.to_pandas(types_mapper=lambda _: pandas.api.types.pandas_dtype(name))
+    if pa.types.is_nested(kind) or pa.types.is_decimal(kind) or pa.types.is_date(kind):
+        return pandas.Series(to_values(field, column), dtype=object)
+    return _with_plain_times(field, column).to_pandas()
+
+
+def _narrowed(column: Any) -> Any:
+    """A sum of whole numbers has 128 bits, and seldom needs them."""
+    try:
+        return column.cast(pa.int64())
+    except pa.ArrowInvalid:
+        return column
+
+
+def _with_plain_times(field: Any, column: Any) -> Any:
+    if column.type == pa.time64("us") and column.cast(pa.int64()).index(_MICROS_PER_DAY).as_py() >= 0:
+        raise _inexact(field, "the time 24:00")
+    if column.type != pa.month_day_nano_interval():
+        return column
+    spans = column.to_pylist()
+    if any(span and span.months for span in spans):
+        raise _inexact(field, "an interval of months")
+    return pa.array([span and span.days * _MICROS_PER_DAY + span.nanoseconds // 1000 for span in spans],
+                    pa.duration("us"))
+
+
+def _inexact(field: Any, what: str) -> DataError:
+    return DataError(f"Column {field.name} has {what}, which Python can't hold. Cast it to text, or use to_arrow().")

@@ -1,0 +1,145 @@
+"""farm.map and map_batches. The PCs have neither this module nor the package."""
+
+import collections
+import dataclasses
+import os
+import pickle
+import subprocess
+import sys
+import time
+import unittest.mock
+import venv
+from concurrent.futures import ThreadPoolExecutor
+from datetime import date
+from decimal import Decimal
+from pathlib import Path
+from random import getrandbits
+from typing import Any
+
+import deskfarm  # type: ignore[import]
+import numpy  # type: ignore[import]
+import pandas  # type: ignore[import]
+import polars  # type: ignore[import]
+import pyarrow as pa  # type: ignore[import]
+from cluster import eventually, farm, states
+
+
+@dataclasses.dataclass
+class Year:
+    seed: int
+    loss: float
+
+
+def simulate(seed: int) -> Year:
+    return Year(seed, numpy.random.default_rng(seed).lognormal(size=1000).sum())
+
+
+class Map(unittest.TestCase):
+    def test_results_are_those_of_one_pc_in_order(self) -> None:
+        self.assertEqual(farm.map(simulate, range(30)), [simulate(seed) for seed in range(30)])
+        self.assertEqual(farm.map(lambda year: year.seed, map(simulate, range(5000)), tasks=2), list(range(5000)))
+        self.assertEqual(farm.map(simulate, []), [])
+
+    def test_results_of_many_kinds(self) -> None:
+        plain = [None, b"", b"x" * 3_000_000, Decimal("1.10"), {date.min: (1, {2})}, collections.Counter("aab"), 2**99]
+        self.assertTrue(farm.map(lambda item: item, plain, tasks=1) == plain)
+        frame = pandas.DataFrame({"paid": [1.5, None], "day": pandas.to_datetime([0, 1])}, index=["N", "S"])
+        frames = [frame, frame["paid"], polars.DataFrame({"n": [1, None]}), pa.table({"n": [1]})]
+        for sent, back in zip(frames, farm.map(lambda item: item, frames, tasks=1)):
+            self.assertTrue(back.equals(sent), back)
+        self.assertEqual(farm.map(numpy.eye, [2])[0].tolist(), [[1, 0], [0, 1]])
+
+    def test_a_result_holds_no_code(self) -> None:
+        self.assertRaisesRegex(deskfarm.DatabaseError, "can't hold a builtins.print", farm.map, lambda _: print, [1])
+        self.assertRaises(pickle.PickleError, deskfarm._results.load, pickle.dumps(print), [])
+
+    def test_tasks_share_interpreters_and_nothing_else(self) -> None:
+        def visit(_: int) -> tuple[int, int, bool]:
+            used = hasattr(sys, "visited") or os.path.exists("visited")
+            setattr(sys, "visited", True)
+            Path("visited").touch()
+            print("printed", sys.stdin.read())
+            return os.getppid(), subprocess.Popen(["sleep", "600"]).pid, used
+
+        interpreters, children, used = zip(*farm.map(visit, range(60)))
+        self.assertLess(len(set(interpreters)), 30)
+        self.assertFalse(any(used))
+        eventually(lambda: not any(os.path.exists(f"/proc/{child}/cwd") for child in children))
+
+    def test_no_two_tasks_draw_the_same_numbers(self) -> None:
+        for draws in zip(*farm.map(lambda _: (getrandbits(99), numpy.random.bytes(12)), range(30))):
+            self.assertEqual(len(set(draws)), 30)
+        shared = numpy.random.default_rng(1)
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: shared.random(), [1])
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda rng: rng.random(), [shared] * 2)
+        self.assertEqual(len(set(farm.map(lambda rng: rng.random(), shared.spawn(3)))), 3)
+
+
+class Failures(unittest.TestCase):
+    def test_an_exception_comes_with_its_traceback_and_its_item(self) -> None:
+        def ratio(premium: int) -> float:
+            return 1 / premium
+
+        with self.assertRaisesRegex(deskfarm.DatabaseError, "(?s)line [0-9]+, in ratio.*ZeroDivisionError.*item 2: 0"):
+            farm.map(ratio, [2, 1, 0])
+
+    def test_a_function_that_ends_or_fills_its_process_fails(self) -> None:
+        def fill(size: int) -> None:
+            held = b"x" * size
+            time.sleep(len(held))
+
+        self.assertRaisesRegex(deskfarm.DatabaseError, "ended its process", farm.map, os._exit, [0])
+        self.assertRaisesRegex(deskfarm.DatabaseError, "status 3", farm.map, os._exit, [3])
+        self.assertRaisesRegex(deskfarm.DatabaseError, "out of memory", farm.map, fill, [10**8], memory="64MB")
+
+
+class UnfitPcs(unittest.TestCase):
+    def test_the_pcs_need_only_what_the_function_uses(self) -> None:
+        venv.create("bare", symlinks=True)
+        bare = os.path.abspath("bare/bin/python")
+        self.assertEqual(farm.map(lambda n: n + 1, [1], python=bare), [2])
+        self.assertRaisesRegex(deskfarm.DatabaseError, "(?s)bare/bin/python, can't run.*No module named 'numpy'",
+                               farm.map, simulate, [1], python=bare)
+        self.assertRaisesRegex(deskfarm.DatabaseError, "python9 is not installed", farm.map, abs, [1], python="python9")
+        with unittest.mock.patch.dict(deskfarm._functions._runtime(), version=b"3.99"):
+            self.assertRaisesRegex(deskfarm.DatabaseError, "made by Python 3.99", farm.map, abs, [1])
+
+
+class Cancelling(unittest.TestCase):
+    def test_cancelling_ends_the_function(self) -> None:
+        def wait(folder: str) -> None:
+            Path(folder, str(os.getpid())).touch()
+            time.sleep(600)
+
+        os.mkdir("waiting")
+        with ThreadPoolExecutor() as threads, deskfarm.connect() as own:
+            threads.submit(own.map, wait, [os.path.abspath("waiting")])
+            eventually(lambda: os.listdir("waiting"))
+        eventually(lambda: states("map wait") == ["cancelled"])
+        eventually(lambda: not any(os.path.exists(f"/proc/{task}/cwd") for task in os.listdir("waiting")))
+
+
+class MapBatches(unittest.TestCase):
+    def test_each_row_is_seen_once_with_the_values_of_the_call(self) -> None:
+        farm.sql("SELECT range AS n, range % 7 AS kind FROM range(300000)").store("/numbers")
+        totals = []
+        for factor in [1, 2]:
+            def step(batch: Any) -> Any:
+                return {"total": [batch["n"].to_numpy().sum() * factor], "rows": [batch.num_rows]}
+            query = farm.sql("SELECT n FROM '/numbers'" + " GROUP BY n" * (factor - 1), maps=3, reducers=2)
+            totals.append(query.map_batches(step, "rows BIGINT, total DECIMAL(38,0)"))
+        self.assertEqual([table.to_polars().sum().row(0) for table in totals],
+                         [(300000, sum(range(300000)) * factor) for factor in [1, 2]])
+
+    def test_a_function_may_give_any_kind_of_table(self) -> None:
+        query = farm.sql("SELECT i, i * 0.01 AS paid, nullif(i % 3, 0)::TEXT AS t FROM range(70000) t(i) ORDER BY -i")
+        expected = query.to_arrow()
+        for function in [lambda batch: batch, pa.RecordBatch.to_pandas, pa.RecordBatch.to_pydict, polars.from_arrow]:
+            self.assertEqual(query.map_batches(function, expected.schema).to_arrow(), expected)
+        self.assertEqual(query.map_batches(lambda _: None, expected.schema).to_arrow(), expected[:0])
+        self.assertEqual(len(farm.sql("SELECT 1 WHERE false").map_batches(lambda _: 1 / 0, "n INT").to_pandas()), 0)
+
+    def test_rows_that_do_not_fit_the_schema_are_refused(self) -> None:
+        for rows, message in [({"n": [1.5]}, "truncated"), ({"m": [1]}, "gave the columns")]:
+            table = farm.sql("SELECT 1").map_batches(lambda _: rows, "n BIGINT")
+            self.assertRaisesRegex(deskfarm.DatabaseError, message, table.to_arrow)
