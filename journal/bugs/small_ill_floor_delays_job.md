@@ -9,7 +9,7 @@ And once the whole floor was shunned, its band waited two minutes for it to come
 
 | Simulated seconds from the fault; the test allows 300 | Seeds | Median | Worst | Over 300 |
 |---|---|---|---|---|
-| Before | 100 | 203 | 759 | 3 |
+| Before | 100 | 201 | 759 | 3 |
 | Instead, shun each reader that misses a run which others can copy | 45 | 307 | 1,109 | 23 |
 | Another trial as the control | 50 | 148 | 301 | 1 |
 | And no wait for a shunned floor | 103 | 123 | 246 | 0 |

@@ -193,9 +193,10 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   private String diskCopies = "6";
 
   @Option(
-      names = "--no-wake",
-      description = "A company doesn't wake PCs for the job. Other offices never do.")
-  private boolean noWake;
+      names = "--wake",
+      negatable = true,
+      description = "As the policy's wake. Default: only a company does.")
+  private @Nullable Boolean wake;
 
   @Option(
       names = "--chunks",
@@ -256,7 +257,7 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     change
         .addSettingsBuilder()
         .setKey(PolicyKey.WAKE.toString())
-        .setValue("" + (office == Scenario.Routine.COMPANY && !noWake));
+        .setValue("" + requireNonNullElse(wake, office == Scenario.Routine.COMPANY));
     require(!diskCopies.isEmpty(), "--disk-copies needs a number");
     var settings = checked(() -> OfficePolicy.checked(change.build())).getSettingsList();
     return new OfficePolicy(Policy.newBuilder().addAllSettings(settings).build());

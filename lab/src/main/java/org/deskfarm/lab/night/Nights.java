@@ -64,6 +64,7 @@ public final class Nights {
         day.parityBytes(),
         day.rebuildBytes(),
         day.morningBytes(),
-        day.noon());
+        day.noon(),
+ day.strandedGroups());
   }
 }

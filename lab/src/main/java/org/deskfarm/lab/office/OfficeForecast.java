@@ -20,6 +20,7 @@ public record OfficeForecast(List<Day> days, long violations) {
    * @param fullestDisk the share of the fullest disk that is in use at the day's end
    * @param morningBytes the part of the traffic from 08:00 on, when owners sit down
    * @param noon the one that ends the day
+   * @param strandedGroups how many parity groups of real chunks may be expected to be out of reach, even at the night's best hour
    */
   public record Day(
       boolean onTime,
@@ -31,7 +32,8 @@ public record OfficeForecast(List<Day> days, long violations) {
       long parityBytes,
       long rebuildBytes,
       long morningBytes,
-      Noon noon) {
+      Noon noon,
+      double strandedGroups) {
     public long backgroundBytes() {
       return copyBytes + parityBytes + rebuildBytes;
     }
@@ -52,12 +54,18 @@ public record OfficeForecast(List<Day> days, long violations) {
               (int) Math.round(scale * noon.peers()),
               (int) Math.round(scale * noon.present()),
               noon.output(),
-              noon.history()));
+              noon.history()),
+ scale * strandedGroups);
     }
   }
 
   public long nightsOnTime() {
     return days.stream().filter(Day::onTime).count();
+  }
+
+  /** How many of the nights that were on time may be expected to be so with every real chunk. */
+  public double nightsInReach() {
+    return days.stream().filter(Day::onTime).mapToDouble(day -> Math.exp(-day.strandedGroups)).sum();
   }
 
   /** By nearest rank. */

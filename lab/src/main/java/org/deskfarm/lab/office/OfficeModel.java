@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class OfficeModel {
   private static final long WAKING_MILLIS = 90_000;
   private static final long LINGERING_MILLIS = 5 * Clock.MINUTE;
+  private static final double NEGLIGIBLE = 1e-6;
 
   private final Scenario scenario;
   private final StorageOffice office;
@@ -26,6 +27,7 @@ public final class OfficeModel {
   private final ModelledStore store;
   private final @Nullable KeptFiles kept;
   private double mostCopies;
+  private double strandedGroups;
   private List<IntList> holders = List.of();
 
   OfficeModel(Scenario scenario) {
@@ -95,6 +97,10 @@ public final class OfficeModel {
     // A job pins all its input, whether or not it maps it.
     List<ObjectRef> pinned = Stream.concat(input.stream(), reuse.runs().stream()).toList();
     store.reading(pinned, true);
+    if (store instanceof ProductStore) {
+      strandedGroups = Double.MAX_VALUE;
+      weighOdds(input, start + Clock.NIGHT);
+    }
     var job = new NightlyJob(office, scenario, store, read, reuse);
     boolean onTime = finish(job, start + Clock.NIGHT);
     store.reading(pinned, false);
@@ -117,7 +123,19 @@ public final class OfficeModel {
         office.rebuildBytes,
         office.backgroundBytes() - beforeMorning,
         new Noon(
-            office.desks.size(), office.present, store.readableOutput(), store.readableClaims()));
+            office.desks.size(), office.present, store.readableOutput(), store.readableClaims()),
+        strandedGroups);
+  }
+
+  private void weighOdds(List<ObjectRef> input, long until) {
+    boolean wakes = scenario.rules().wakes();
+    strandedGroups =
+        Math.min(
+            strandedGroups,
+            ReachOdds.strandedGroups(office, input, desk -> desk.present() || (wakes && desk.couldBeWoken())));
+    if (strandedGroups > NEGLIGIBLE && timeline.millis() + HOUR < until) {
+      timeline.after(HOUR, () -> weighOdds(input, until));
+    }
   }
 
   /** A put that is refused for want of peers is tried again until the job is due. */

@@ -118,6 +118,10 @@ final class StoragePc extends DiskOrders implements Link {
     settle();
   }
 
+  boolean couldBeWoken() {
+    return couldBeWoken;
+  }
+
   void beWoken(boolean value) {
     woken = value;
     settle();
