@@ -166,6 +166,7 @@ final class FileChecker {
     }
     String place = members.confinement(holders);
     return balance.shortZone(id, holders) != null
+        || balance.thirdSite(id, holders) != null
         || (place != null
             && takers.stream().anyMatch(taker -> !Floors.contains(place, taker.floor())));
   }

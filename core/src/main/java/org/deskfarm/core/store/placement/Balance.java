@@ -1,5 +1,9 @@
 package org.deskfarm.core.store.placement;
 
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.core.store.state.RedundancyPolicy.COPIES_PER_FLOOR;
 
@@ -42,6 +46,10 @@ public final class Balance {
   private final BitSet shunned = new BitSet();
   private final BitSet crowded = new BitSet();
   private final Map<String, Integer> welcomingByZone = new TreeMap<>();
+
+  /** Those with a PC present that has room for more. Empty unless zones are sites. */
+  private final Set<String> roomySites = new TreeSet<>();
+
   private double meanFill = 1;
   private long surveyAt = Long.MIN_VALUE;
   private long reviewAt = Long.MIN_VALUE;
@@ -67,13 +75,20 @@ public final class Balance {
       updateMeanFill(present);
     }
     welcomingByZone.clear();
+    roomySites.clear();
     for (Member member : present) {
-      if (welcomes(member)
+      if (hasRoom(member)
           && member.peer.stays()
           && !member.failing()
           && member.stores()
           && !members.zones.isOutpost(member.floor())) {
-        welcomingByZone.merge(members.zones.of(member.floor()), 1, Integer::sum);
+        String zone = members.zones.of(member.floor());
+        if (welcomes(member)) {
+          welcomingByZone.merge(zone, 1, Integer::sum);
+        }
+        if (members.zones.areSites()) {
+          roomySites.add(zone);
+        }
       }
     }
   }
@@ -102,6 +117,27 @@ public final class Balance {
         .map(Map.Entry::getKey)
         .max(Comparator.comparingInt(zone -> on(zone, holders)))
         .orElse(null);
+  }
+
+  /**
+   * A third site for a put's chunk that is in two, if a fast link leads to one. With one of two dark,
+   * a single PC would often be left.
+   */
+  public @Nullable String thirdSite(long id, List<PeerRecord> holders) {
+    if (roomySites.isEmpty() || table.kind(id) != ObjectPurpose.PUT || sitesOf(holders) != 2) {
+      return null;
+    }
+    return roomySites.stream()
+        .filter(site -> on(site, holders) == 0)
+        .filter(site -> holders.stream().noneMatch(peer -> members.zones.slowBetween(site, peer.floor())))
+        .min(Comparator.comparingLong(site -> ObjectIds.hash(id + site.hashCode())))
+        .orElse(null);
+  }
+
+  private static int sitesOf(List<PeerRecord> holders) {
+    var sites = new LongArraySet(holders.size());
+    holders.forEach(holder -> sites.add(holder.placeKeys().site()));
+    return sites.size();
   }
 
   private boolean anyZoneHasTooMany(List<PeerRecord> holders) {
@@ -154,17 +190,30 @@ public final class Balance {
 
   /** Whether new copies should go elsewhere, if they can. */
   public boolean avoided(Member member) {
-    return shunned(member.peer) || fill(member) > meanFill + CROWDING;
+    return shunned(member.peer) || overfull(member);
+  }
+
+  public boolean overfull(Member member) {
+    return fill(member) > meanFill + CROWDING;
+  }
+
+  public boolean hasRoom(Member member) {
+    return fill(member) <= meanFill + margin() / 2;
   }
 
   /** Whether a copy that is moved here could stay. */
   public boolean welcomes(Member member) {
-    return !shunned(member.peer) && fill(member) <= meanFill + margin() / 2;
+    return !shunned(member.peer) && hasRoom(member);
   }
 
-  /** Whether this object is parity, and the peer has its share of that group's without it. */
+  /** Whether this object is parity, and the peer or its site has its share of that group's without it. */
   public boolean hasItsShare(long id, PeerRecord peer) {
-    return shareFilledBefore(id, Long.MAX_VALUE, peer);
+    return shareFilledBefore(id, Long.MAX_VALUE, peer) || siteFilledBefore(id, Long.MAX_VALUE, peer);
+  }
+
+  /** Whether it is parity that a dark site would take with it, beyond that site's share. */
+  public boolean lopsided(long id, PeerRecord holder) {
+    return siteFilledBefore(id, id, holder);
   }
 
   /** The holders but for those whose copy should move. */
@@ -179,19 +228,23 @@ public final class Balance {
 
   /** A crowded disk gives up a random part of what it has: enough to bring it to the mean. */
   public boolean misplaced(long id, PeerRecord holder) {
-    if (shareFilledBefore(id, id, holder)) {
+    if (shareFilledBefore(id, id, holder) || lopsided(id, holder)) {
       return true;
     }
+    // A site that keeps later hours than the others must still have its share.
+    boolean missesJobs =
+        shunned(holder)
+            && (!members.zones.areSites() || welcomingByZone.containsKey(members.zones.of(holder.floor())));
     Member member = crowded.get(holder.number) ? members.reconciled(holder) : null;
     double fill = member == null ? 0 : fill(member);
     if (fill <= meanFill + margin()) {
-      return shunned(holder);
+      return missesJobs;
     }
     double dice = (ObjectIds.hash(ObjectIds.hash(id + draw) + holder.number) >>> 32) / 0x1p32;
     // Parity on a peer that stays by day is what keeps its group in reach then.
     boolean leaves =
         table.kind(id) != ObjectPurpose.PARITY || !AvailabilityHistory.staysByDay(holder);
-    return shunned(holder) || (leaves && dice * fill > meanFill);
+    return missesJobs || (leaves && dice * fill > meanFill);
   }
 
   /**
@@ -206,6 +259,21 @@ public final class Balance {
     int share = Math.ceilDiv(group.parityCount(), takers);
     for (int block = group.width(); block < group.blocks() && group.id(block) < end; block++) {
       share -= table.heldBy(group.id(block), peer) ? 1 : 0;
+    }
+    return share <= 0;
+  }
+
+  private boolean siteFilledBefore(long id, long end, PeerRecord peer) {
+    if (roomySites.size() < 2 || table.kind(id) != ObjectPurpose.PARITY) {
+      return false;
+    }
+    ParityGroup group = requireNonNull(table.group(id));
+    // One over, so that an object that is rebuilt while a site is away needn't move.
+    int share = 1 + Math.ceilDiv(group.parityCount(), Math.min(roomySites.size(), Zones.ENOUGH_SITES));
+    long site = peer.placeKeys().site();
+    Predicate<PeerRecord> there = holder -> holder.placeKeys().site() == site;
+    for (int block = group.width(); block < group.blocks() && group.id(block) < end; block++) {
+      share -= table.anyHolder(group.id(block), there) ? 1 : 0;
     }
     return share <= 0;
   }

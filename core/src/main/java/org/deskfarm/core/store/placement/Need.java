@@ -19,7 +19,7 @@ public enum Need {
   COVERED_LAST_COPY,
   /** Fewer copies than its layout has, or too few of them in a zone. */
   EXTRA_COPY,
-  /** A parity object that has no copy. */
+  /** A parity object that has no copy, or is one too many for its site. */
   PARITY,
   /** More copies are present than it has use for. */
   SURPLUS,

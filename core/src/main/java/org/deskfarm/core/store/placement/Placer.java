@@ -224,7 +224,7 @@ public final class Placer {
     }
     return tooFar.test(member)
         ? Zones.BEYOND_COSTS + spread.distance(member.peer)
-        : members.zones.cost(spread, member, balance.avoided(member));
+        : members.zones.cost(spread, member, balance.overfull(member));
   }
 
   private boolean isFlawless(Member member, Predicate<Member> fits, ToLongFunction<Member> rank) {

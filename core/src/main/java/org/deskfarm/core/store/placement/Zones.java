@@ -22,10 +22,10 @@ public final class Zones {
   private static final long SURVEY_MILLIS = 1_000;
 
   /** A copy in a fourth site would cross one more link, and guard against nothing new. */
-  private static final int ENOUGH_SITES = 3;
+  static final int ENOUGH_SITES = 3;
 
   private static final int MOST_ON_A_FLOOR = 15;
-  private static final int MOST_IN_A_SITE = 6;
+  private static final int MOST_IN_A_SITE = 5;
 
   private final Supplier<Topology> topology;
 
@@ -112,10 +112,11 @@ public final class Zones {
   public int cost(Spread copies, Member member, boolean crowded) {
     int inSite = Math.min(copies.onSite(member.peer), MOST_IN_A_SITE);
     boolean outpost = isOutpost(member.floor());
-    boolean needless =
-        copies.sites() > 1
-            && (crowded || (inSite == 0 && (outpost || copies.sites() >= ENOUGH_SITES)));
-    int ofSite = needless ? 2 * MOST_IN_A_SITE + 2 : 2 * inSite + (outpost ? 1 : 0);
+    boolean needless = inSite == 0 && (outpost || copies.sites() >= ENOUGH_SITES);
+    int ofSite =
+        copies.sites() > 1 && (crowded || needless)
+            ? 2 * MOST_IN_A_SITE + (inSite == 0 && !needless ? 2 : 3)
+            : 2 * inSite + (outpost ? 1 : 0);
     return ofSite * (MOST_ON_A_FLOOR + 1) + Math.min(copies.onFloor(member.peer), MOST_ON_A_FLOOR);
   }
 

@@ -101,7 +101,7 @@ final class RepairTargets {
           if (nearby || mapOutput) {
             return sources.distance(member.peer);
           } else if (members.zones.areSites()) {
-            return members.zones.cost(staying, member, balance.avoided(member));
+            return members.zones.cost(staying, member, balance.overfull(member));
           }
           int onFloor = staying.onFloor(member.peer);
           return enoughFloors && onFloor == 0 ? ObjectTable.MAX_HOLDERS : onFloor;
@@ -149,7 +149,7 @@ final class RepairTargets {
 
   /**
    * A misplaced copy; or else the one with most in common with the others, on the fullest disk. The
-   * only copy in a second site stays.
+   * only copy in a second site stays, and in a third unless its disk is crowded.
    */
   Member toTrim(long id, List<Member> present) {
     var spread = new Spread(present.stream().map(member -> member.peer).toList());
@@ -157,7 +157,8 @@ final class RepairTargets {
         Comparator.comparingLong(
             member ->
                 Spread.rank(
-                    spread.sites() == 2 && spread.onSite(member.peer) == 1 ? 0 : 1,
+                    spread.onSite(member.peer) == 1
+                        && (spread.sites() == 2 || (spread.sites() == 3 && balance.hasRoom(member))) ? 0 : 1,
                     balance.misplaced(id, member.peer) ? 1 : 0,
                     spread.onSite(member.peer),
                     spread.onFloor(member.peer),

@@ -391,6 +391,9 @@ public final class Repairer {
       }
       return targets.forCopy(id, nearby, eligible, ready);
     }
+    if (need == Need.PARITY && table.copies(id) > 0) {
+      eligible = eligible.and(placer.balance::hasRoom).and(other -> !placer.balance.hasItsShare(id, other.peer));
+    }
     ParityGroup group = requireNonNull(table.group(id));
     return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
   }
@@ -428,6 +431,10 @@ public final class Repairer {
     String place = members.confinement(holders);
     if (place != null) {
       return member -> !Floors.contains(place, member.floor());
+    }
+    String site = placer.balance.thirdSite(id, holders);
+    if (site != null) {
+      return member -> Floors.contains(site, member.floor()) && placer.balance.hasRoom(member);
     }
     String zone = placer.balance.shortZone(id, holders);
     // One at a time, or a disk could go from welcome to crowded, and have them moved back.
