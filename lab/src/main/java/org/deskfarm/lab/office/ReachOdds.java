@@ -1,5 +1,7 @@
 package org.deskfarm.lab.office;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +24,14 @@ final class ReachOdds {
   private record Cohort(int floor, boolean parity) {}
 
   private static final class Attendance {
+    final Set<String> holders = new HashSet<>();
     double copies;
     double absent;
+
+    /** With half an absent PC more, since a few may all be present by luck. */
+    double chanceAbsent() {
+      return (absent / copies * holders.size() + 0.5) / (holders.size() + 0.5);
+    }
   }
 
   private final StorageOffice office;
@@ -60,6 +68,7 @@ final class ReachOdds {
   private void count(long id, Predicate<StoragePc> inReach) {
     for (PeerRecord holder : table.holders(id)) {
       Attendance attendance = attendance(id, holder);
+      attendance.holders.add(holder.name());
       attendance.copies++;
       attendance.absent += inReach.test(office.desk(holder.name())) ? 0 : 1;
     }
@@ -79,7 +88,7 @@ final class ReachOdds {
   private double chanceAbsent(long id) {
     return table.holders(id).stream()
         .map(holder -> attendance(id, holder))
-        .mapToDouble(attendance -> attendance.absent / attendance.copies)
+        .mapToDouble(Attendance::chanceAbsent)
         .reduce(1, (a, b) -> a * b);
   }
 
