@@ -43,13 +43,26 @@ final class DiskLimit {
   }
 
   /** What is left for copies of this object that could be done without. It may be negative. */
-  static long room(ObjectTable table, long id, double limit) {
+  private static long room(ObjectTable table, long id, double limit) {
     return RedundancyPolicy.usualLimit(limit, limitedBytes(table), table.size(id))
         - (table.storedBytes() - table.storedCodeBytes());
   }
 
+  /**
+   * Whether a spare copy of this object should go. A lowered limit leaves so little room that all of it is for what is
+   * read by day.
+   */
+  static boolean wantsBack(ObjectTable table, long id, double limit, Demand demand) {
+    boolean yields = limit < RedundancyPolicy.DISK_LIMIT && !demand.byDay();
+    return room(table, id, limit) < (yields ? RESERVE * limitedBytes(table) : 0);
+  }
+
   private static long limitedBytes(ObjectTable table) {
     return table.dataBytes() - table.codeBytes();
+  }
+
+  boolean lowered() {
+    return catalogue.holdings.diskLimit() < RedundancyPolicy.DISK_LIMIT;
   }
 
   boolean allowsCopy(long id, Need need, Demand demand) {

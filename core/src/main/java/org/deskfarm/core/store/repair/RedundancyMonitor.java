@@ -285,7 +285,7 @@ public final class RedundancyMonitor {
   boolean overdrawn(long id, int present) {
     return present > COPIES
         && table.copies(id) > catalogue.holdings.wantedCopies(id)
-        && DiskLimit.room(table, id, catalogue.holdings.diskLimit()) < 0;
+        && DiskLimit.wantsBack(table, id, catalogue.holdings.diskLimit(), demands.apartFromJobs(id));
   }
 
   /** A copy moves in two steps: another is made, and then it is the surplus. */

@@ -312,7 +312,11 @@ public final class Repairer {
     boolean required =
         !parity && table.holders(id).stream().filter(PeerRecord::stays).count() < COPIES;
     boolean rescue = !required && need.repair();
-    boolean unwanted = demand == Demand.STORED || demand == Demand.TRASH;
+    // A job that reads the whole history would have it all rescued, past any limit.
+    boolean unwanted =
+        demand == Demand.STORED
+            || demand == Demand.TRASH
+            || (diskLimit.lowered() && table.kind(id) == ObjectPurpose.PUT && !demands.apartFromJobs(id).byDay());
     boolean rationed = rescue && mostlyAway() && (unwanted || need == Need.COVERED_LAST_COPY);
     if ((!required && !diskLimit.allowsCopy(id, need, demand))
         || (parity && !locator.readable(id))
