@@ -1,5 +1,7 @@
 package org.deskfarm.lab.office;
 
+import java.util.List;
+import org.deskfarm.core.jobs.leader.Waker;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -40,7 +42,7 @@ final class ModelCoordinator implements SessionManager.Listener {
     var stillLoop = new StillLoop();
     roster = new SessionManager(stillLoop, log, this);
     roster.announce(
-        Policy.newBuilder()
+        scenario.rules().policy().toBuilder()
             .setVersion(1)
             .addAllLinks(scenario.hardware().premises().links().getLinksList())
             .build());
@@ -50,6 +52,15 @@ final class ModelCoordinator implements SessionManager.Listener {
     }
     store = new StoreLeader(loop, catalogue, roster, log);
     ticker = new Ticker(timeline, scenario, store);
+    if (scenario.rules().wakes()) {
+      keepWaking(new Waker(loop, roster, store, List::of));
+    }
+  }
+
+  /** For the store's own needs. */
+  private void keepWaking(Waker waker) {
+    waker.tick();
+    timeline.after(Ticker.LONGEST_TICK_MILLIS, () -> keepWaking(waker));
   }
 
   /** Throws {@link Refused} as a client would. */

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Plays an office's days and nights against the product's store. A seed replays exactly. */
 public final class OfficeModel {
   private static final long WAKING_MILLIS = 90_000;
-  private static final long LINGERING_MILLIS = 5 * Clock.MINUTE;
   private static final double NEGLIGIBLE = 1e-6;
 
   private final Scenario scenario;
@@ -164,7 +163,7 @@ public final class OfficeModel {
       }
       committed = job.step();
     } while (!committed && timeline.millis() < deadline);
-    timeline.after(LINGERING_MILLIS, () -> office.desks.forEach(desk -> desk.beWoken(false)));
+    timeline.after(StoragePc.LINGERING_MILLIS, () -> office.desks.forEach(desk -> desk.beWoken(false)));
     return committed;
   }
 

@@ -1,5 +1,6 @@
 package org.deskfarm.lab.office;
 
+import org.deskfarm.format.wire.WakeCall;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
@@ -22,6 +23,9 @@ import org.deskfarm.lab.pc.ObjectDisk;
  * with no heartbeats, tags or tasks.
  */
 final class StoragePc extends DiskOrders implements Link {
+  /** How long a PC that was woken stays on once it is not needed. */
+  static final long LINGERING_MILLIS = 5 * Clock.MINUTE;
+
   final int number;
   final int site;
   final int floor;
@@ -34,6 +38,7 @@ final class StoragePc extends DiskOrders implements Link {
   private PeerInfo info;
   private int reasonsToBeAway = 1;
   private int nightsOff;
+  private int calls;
   private boolean woken;
   private boolean present;
   private boolean couldBeWoken;
@@ -127,13 +132,26 @@ final class StoragePc extends DiskOrders implements Link {
     settle();
   }
 
+  private void answerCall() {
+    if (couldBeWoken) {
+      calls++;
+      settle();
+      office.timeline.after(
+          LINGERING_MILLIS,
+          () -> {
+            calls--;
+            settle();
+          });
+    }
+  }
+
   private void settle() {
     boolean canBeWoken = hearsCalls && nightsOff > 0 && reasonsToBeAway == nightsOff;
     if (canBeWoken != couldBeWoken) {
       couldBeWoken = canBeWoken;
       office.dozes.add(new Evening.Change(office.timeline.millis(), number, canBeWoken));
     }
-    if (present != (reasonsToBeAway == 0 || (woken && canBeWoken))) {
+    if (present != (reasonsToBeAway == 0 || ((woken || calls > 0) && canBeWoken))) {
       present = !present;
       session++;
       office.present += present ? 1 : -1;
@@ -198,6 +216,9 @@ final class StoragePc extends DiskOrders implements Link {
 
   @Override
   public void send(Message message) {
+    for (WakeCall call : message.getOrders().getWakesList()) {
+      office.timeline.after(Clock.MINUTE, office.desk(call.getPeer().getName())::answerCall);
+    }
     if (message.getOrders().getStoreCount() > 0) {
       inThisSession(0, () -> message.getOrders().getStoreList().forEach(this::execute));
     }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.leader;
 
+import java.util.stream.Stream;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.ArrayList;
@@ -24,11 +25,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the PCs that jobs need switched on: first the fewest holders that bring their input into
- * reach, and then as many more as would still find work.
+ * reach, and then as many more as would still find work. Reads, puts and new parity get the PCs that they lack too.
  */
-final class Waker {
+public final class Waker {
   /** A running job, and the objects that it needs and can't reach. */
-  record Appetite(JobStatus status, List<Long> missing) {}
+  public record Appetite(JobStatus status, List<Long> missing) {}
 
   private record Calls(int count, long lastAt) {}
 
@@ -58,7 +59,7 @@ final class Waker {
   private final Map<String, Calls> calls = new HashMap<>();
   private long roundAt = Long.MIN_VALUE;
 
-  Waker(
+  public Waker(
       Loop loop,
       SessionManager sessionManager,
       ObjectLocations store,
@@ -69,17 +70,18 @@ final class Waker {
     this.jobs = jobs;
   }
 
-  void tick() {
+  public void tick() {
     if (loop.now() >= roundAt) {
       roundAt = loop.now() + ROUND_MILLIS;
       var policy = new OfficePolicy(sessionManager.policy());
-      List<Appetite> running =
-          policy.wakes() && !policy.paused() && sessionManager.settled() ? jobs.get() : List.of();
-      if (running.isEmpty()) {
+      boolean wakes = policy.wakes() && !policy.paused() && sessionManager.settled();
+      List<Appetite> running = wakes ? jobs.get() : List.of();
+      List<Long> awaited = wakes ? store.awaitedObjects() : List.of();
+      if (!wakes || (running.isEmpty() && awaited.isEmpty() && store.writeRefusal().isEmpty())) {
         calls.clear();
       } else {
         calls.values().removeIf(made -> loop.now() - made.lastAt > FORGOTTEN_MILLIS);
-        new Round().play(running);
+        new Round().play(running, awaited);
       }
     }
   }
@@ -93,9 +95,9 @@ final class Waker {
     private int risingSlots;
     private int risingDisks;
 
-    void play(List<Appetite> running) {
+    void play(List<Appetite> running, List<Long> awaited) {
       findSleepers();
-      bringIntoReach(running.stream().flatMap(job -> job.missing.stream()).toList());
+      bringIntoReach(Stream.concat(running.stream().flatMap(job -> job.missing.stream()), awaited.stream()).toList());
       int holders = chosen.size();
       int slots = sessionManager.present().stream().mapToInt(peer -> peer.info().getSlots()).sum();
       double wanted =

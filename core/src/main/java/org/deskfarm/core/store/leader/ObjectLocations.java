@@ -25,6 +25,9 @@ public interface ObjectLocations {
   /** The holders of those blocks of the object's parity group that no present peer has. */
   List<String> awayHoldersOfGroup(long object);
 
+  /** Objects out of reach that a client or their group's parity waits for. */
+  List<Long> awaitedObjects();
+
   /** The peers that are away and not lost. */
   List<PeerInfo> awayPeers();
 

@@ -172,6 +172,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case LOCATE -> {
         if (call.caller().role() != Identity.Role.PEER) {
           demands.readByClient(request.getLocate().getObjectsList());
+          request.getLocate().getObjectsList().forEach(replicaReports.repairer.awaited::byReader);
         }
         queries.locate(request.getLocate(), call);
       }
@@ -331,6 +332,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
             .boxed()
             .flatMap(block -> awayHolders(block).stream())
             .toList();
+  }
+
+  @Override
+  public List<Long> awaitedObjects() {
+    return replicaReports.repairer.awaited.review();
   }
 
   @Override

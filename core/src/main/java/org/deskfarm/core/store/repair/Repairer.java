@@ -98,6 +98,7 @@ public final class Repairer {
   public final Trimmer trimmer;
   public final Regrouper regrouper;
   public final DecommissionCheck decommissions;
+  public final AwaitedObjects awaited;
   private final Evictor evictor;
   private final Demands demands;
   private final DiskLimit diskLimit;
@@ -134,6 +135,7 @@ public final class Repairer {
     routineBudget = new Budget(zones);
     targets = new RepairTargets(table, members, locator, placer);
     monitor = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
+    awaited = new AwaitedObjects(loop, table, locator, monitor);
     underway = new PendingRepairs(loop, table, monitor);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
     seals = new SealChecks(catalogue, locator);
@@ -322,6 +324,10 @@ public final class Repairer {
         || (parity && !locator.readable(id))
         || (need == Need.THIN_COVER && rebuildsSuffice(id))
         || (rationed && !mayRescueUnwanted())) {
+      return Outcome.NOT_POSSIBLE;
+    }
+    if (parity && table.copies(id) == 0 && !locator.rebuildable(id)) {
+      awaited.byParity(requireNonNull(table.group(id)));
       return Outcome.NOT_POSSIBLE;
     }
     if (sourcesAreBooked(id, need)) {
