@@ -52,16 +52,17 @@ final class DiskLimit {
    * Whether a spare copy of this object should go. A lowered limit leaves so little room that all of it is for what is
    * read by day.
    */
-  static boolean wantsBack(ObjectTable table, long id, double limit, Demand demand) {
-    boolean yields = limit < RedundancyPolicy.DISK_LIMIT && !demand.byDay();
-    return room(table, id, limit) < (yields ? RESERVE * limitedBytes(table) : 0);
+  static boolean wantsBack(Catalogue catalogue, long id, Demand demand) {
+ ObjectTable table = catalogue.objects;
+    boolean yields = lowered(catalogue) && !demand.byDay();
+    return room(table, id, catalogue.holdings.diskLimit()) < (yields ? RESERVE * limitedBytes(table) : 0);
   }
 
   private static long limitedBytes(ObjectTable table) {
     return table.dataBytes() - table.codeBytes();
   }
 
-  boolean lowered() {
+  static boolean lowered(Catalogue catalogue) {
     return catalogue.holdings.diskLimit() < RedundancyPolicy.DISK_LIMIT;
   }
 

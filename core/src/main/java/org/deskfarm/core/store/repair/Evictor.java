@@ -1,5 +1,9 @@
 package org.deskfarm.core.store.repair;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.function.Consumer;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
@@ -16,13 +20,15 @@ import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 
-/** Restores a disk's {@link Headroom}, by giving up its extra copies and then its parity. */
+/** Restores a disk's {@link Headroom}, by giving up its extra copies and then its parity. Under a lowered limit the trash gives up its parity anyway. */
 final class Evictor {
   private static final int PEERS_PER_TICK = 4;
   private static final int OBJECTS_PER_PEER = 256;
 
   /** The first report after a deletion was ordered may have been sent before the order came. */
   private static final int REPORTS_AWAITED = 2;
+
+  private static final long TRASH_STAYS_SOUND_MILLIS = Duration.ofDays(1).toMillis();
 
   private final ObjectTable table;
   private final Members members;
@@ -31,6 +37,8 @@ final class Evictor {
   private final Trimmer trimmer;
   private final GroupChecks groupChecks;
   private final Function<Member, Reconciler> reconcilers;
+  private final LongSet soundTrash = new LongOpenHashSet();
+  private long forgetsAt = Long.MIN_VALUE;
   private long restsUntil = Long.MIN_VALUE;
 
   Evictor(
@@ -51,6 +59,10 @@ final class Evictor {
   }
 
   void tick(long now) {
+    if (now >= forgetsAt) {
+      forgetsAt = now + TRASH_STAYS_SOUND_MILLIS;
+      soundTrash.clear();
+    }
     if (now < restsUntil) {
       return;
     }
@@ -99,16 +111,34 @@ final class Evictor {
                 requireNonNull(table.group(id)),
                 group -> needsNoParity(group) && groupChecks.haveRoom(group))) {
           shortfall -= table.size(id);
-          dropParity(member, id, begin(member, id));
+          groupChecks.check(requireNonNull(table.group(id)), dropIfSound(member, id, begin(member, id)));
         }
       }
     }
   }
 
-  private void dropParity(Member member, long id, Runnable done) {
+  /** Gives up a parity object that only the trash keeps. Returns false if that must wait. */
+  boolean thinTrash(long id) {
     ParityGroup group = requireNonNull(table.group(id));
-    groupChecks.check(
-        group,
+    List<Member> holders = members.reconciled(table.holders(id));
+    if (holders.isEmpty() || !needsNoParity(group)) {
+      return true;
+    }
+    // Its holders may come one by one, and the group is not read again for each.
+    if (soundTrash.contains(group.key())) {
+      dropIfSound(holders.getFirst(), id, underway.rest(id)).accept(true);
+    } else if (groupChecks.haveRoom(group) && groupChecks.haveTime(group)) {
+      Consumer<Boolean> drop = dropIfSound(holders.getFirst(), id, underway.rest(id));
+      groupChecks.check(group, sound -> { if (sound) { soundTrash.add(group.key()); } drop.accept(sound); });
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private Consumer<Boolean> dropIfSound(Member member, long id, Runnable done) {
+    ParityGroup group = requireNonNull(table.group(id));
+    return
         sound -> {
           if (sound
               && needsNoParity(group)
@@ -118,7 +148,7 @@ final class Evictor {
           } else {
             done.run();
           }
-        });
+        };
   }
 
   /** Whether these copies are enough for the promise, and leave nothing to rescue. */

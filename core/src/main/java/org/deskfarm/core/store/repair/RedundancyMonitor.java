@@ -209,6 +209,9 @@ public final class RedundancyMonitor {
       if (holders.isEmpty()) {
         return demand == Demand.TRASH ? null : Need.PARITY;
       }
+      if (demand == Demand.TRASH && DiskLimit.lowered(catalogue)) {
+        return present > 0 ? Need.SURPLUS : null;
+      }
       if (present == 1 && holders.size() == 1 && demand != Demand.TRASH && balance.lopsided(id, holders.getFirst())) {
         return Need.PARITY;
       }
@@ -285,7 +288,7 @@ public final class RedundancyMonitor {
   boolean overdrawn(long id, int present) {
     return present > COPIES
         && table.copies(id) > catalogue.holdings.wantedCopies(id)
-        && DiskLimit.wantsBack(table, id, catalogue.holdings.diskLimit(), demands.apartFromJobs(id));
+        && DiskLimit.wantsBack(catalogue, id, demands.apartFromJobs(id));
   }
 
   /** A copy moves in two steps: another is made, and then it is the surplus. */

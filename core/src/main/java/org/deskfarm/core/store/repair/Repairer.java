@@ -248,7 +248,7 @@ public final class Repairer {
         monitor.inspect(id);
         continue;
       }
-      Outcome outcome = line.need == Need.SURPLUS ? trim(id) : acquire(id, line.need, line.demand);
+      Outcome outcome = line.need == Need.SURPLUS ? trim(id, line.demand) : acquire(id, line.need, line.demand);
       if (outcome == Outcome.MUST_WAIT || outcome == Outcome.LINKS_BOOKED) {
         queue.put(id, line);
         waits++;
@@ -318,7 +318,7 @@ public final class Repairer {
     boolean unwanted =
         demand == Demand.STORED
             || demand == Demand.TRASH
-            || (diskLimit.lowered() && table.kind(id) == ObjectPurpose.PUT && !demands.apartFromJobs(id).byDay());
+            || (DiskLimit.lowered(catalogue) && table.kind(id) == ObjectPurpose.PUT && !demands.apartFromJobs(id).byDay());
     boolean rationed = rescue && mostlyAway() && (unwanted || need == Need.COVERED_LAST_COPY);
     if ((!required && !diskLimit.allowsCopy(id, need, demand))
         || (parity && !locator.readable(id))
@@ -565,7 +565,10 @@ public final class Repairer {
             .anyMatch(id -> locator.present(id).stream().noneMatch(near));
   }
 
-  private Outcome trim(long id) {
+  private Outcome trim(long id, Demand demand) {
+    if (table.kind(id) == ObjectPurpose.PARITY && demand == Demand.TRASH && DiskLimit.lowered(catalogue)) {
+      return evictor.thinTrash(id) ? Outcome.STARTED : Outcome.MUST_WAIT;
+    }
     var keepers = new ArrayList<>(locator.present(id));
     keepers.removeIf(keeper -> !keeper.peer.stays());
     if (keepers.size() <= catalogue.holdings.wantedCopies(id)
