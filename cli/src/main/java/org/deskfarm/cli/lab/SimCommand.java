@@ -189,8 +189,8 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--disk-copies",
       paramLabel = "N",
-      description = "As the policy's disk_copies. Default: 6.")
-  private String diskCopies = "6";
+      description = "As the policy's disk_copies. Default: 6, or 4.25 if PCs are woken.")
+  private String diskCopies = "";
 
   @Option(
       names = "--wake",
@@ -258,8 +258,7 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
         .addSettingsBuilder()
         .setKey(PolicyKey.WAKE.toString())
         .setValue("" + requireNonNullElse(wake, office == Scenario.Routine.COMPANY));
-    require(!diskCopies.isEmpty(), "--disk-copies needs a number");
-    var settings = checked(() -> OfficePolicy.checked(change.build())).getSettingsList();
+    var settings = checked(() -> OfficePolicy.checked(change.build())).getSettingsList().stream().filter(each -> !each.getValue().isEmpty()).toList();
     return new OfficePolicy(Policy.newBuilder().addAllSettings(settings).build());
   }
 

@@ -21,6 +21,8 @@ public record OfficePolicy(Policy policy) {
 
   private static final int LONGEST_VALUE = 200;
 
+  private static final String COPIES_IF_WOKEN = "4.25";
+
   /** What can be set. A check throws {@link IllegalArgumentException} with what it expects. */
   public enum PolicyKey {
     PAUSED("false", oneOf("true", "false")),
@@ -36,8 +38,8 @@ public record OfficePolicy(Policy policy) {
     MEMORY_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
     DISK_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
     /**
-     * 4.25 saves about a fifth of the disk. It is not the default, since nights then rebuild more
-     * and wait more often. Lower it where disks are the limit (journal/less-disk.md).
+     * 4.25 saves about a fifth of the disk, and is the default where PCs are woken. Elsewhere nights then rebuild more
+     * and wait more often, so lower it only if disks are the limit (journal/less-disk.md).
      */
     DISK_COPIES("6", OfficePolicy::checkDiskCopies);
 
@@ -76,7 +78,7 @@ public record OfficePolicy(Policy policy) {
         .filter(setting -> setting.getKey().equals(key.toString()))
         .map(PolicySetting::getValue)
         .findAny()
-        .orElse(key.unset);
+        .orElseGet(() -> key == PolicyKey.DISK_COPIES && wakes() ? COPIES_IF_WOKEN : key.unset);
   }
 
   public boolean wakes() {
@@ -137,9 +139,9 @@ public record OfficePolicy(Policy policy) {
 
   private static void checkDiskCopies(String value) {
     if (!value.matches("\\d(\\.\\d{1,2})?")
-        || Double.parseDouble(value) < 4.25
+        || Double.parseDouble(value) < 4
         || Double.parseDouble(value) > 6) {
-      throw new IllegalArgumentException("a number from 4.25 to 6");
+      throw new IllegalArgumentException("a number from 4 to 6");
     }
   }
 
