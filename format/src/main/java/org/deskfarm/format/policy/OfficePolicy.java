@@ -139,9 +139,9 @@ public record OfficePolicy(Policy policy) {
 
   private static void checkDiskCopies(String value) {
     if (!value.matches("\\d(\\.\\d{1,2})?")
-        || Double.parseDouble(value) < 4
+        || Double.parseDouble(value) < 4.25
         || Double.parseDouble(value) > 6) {
-      throw new IllegalArgumentException("a number from 4 to 6");
+      throw new IllegalArgumentException("a number from 4.25 to 6");
     }
   }
 

@@ -2,8 +2,8 @@ package org.deskfarm.core.store.placement;
 
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import java.util.function.Predicate;
-import java.util.TreeSet;
-import java.util.Set;
+
+
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.core.store.state.RedundancyPolicy.COPIES_PER_FLOOR;
 
@@ -47,8 +47,8 @@ public final class Balance {
   private final BitSet crowded = new BitSet();
   private final Map<String, Integer> welcomingByZone = new TreeMap<>();
 
-  /** Those with a PC present that has room for more. Empty unless zones are sites. */
-  private final Set<String> roomySites = new TreeSet<>();
+  /** For each of several sites that has a fast link, how many PCs present have room for more. */
+  private final Map<String, Integer> roomySites = new TreeMap<>();
 
   private double meanFill = 1;
   private long surveyAt = Long.MIN_VALUE;
@@ -86,8 +86,8 @@ public final class Balance {
         if (welcomes(member)) {
           welcomingByZone.merge(zone, 1, Integer::sum);
         }
-        if (members.zones.areSites()) {
-          roomySites.add(zone);
+        if (members.zones.areSites() && !members.zones.isNarrow(zone)) {
+          roomySites.merge(zone, 1, Integer::sum);
         }
       }
     }
@@ -127,9 +127,8 @@ public final class Balance {
     if (roomySites.isEmpty() || table.kind(id) != ObjectPurpose.PUT || sitesOf(holders) != 2) {
       return null;
     }
-    return roomySites.stream()
+    return roomySites.keySet().stream()
         .filter(site -> on(site, holders) == 0)
-        .filter(site -> holders.stream().noneMatch(peer -> members.zones.slowBetween(site, peer.floor())))
         .min(Comparator.comparingLong(site -> ObjectIds.hash(id + site.hashCode())))
         .orElse(null);
   }
@@ -268,8 +267,12 @@ public final class Balance {
       return false;
     }
     ParityGroup group = requireNonNull(table.group(id));
+    int takers = 0;
+    for (int pcs : roomySites.values()) {
+      takers += Zones.ENOUGH_SITES * pcs >= Math.min(group.parityCount(), peers.members()) ? 1 : 0;
+    }
     // One over, so that an object that is rebuilt while a site is away needn't move.
-    int share = 1 + Math.ceilDiv(group.parityCount(), Math.min(roomySites.size(), Zones.ENOUGH_SITES));
+    int share = 1 + Math.ceilDiv(group.parityCount(), Math.clamp(takers, 1, Zones.ENOUGH_SITES));
     long site = peer.placeKeys().site();
     Predicate<PeerRecord> there = holder -> holder.placeKeys().site() == site;
     for (int block = group.width(); block < group.blocks() && group.id(block) < end; block++) {

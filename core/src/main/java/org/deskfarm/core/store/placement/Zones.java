@@ -120,7 +120,7 @@ public final class Zones {
     return ofSite * (MOST_ON_A_FLOOR + 1) + Math.min(copies.onFloor(member.peer), MOST_ON_A_FLOOR);
   }
 
-  private boolean isNarrow(String floor) {
+  boolean isNarrow(String floor) {
     return narrow.contains(Floors.sitePath(floor));
   }
 }

@@ -321,12 +321,11 @@ public final class Repairer {
             || (DiskLimit.lowered(catalogue) && table.kind(id) == ObjectPurpose.PUT && !demands.apartFromJobs(id).byDay());
     boolean rationed = rescue && mostlyAway() && (unwanted || need == Need.COVERED_LAST_COPY);
     if ((!required && !diskLimit.allowsCopy(id, need, demand))
-        || (parity && !locator.readable(id))
         || (need == Need.THIN_COVER && rebuildsSuffice(id))
         || (rationed && !mayRescueUnwanted())) {
       return Outcome.NOT_POSSIBLE;
     }
-    if (parity && table.copies(id) == 0 && !locator.rebuildable(id)) {
+    if (parity && !locator.readable(id)) {
       awaited.byParity(requireNonNull(table.group(id)));
       return Outcome.NOT_POSSIBLE;
     }

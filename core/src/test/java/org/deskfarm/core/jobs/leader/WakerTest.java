@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.leader;
 
+import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.StoreRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ class WakerTest {
   private final FakeOffice office = new FakeOffice(24, 7);
   private final List<Long> input = new ArrayList<>();
   private final JobStatus.Builder job = JobStatus.newBuilder();
+  private boolean jobRuns = true;
 
   @BeforeEach
   void eachPcHasASlotAndAJobRuns() {
@@ -35,7 +38,7 @@ class WakerTest {
             office.loop,
             office.term.sessionManager,
             office.leader(),
-            () -> List.of(new Waker.Appetite(job.build(), missing())));
+            () -> jobRuns ? List.of(new Waker.Appetite(job.build(), missing())) : List.of());
     office.loop.every(100, waker::tick);
   }
 
@@ -97,6 +100,49 @@ class WakerTest {
     office.run(60_000);
 
     assertThat(called()).hasSize(woken).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPutWhoseHoldersFallAsleepAtOnceStillGetsItsParity() {
+    long id = putAndLoseSightOfAChunk();
+    office.run(30_000);
+    assertThat(called()).hasSize(1);
+
+    office.peer(called().getFirst()).join();
+    office.run(60_000);
+    office.holders(id).forEach(FakePeer::leave);
+    office.run(10);
+
+    assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id));
+  }
+
+  @Test
+  void holdersThatStayOffAreNotCalledForItAllNight() {
+    putAndLoseSightOfAChunk();
+
+    office.run(3_600_000);
+
+    assertThat(called()).hasSizeBetween(3, 3 * 3);
+  }
+
+  @Test
+  void aClientsReadHasAHolderWoken() {
+    jobRuns = false;
+    holdersOfTwoChunksLeave();
+    office.run(30_000);
+    assertThat(called()).isEmpty();
+
+    office.ask(StoreRequest.newBuilder().setLocate(Locate.newBuilder().addAllObjects(input)));
+    office.run(30_000);
+
+    assertThat(called()).containsExactly("0");
+  }
+
+  private long putAndLoseSightOfAChunk() {
+    jobRuns = false;
+    long id = office.put("/claims", 12).getFirst();
+    office.holders(id).forEach(FakePeer::leave);
+    return id;
   }
 
   private void holdersOfTwoChunksLeave() {

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.placement;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -110,6 +112,33 @@ class SitesTest {
     office.run(30_000);
 
     assertThat(office.fsck().getInOneSite()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {6, 4.25})
+  void whatIsPutWhileOneOfThreeSitesIsDarkEvensOutWhenItReturns(double limit) {
+    office.catalogue.holdings.limitDisks(limit);
+    office.floors = List.of("/a/1", "/b/1", "/c/1");
+    office.add(66);
+    office.run(4_000);
+    peersIn("c").forEach(FakePeer::leave);
+    office.run(2_000);
+    List<Long> ids = office.putProtected("/claims", 32);
+
+    peersIn("c").forEach(FakePeer::join);
+    office.run(120_000);
+
+    assertThat(ids).allSatisfy(id -> assertThat(sitesOf(id)).containsOnly("a", "b", "c"));
+    assertThat(
+            office.catalogue.objects.group(ids.getFirst()).parity().boxed()
+                .flatMap(id -> sitesOf(id).stream())
+                .collect(Collectors.groupingBy(site -> site, Collectors.counting()))
+                .values())
+        .containsExactlyInAnyOrder(12L, 12L, 8L);
+    assertThat(office.copiesOnDisks() / 32.0).isLessThanOrEqualTo(limit);
+    office.orders.clear();
+    office.run(60_000);
+    assertThat(office.acquires()).isEmpty();
   }
 
   @Test

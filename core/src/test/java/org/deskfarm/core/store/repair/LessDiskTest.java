@@ -1,5 +1,12 @@
 package org.deskfarm.core.store.repair;
 
+import org.deskfarm.format.wire.Restore;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.policy.OfficePolicy;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,6 +18,46 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LessDiskTest {
   private static final int CHUNKS = 64;
+
+  @ParameterizedTest
+  @CsvSource({"wake=false, 6", "wake=true, 4.25", "wake=true disk_copies=6, 6"})
+  void theLimitFollowsFromWakingUnlessItIsSet(String settings, double limit) {
+    var policy = Policy.newBuilder();
+    for (String setting : settings.split(" ", -1)) {
+      String[] parts = setting.split("=", 2);
+      policy.addSettingsBuilder().setKey(parts[0]).setValue(parts[1]);
+    }
+
+    assertThat(new OfficePolicy(policy.build()).diskCopies()).isEqualTo(limit);
+  }
+
+  @Test
+  void theTrashKeepsOnlyThreeCopiesUntilItIsRestored() {
+    var office = new FakeOffice(66, 7);
+    office.catalogue.holdings.limitDisks(4.25);
+    office.putProtected("/old", CHUNKS);
+
+    office.ask(StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath("/old")));
+    office.run(120_000);
+    assertThat(office.copiesOnDisks()).isEqualTo(3 * CHUNKS);
+
+    office.ask(StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath("/old")));
+    office.run(120_000);
+    assertThat(office.copiesOnDisks() / (double) CHUNKS).isBetween(4.0, 4.25);
+  }
+
+  @Test
+  void itKeepsParityThatIsAllThatIsLeftOfAChunk() {
+    var office = new FakeOffice(66, 7);
+    office.catalogue.holdings.limitDisks(4.25);
+    long id = office.putProtected("/old", CHUNKS).getFirst();
+    office.holders(id).forEach(holder -> holder.rotten.add(id));
+
+    office.ask(StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath("/old")));
+    office.run(120_000);
+
+    assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id));
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"low high", "/a/1 /b/1 /c/1"})
