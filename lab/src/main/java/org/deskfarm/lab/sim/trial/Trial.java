@@ -1,5 +1,8 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.core.env.Identity;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
@@ -37,6 +40,9 @@ public final class Trial {
   /** From this seed on, all the seeds below it come again on PCs that share their cores. */
   static final long FIRST_SHARING_CORES = 100_000_000;
 
+  /** From this seed on, they come again under {@code wake=true}, and so with less disk. */
+  static final long FIRST_WAKING = 2 * FIRST_SHARING_CORES;
+
   private static final int[] RESTLESS_SIZES = {30, 60, 120};
   private static final int[] BANDED_SIZES = {6, 9, 12, 12, 16, 24};
   private static final int[] CROWDS = {70, 105, 120, 150};
@@ -49,13 +55,16 @@ public final class Trial {
 
   /** {@code reader} gets the trace, line by line. It makes no difference to the run. */
   public static Outcome run(long seed, @Nullable Consumer<String> reader) {
-    return seed < FIRST_SHARING_CORES
-        ? run(seed, seed, plan(seed), reader)
-        : run(
-            seed,
-            seed % FIRST_SHARING_CORES,
-            plan(seed % FIRST_SHARING_CORES).sharingCores(),
-            reader);
+    long story = seed % FIRST_SHARING_CORES;
+    boolean shares = seed >= FIRST_SHARING_CORES && seed < FIRST_WAKING;
+    return run(seed, story, shares ? plan(story).sharingCores() : plan(story), reader);
+  }
+
+  private static void allowWaking(Office office) {
+    var change = AccessRequest.newBuilder();
+    change.getChangePolicyBuilder().addSettingsBuilder().setKey("wake").setValue("true");
+    var user = new User(office, new Identity(Identity.Role.ADMIN, User.NAME));
+    user.<Reply>await("PCs may be woken", done -> user.change(change, done));
   }
 
   private static Outcome run(
@@ -64,6 +73,9 @@ public final class Trial {
     office.trace.note(plan);
     String failure = null;
     try {
+      if (name >= FIRST_WAKING) {
+        allowWaking(office);
+      }
       if (seed >= FIRST_IN_SITES) {
         playInSites(office, seed);
       } else if (seed >= FIRST_QUERYING) {

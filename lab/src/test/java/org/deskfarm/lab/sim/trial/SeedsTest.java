@@ -23,6 +23,14 @@ class SeedsTest {
 
   @Test
   @Tag("slow")
+  void thePromisesHoldWithLessDisk() {
+    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_WAKING + 1, Trial.FIRST_WAKING + 20, THREADS);
+
+    assertThat(outcomes).hasSize(20).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
+  @Tag("slow")
   void thePromisesHoldInALargeOffice() {
     List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_CROWD, Trial.FIRST_CROWD + 19, THREADS);
 
