@@ -30,6 +30,9 @@ public final class AvailabilityHistory {
   /** With more than this share of the peers away, it is taken to be a working day. */
   private static final double AWAY_BY_DAY = 0.6;
 
+  /** Short of this share it counts for less, since it may be a night with many PCs off. */
+  private static final double SURELY_BY_DAY = 0.75;
+
   /** About two working days. */
   private static final double DAY_MEMORY_MILLIS = 16 * 3_600_000.0;
 
@@ -85,9 +88,10 @@ public final class AvailabilityHistory {
 
   /** Called once the clock has advanced by {@code millis}. */
   void timePassed(long millis, long bytesBeingRead) {
-    if (peers.all().stream().filter(peer -> peer.away && !peer.lost).count()
-        > AWAY_BY_DAY * peers.members()) {
-      double weight = Math.min(1, millis / DAY_MEMORY_MILLIS);
+    double away = (double) peers.all().stream().filter(peer -> peer.away && !peer.lost).count() / Math.max(1, peers.members());
+    if (away > AWAY_BY_DAY) {
+      double sureness = Math.min(1, (away - AWAY_BY_DAY) / (SURELY_BY_DAY - AWAY_BY_DAY));
+      double weight = Math.min(1, sureness * sureness * millis / DAY_MEMORY_MILLIS);
       peers
           .all()
           .forEach(peer -> peer.presentByDay += weight * ((peer.away ? 0 : 1) - peer.presentByDay));
