@@ -258,7 +258,10 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
         .addSettingsBuilder()
         .setKey(PolicyKey.WAKE.toString())
         .setValue("" + requireNonNullElse(wake, office == Scenario.Routine.COMPANY));
-    var settings = checked(() -> OfficePolicy.checked(change.build())).getSettingsList().stream().filter(each -> !each.getValue().isEmpty()).toList();
+    var settings =
+        checked(() -> OfficePolicy.checked(change.build())).getSettingsList().stream()
+            .filter(each -> !each.getValue().isEmpty())
+            .toList();
     return new OfficePolicy(Policy.newBuilder().addAllSettings(settings).build());
   }
 

@@ -109,7 +109,10 @@ final class SimReport {
     List<Day> days = forecast.days();
     var table = new TextTable("lr");
     table.row("Nights committed by 07:00", forecast.nightsOnTime() + " of " + days.size());
-    table.row("  with every real chunk, by the odds", String.format(Locale.ROOT, "%.2f", Math.floor(100 * forecast.nightsInReach() + 0.01) / 100));
+    table.row(
+        "  with every real chunk, by the odds",
+        String.format(
+            Locale.ROOT, "%.2f", Math.floor(100 * forecast.nightsInReach() + 0.01) / 100));
     table.row("Job time, median", hours(forecast.jobHours(50)));
     table.row("Job time, p95", hours(forecast.jobHours(95)));
     table.row("The slowest night waited for", forecast.bottleneck().words);

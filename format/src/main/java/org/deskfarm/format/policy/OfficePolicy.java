@@ -38,8 +38,9 @@ public record OfficePolicy(Policy policy) {
     MEMORY_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
     DISK_ALLOWANCE_BYTES("", upTo(Long.MAX_VALUE)),
     /**
-     * 4.25 saves about a fifth of the disk, and is the default where PCs are woken. Elsewhere nights then rebuild more
-     * and wait more often, so lower it only if disks are the limit (journal/less-disk.md).
+     * 4.25 saves about a fifth of the disk, and is the default where PCs are woken. Elsewhere
+     * nights then rebuild more and wait more often, so lower it only if disks are the limit
+     * (journal/less-disk.md).
      */
     DISK_COPIES("6", OfficePolicy::checkDiskCopies);
 

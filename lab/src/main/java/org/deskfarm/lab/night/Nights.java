@@ -65,6 +65,6 @@ public final class Nights {
         day.rebuildBytes(),
         day.morningBytes(),
         day.noon(),
- day.strandedGroups());
+        day.strandedGroups());
   }
 }

@@ -1,20 +1,19 @@
 package org.deskfarm.lab.office;
 
 import java.util.List;
-import org.deskfarm.core.jobs.leader.Waker;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.jobs.leader.Waker;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.StoreLeader;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.LogRecord;
-import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreReply;

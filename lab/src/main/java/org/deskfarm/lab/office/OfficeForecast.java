@@ -20,7 +20,8 @@ public record OfficeForecast(List<Day> days, long violations) {
    * @param fullestDisk the share of the fullest disk that is in use at the day's end
    * @param morningBytes the part of the traffic from 08:00 on, when owners sit down
    * @param noon the one that ends the day
-   * @param strandedGroups how many parity groups of real chunks may be expected to be out of reach, even at the night's best hour
+   * @param strandedGroups how many parity groups of real chunks may be expected to be out of reach,
+   *     even at the night's best hour
    */
   public record Day(
       boolean onTime,
@@ -55,7 +56,7 @@ public record OfficeForecast(List<Day> days, long violations) {
               (int) Math.round(scale * noon.present()),
               noon.output(),
               noon.history()),
- scale * strandedGroups);
+          scale * strandedGroups);
     }
   }
 
@@ -65,7 +66,10 @@ public record OfficeForecast(List<Day> days, long violations) {
 
   /** How many of the nights that were on time may be expected to be so with every real chunk. */
   public double nightsInReach() {
-    return days.stream().filter(Day::onTime).mapToDouble(day -> Math.exp(-day.strandedGroups)).sum();
+    return days.stream()
+        .filter(Day::onTime)
+        .mapToDouble(day -> Math.exp(-day.strandedGroups))
+        .sum();
   }
 
   /** By nearest rank. */

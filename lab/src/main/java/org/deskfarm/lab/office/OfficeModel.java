@@ -131,7 +131,8 @@ public final class OfficeModel {
     strandedGroups =
         Math.min(
             strandedGroups,
-            ReachOdds.strandedGroups(office, input, desk -> desk.present() || (wakes && desk.couldBeWoken())));
+            ReachOdds.strandedGroups(
+                office, input, desk -> desk.present() || (wakes && desk.couldBeWoken())));
     if (strandedGroups > NEGLIGIBLE && timeline.millis() + HOUR < until) {
       timeline.after(HOUR, () -> weighOdds(input, until));
     }
@@ -163,7 +164,8 @@ public final class OfficeModel {
       }
       committed = job.step();
     } while (!committed && timeline.millis() < deadline);
-    timeline.after(StoragePc.LINGERING_MILLIS, () -> office.desks.forEach(desk -> desk.beWoken(false)));
+    timeline.after(
+        StoragePc.LINGERING_MILLIS, () -> office.desks.forEach(desk -> desk.beWoken(false)));
     return committed;
   }
 

@@ -1,11 +1,11 @@
 package org.deskfarm.lab.office;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.deskfarm.core.store.state.ObjectPurpose;
@@ -16,8 +16,8 @@ import org.deskfarm.format.wire.ObjectRef;
 
 /**
  * How many parity groups would be out of reach at full size, where each modelled one stands for
- * thousands. Those have their blocks on the same floors, and each copy is absent by chance, as often
- * as its floor's are now. See journal/dark-nights.md.
+ * thousands. Those have their blocks on the same floors, and each copy is absent by chance, as
+ * often as its floor's are now. See journal/dark-nights.md.
  */
 final class ReachOdds {
   /** Parity is placed by other rules than chunks are, so its holders keep other hours. */
@@ -46,7 +46,8 @@ final class ReachOdds {
   static double strandedGroups(
       StorageOffice office, List<ObjectRef> input, Predicate<StoragePc> inReach) {
     var odds = new ReachOdds(office);
-    long[] firsts = input.stream().mapToLong(ObjectRef::getId).map(odds::first).distinct().toArray();
+    long[] firsts =
+        input.stream().mapToLong(ObjectRef::getId).map(odds::first).distinct().toArray();
     LongStream.of(firsts).flatMap(odds::blocks).forEach(id -> odds.count(id, inReach));
     return LongStream.of(firsts)
         .mapToDouble(
@@ -75,7 +76,8 @@ final class ReachOdds {
   }
 
   private Attendance attendance(long id, PeerRecord holder) {
-    var cohort = new Cohort(office.desk(holder.name()).floor, table.kind(id) == ObjectPurpose.PARITY);
+    var cohort =
+        new Cohort(office.desk(holder.name()).floor, table.kind(id) == ObjectPurpose.PARITY);
     return cohorts.computeIfAbsent(cohort, _ -> new Attendance());
   }
 
@@ -98,7 +100,8 @@ final class ReachOdds {
     present[0] = 1;
     for (double absent : absences) {
       for (int count = needed - 1; count >= 0; count--) {
-        present[count] = present[count] * absent + (count > 0 ? present[count - 1] * (1 - absent) : 0);
+        present[count] =
+            present[count] * absent + (count > 0 ? present[count - 1] * (1 - absent) : 0);
       }
     }
     return Arrays.stream(present).sum();

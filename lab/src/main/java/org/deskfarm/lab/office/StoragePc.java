@@ -1,6 +1,5 @@
 package org.deskfarm.lab.office;
 
-import org.deskfarm.format.wire.WakeCall;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
@@ -14,6 +13,7 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.StoreEvent;
+import org.deskfarm.format.wire.WakeCall;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.pc.DiskOrders;
 import org.deskfarm.lab.pc.ObjectDisk;

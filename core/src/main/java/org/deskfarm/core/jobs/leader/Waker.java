@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.leader;
 
-import java.util.stream.Stream;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.ObjectLocations;
@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the PCs that jobs need switched on: first the fewest holders that bring their input into
- * reach, and then as many more as would still find work. Reads, puts and new parity get the PCs that they lack too.
+ * reach, and then as many more as would still find work. Reads, puts and new parity get the PCs
+ * that they lack too.
  */
 public final class Waker {
   /** A running job, and the objects that it needs and can't reach. */
@@ -42,13 +43,21 @@ public final class Waker {
   private static final int CALLS_PER_ROUND = 1_000;
 
   private static final int OBJECTS_PER_ROUND = 1_000;
+
+  /**
+   * Then it is no longer expected. It is still called for its slots: its owner may since have gone.
+   */
   private static final int CALLS_PER_PC = 3;
+
   private static final long FORGOTTEN_MILLIS = 1_200_000;
 
   /** A job's pace is not judged sooner, and is taken to have got it this far at least. */
   private static final long FIRST_LOOK_MILLIS = 30_000;
 
   private static final double LEAST_PROGRESS = 0.02;
+
+  /** Until then a slot is taken to map 200 MB a second, which few jobs do. */
+  private static final double FASTEST_BYTES_PER_MILLI = 200_000;
 
   private static final Logger log = LoggerFactory.getLogger(Waker.class);
 
@@ -97,7 +106,9 @@ public final class Waker {
 
     void play(List<Appetite> running, List<Long> awaited) {
       findSleepers();
-      bringIntoReach(Stream.concat(running.stream().flatMap(job -> job.missing.stream()), awaited.stream()).toList());
+      bringIntoReach(
+          Stream.concat(running.stream().flatMap(job -> job.missing.stream()), awaited.stream())
+              .toList());
       int holders = chosen.size();
       int slots = sessionManager.present().stream().mapToInt(peer -> peer.info().getSlots()).sum();
       double wanted =
@@ -125,8 +136,10 @@ public final class Waker {
       for (PeerInfo peer : away) {
         String name = peer.getContact().getName();
         if (loop.now() < callsTo(name).lastAt + RISING_MILLIS) {
-          expect(peer);
-        } else if (callsTo(name).count < CALLS_PER_PC && !sessionManager.isBarred(name)) {
+          if (callsTo(name).count <= CALLS_PER_PC) {
+            expect(peer);
+          }
+        } else if (!sessionManager.isBarred(name)) {
           sleepers.put(name, peer);
         }
       }
@@ -172,7 +185,7 @@ public final class Waker {
       if (helpers.stream().anyMatch(rising::contains)) {
         return List.of();
       }
-      helpers.retainAll(sleepers.keySet());
+      helpers.removeIf(name -> !sleepers.containsKey(name) || callsTo(name).count >= CALLS_PER_PC);
       int fewest = helpers.stream().mapToInt(name -> callsTo(name).count).min().orElse(0);
       return helpers.stream().filter(name -> callsTo(name).count == fewest).toList();
     }
@@ -201,15 +214,19 @@ public final class Waker {
   private static double slotsWanted(JobStatus job, int slots) {
     if (slots == 0) {
       return 1;
-    } else if (job.getElapsedMillis() < FIRST_LOOK_MILLIS) {
-      return 0;
     }
+    double tasks = (1 - job.getProgress()) * (job.getSplits() + job.getRanges());
+    return Math.min(tasks, slots * (millisLeft(job, slots) / RISING_MILLIS - 1));
+  }
+
+  private static double millisLeft(JobStatus job, int slots) {
     double left = 1 - job.getProgress();
-    double millisLeft =
-        job.hasMillisLeft()
-            ? (double) job.getMillisLeft()
-            : job.getElapsedMillis() * left / Math.max(job.getProgress(), LEAST_PROGRESS);
-    return Math.min(
-        left * (job.getSplits() + job.getRanges()), slots * (millisLeft / RISING_MILLIS - 1));
+    if (job.getElapsedMillis() < FIRST_LOOK_MILLIS) {
+      long fresh = job.getInputBytes() - job.getFigures().getReusedInputBytes();
+      return left * fresh / slots / FASTEST_BYTES_PER_MILLI;
+    }
+    return job.hasMillisLeft()
+        ? (double) job.getMillisLeft()
+        : job.getElapsedMillis() * left / Math.max(job.getProgress(), LEAST_PROGRESS);
   }
 }

@@ -1,18 +1,16 @@
 package org.deskfarm.core.store.placement;
 
-import it.unimi.dsi.fastutil.longs.LongArraySet;
-import java.util.function.Predicate;
-
-
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.core.store.state.RedundancyPolicy.COPIES_PER_FLOOR;
 
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.deskfarm.core.store.state.AvailabilityHistory;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
@@ -120,8 +118,8 @@ public final class Balance {
   }
 
   /**
-   * A third site for a put's chunk that is in two, if a fast link leads to one. With one of two dark,
-   * a single PC would often be left.
+   * A third site for a put's chunk that is in two, if a fast link leads to one. With one of two
+   * dark, a single PC would often be left.
    */
   public @Nullable String thirdSite(long id, List<PeerRecord> holders) {
     if (roomySites.isEmpty() || table.kind(id) != ObjectPurpose.PUT || sitesOf(holders) != 2) {
@@ -205,9 +203,13 @@ public final class Balance {
     return !shunned(member.peer) && hasRoom(member);
   }
 
-  /** Whether this object is parity, and the peer or its site has its share of that group's without it. */
+  /**
+   * Whether this object is parity, and the peer or its site has its share of that group's without
+   * it.
+   */
   public boolean hasItsShare(long id, PeerRecord peer) {
-    return shareFilledBefore(id, Long.MAX_VALUE, peer) || siteFilledBefore(id, Long.MAX_VALUE, peer);
+    return shareFilledBefore(id, Long.MAX_VALUE, peer)
+        || siteFilledBefore(id, Long.MAX_VALUE, peer);
   }
 
   /** Whether it is parity that a dark site would take with it, beyond that site's share. */
@@ -233,7 +235,8 @@ public final class Balance {
     // A site that keeps later hours than the others must still have its share.
     boolean missesJobs =
         shunned(holder)
-            && (!members.zones.areSites() || welcomingByZone.containsKey(members.zones.of(holder.floor())));
+            && (!members.zones.areSites()
+                || welcomingByZone.containsKey(members.zones.of(holder.floor())));
     Member member = crowded.get(holder.number) ? members.reconciled(holder) : null;
     double fill = member == null ? 0 : fill(member);
     if (fill <= meanFill + margin()) {

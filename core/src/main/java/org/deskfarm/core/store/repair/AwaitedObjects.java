@@ -50,7 +50,9 @@ public final class AwaitedObjects {
 
   /** Readers keep half of the room. */
   void byParity(ParityGroup group) {
-    if (since.size() < MOST / 2 && givenUp.size() < MOST_GIVEN_UP && !givenUp.contains(group.key())) {
+    if (since.size() < MOST / 2
+        && givenUp.size() < MOST_GIVEN_UP
+        && !givenUp.contains(group.key())) {
       group.data().forEach(this::byReader);
     }
   }

@@ -48,10 +48,13 @@ final class DiskLimit {
         - (table.storedBytes() - table.storedCodeBytes());
   }
 
-  /** Whether a spare copy of this object should go. A lowered limit starts sooner, as it has little room for rescues. */
+  /**
+   * Whether a spare copy of this object should go. A lowered limit starts sooner, as it has little
+   * room for rescues.
+   */
   static boolean wantsBack(Catalogue catalogue, long id, Demand demand) {
     ObjectTable table = catalogue.objects;
-    return lowered(catalogue) && demand != Demand.RESULT
+    return (lowered(catalogue) && demand != Demand.RESULT)
         ? room(table, id, catalogue.holdings.diskLimit()) < RESERVE * limitedBytes(table) / 2
         : room(table, id, RedundancyPolicy.DISK_LIMIT) < 0;
   }
@@ -68,7 +71,8 @@ final class DiskLimit {
     // A lower limit thins the layout instead of leaving it half built, and a move adds nothing for
     // long. Nor does it hold back the few results that are read by day.
     boolean forMorning = need == Need.THIN_COVER && demand == Demand.RESULT;
-    double limit = need.repair() && !forMorning ? catalogue.holdings.diskLimit() : RedundancyPolicy.DISK_LIMIT;
+    double limit =
+        need.repair() && !forMorning ? catalogue.holdings.diskLimit() : RedundancyPolicy.DISK_LIMIT;
     if (need == Need.COVERED_LAST_COPY && copiesWithOneMore(id) > limit - RESERVE) {
       // The room that map output leaves unused would be gone when its job ends.
       return false;

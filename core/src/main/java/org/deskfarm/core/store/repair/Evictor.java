@@ -1,16 +1,16 @@
 package org.deskfarm.core.store.repair;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.function.Consumer;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.deskfarm.core.store.placement.Headroom;
 import org.deskfarm.core.store.placement.Member;
@@ -20,7 +20,10 @@ import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 
-/** Restores a disk's {@link Headroom}, by giving up its extra copies and then its parity. Under a lowered limit the trash gives up its parity anyway. */
+/**
+ * Restores a disk's {@link Headroom}, by giving up its extra copies and then its parity. Under a
+ * lowered limit the trash gives up its parity anyway.
+ */
 final class Evictor {
   private static final int PEERS_PER_TICK = 4;
   private static final int OBJECTS_PER_PEER = 256;
@@ -111,7 +114,8 @@ final class Evictor {
                 requireNonNull(table.group(id)),
                 group -> needsNoParity(group) && groupChecks.haveRoom(group))) {
           shortfall -= table.size(id);
-          groupChecks.check(requireNonNull(table.group(id)), dropIfSound(member, id, begin(member, id)));
+          groupChecks.check(
+              requireNonNull(table.group(id)), dropIfSound(member, id, begin(member, id)));
         }
       }
     }
@@ -129,7 +133,14 @@ final class Evictor {
       dropIfSound(holders.getFirst(), id, underway.rest(id)).accept(true);
     } else if (groupChecks.haveRoom(group) && groupChecks.haveTime(group)) {
       Consumer<Boolean> drop = dropIfSound(holders.getFirst(), id, underway.rest(id));
-      groupChecks.check(group, sound -> { if (sound) { soundTrash.add(group.key()); } drop.accept(sound); });
+      groupChecks.check(
+          group,
+          sound -> {
+            if (sound) {
+              soundTrash.add(group.key());
+            }
+            drop.accept(sound);
+          });
     } else {
       return false;
     }
@@ -138,17 +149,16 @@ final class Evictor {
 
   private Consumer<Boolean> dropIfSound(Member member, long id, Runnable done) {
     ParityGroup group = requireNonNull(table.group(id));
-    return
-        sound -> {
-          if (sound
-              && needsNoParity(group)
-              && member.reconciled
-              && reconcilers.apply(member).canTrim()) {
-            reconcilers.apply(member).dropParity(id, done);
-          } else {
-            done.run();
-          }
-        };
+    return sound -> {
+      if (sound
+          && needsNoParity(group)
+          && member.reconciled
+          && reconcilers.apply(member).canTrim()) {
+        reconcilers.apply(member).dropParity(id, done);
+      } else {
+        done.run();
+      }
+    };
   }
 
   /** Whether these copies are enough for the promise, and leave nothing to rescue. */

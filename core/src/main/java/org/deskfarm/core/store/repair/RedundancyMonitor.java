@@ -212,7 +212,10 @@ public final class RedundancyMonitor {
       if (demand == Demand.TRASH && DiskLimit.lowered(catalogue)) {
         return present > 0 ? Need.SURPLUS : null;
       }
-      if (present == 1 && holders.size() == 1 && demand != Demand.TRASH && balance.lopsided(id, holders.getFirst())) {
+      if (present == 1
+          && holders.size() == 1
+          && demand != Demand.TRASH
+          && balance.lopsided(id, holders.getFirst())) {
         return Need.PARITY;
       }
       return present > 1 ? Need.SURPLUS : misplacement(id, demand, holders, present);
@@ -230,7 +233,9 @@ public final class RedundancyMonitor {
     // A surplus is trimmed first, or there might be no room for the copy that a floor lacks.
     if (committed
         && present <= wanted + 1
-        && (members.confined(holders) || balance.shortZone(id, holders) != null || balance.thirdSite(id, holders) != null)) {
+        && (members.confined(holders)
+            || balance.shortZone(id, holders) != null
+            || balance.thirdSite(id, holders) != null)) {
       wanted = holders.size() + 1;
     }
     Health.Cover cover = Health.Cover.AMPLE;

@@ -158,7 +158,10 @@ final class RepairTargets {
             member ->
                 Spread.rank(
                     spread.onSite(member.peer) == 1
-                        && (spread.sites() == 2 || (spread.sites() == 3 && balance.hasRoom(member))) ? 0 : 1,
+                            && (spread.sites() == 2
+                                || (spread.sites() == 3 && balance.hasRoom(member)))
+                        ? 0
+                        : 1,
                     balance.misplaced(id, member.peer) ? 1 : 0,
                     spread.onSite(member.peer),
                     spread.onFloor(member.peer),

@@ -248,7 +248,8 @@ public final class Repairer {
         monitor.inspect(id);
         continue;
       }
-      Outcome outcome = line.need == Need.SURPLUS ? trim(id, line.demand) : acquire(id, line.need, line.demand);
+      Outcome outcome =
+          line.need == Need.SURPLUS ? trim(id, line.demand) : acquire(id, line.need, line.demand);
       if (outcome == Outcome.MUST_WAIT || outcome == Outcome.LINKS_BOOKED) {
         queue.put(id, line);
         waits++;
@@ -318,7 +319,9 @@ public final class Repairer {
     boolean unwanted =
         demand == Demand.STORED
             || demand == Demand.TRASH
-            || (DiskLimit.lowered(catalogue) && table.kind(id) == ObjectPurpose.PUT && !demands.apartFromJobs(id).byDay());
+            || (DiskLimit.lowered(catalogue)
+                && table.kind(id) == ObjectPurpose.PUT
+                && !demands.apartFromJobs(id).byDay());
     boolean rationed = rescue && mostlyAway() && (unwanted || need == Need.COVERED_LAST_COPY);
     if ((!required && !diskLimit.allowsCopy(id, need, demand))
         || (need == Need.THIN_COVER && rebuildsSuffice(id))
@@ -401,7 +404,10 @@ public final class Repairer {
       return targets.forCopy(id, nearby, eligible, ready);
     }
     if (need == Need.PARITY && table.copies(id) > 0) {
-      eligible = eligible.and(placer.balance::hasRoom).and(other -> !placer.balance.hasItsShare(id, other.peer));
+      eligible =
+          eligible
+              .and(placer.balance::hasRoom)
+              .and(other -> !placer.balance.hasItsShare(id, other.peer));
     }
     ParityGroup group = requireNonNull(table.group(id));
     return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
@@ -565,7 +571,9 @@ public final class Repairer {
   }
 
   private Outcome trim(long id, Demand demand) {
-    if (table.kind(id) == ObjectPurpose.PARITY && demand == Demand.TRASH && DiskLimit.lowered(catalogue)) {
+    if (table.kind(id) == ObjectPurpose.PARITY
+        && demand == Demand.TRASH
+        && DiskLimit.lowered(catalogue)) {
       return evictor.thinTrash(id) ? Outcome.STARTED : Outcome.MUST_WAIT;
     }
     var keepers = new ArrayList<>(locator.present(id));

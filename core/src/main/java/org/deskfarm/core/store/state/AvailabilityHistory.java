@@ -88,7 +88,9 @@ public final class AvailabilityHistory {
 
   /** Called once the clock has advanced by {@code millis}. */
   void timePassed(long millis, long bytesBeingRead) {
-    double away = (double) peers.all().stream().filter(peer -> peer.away && !peer.lost).count() / Math.max(1, peers.members());
+    double away =
+        (double) peers.all().stream().filter(peer -> peer.away && !peer.lost).count()
+            / Math.max(1, peers.members());
     if (away > AWAY_BY_DAY) {
       double sureness = Math.min(1, (away - AWAY_BY_DAY) / (SURELY_BY_DAY - AWAY_BY_DAY));
       double weight = Math.min(1, sureness * sureness * millis / DAY_MEMORY_MILLIS);

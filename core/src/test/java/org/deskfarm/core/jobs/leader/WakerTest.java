@@ -1,7 +1,5 @@
 package org.deskfarm.core.jobs.leader;
 
-import org.deskfarm.format.wire.Locate;
-import org.deskfarm.format.wire.StoreRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,9 +9,11 @@ import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Locate;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.PolicySetting;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.StoreRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +100,18 @@ class WakerTest {
     office.run(60_000);
 
     assertThat(called()).hasSize(woken).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLargeInputHasPcsCalledAtOnceAndForAsLongAsTheyAreWanted() {
+    job.setInputBytes(1_000_000_000_000L).setSplits(40_000);
+    office.peers.subList(6, 24).forEach(FakePeer::leave);
+
+    office.run(10_000);
+    assertThat(called()).hasSize(18);
+
+    office.run(5 * Waker.RISING_MILLIS);
+    assertThat(called()).hasSize(6 * 18);
   }
 
   @Test

@@ -1,10 +1,9 @@
 package org.deskfarm.core.store.placement;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -23,6 +22,7 @@ import org.deskfarm.format.wire.Subnet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where data lies in an office of several buildings, and what crosses between them. */
 class SitesTest {
@@ -130,7 +130,12 @@ class SitesTest {
 
     assertThat(ids).allSatisfy(id -> assertThat(sitesOf(id)).containsOnly("a", "b", "c"));
     assertThat(
-            office.catalogue.objects.group(ids.getFirst()).parity().boxed()
+            office
+                .catalogue
+                .objects
+                .group(ids.getFirst())
+                .parity()
+                .boxed()
                 .flatMap(id -> sitesOf(id).stream())
                 .collect(Collectors.groupingBy(site -> site, Collectors.counting()))
                 .values())

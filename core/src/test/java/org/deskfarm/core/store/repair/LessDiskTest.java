@@ -1,19 +1,19 @@
 package org.deskfarm.core.store.repair;
 
-import org.deskfarm.format.wire.Restore;
-import org.deskfarm.format.wire.Remove;
-import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.format.wire.Policy;
-import org.deskfarm.format.policy.OfficePolicy;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
+import org.deskfarm.format.policy.OfficePolicy;
+import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.Remove;
+import org.deskfarm.format.wire.Restore;
+import org.deskfarm.format.wire.StoreRequest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LessDiskTest {

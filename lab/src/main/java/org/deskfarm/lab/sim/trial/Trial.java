@@ -1,13 +1,13 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.format.wire.Reply;
-import org.deskfarm.format.wire.AccessRequest;
-import org.deskfarm.core.env.Identity;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.deskfarm.core.env.Identity;
+import org.deskfarm.format.wire.AccessRequest;
+import org.deskfarm.format.wire.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: an office, its users and its faults, then calm. */

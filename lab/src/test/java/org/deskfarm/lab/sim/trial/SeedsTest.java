@@ -24,7 +24,8 @@ class SeedsTest {
   @Test
   @Tag("slow")
   void thePromisesHoldWithLessDisk() {
-    List<Trial.Outcome> outcomes = Seeds.run(Trial.FIRST_WAKING + 1, Trial.FIRST_WAKING + 20, THREADS);
+    List<Trial.Outcome> outcomes =
+        Seeds.run(Trial.FIRST_WAKING + 1, Trial.FIRST_WAKING + 20, THREADS);
 
     assertThat(outcomes).hasSize(20).filteredOn(outcome -> outcome.failure() != null).isEmpty();
   }
