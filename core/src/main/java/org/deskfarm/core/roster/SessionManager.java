@@ -404,10 +404,15 @@ public final class SessionManager {
   }
 
   private void warnOf(String silent) {
+    if (present.size() < ENOUGH_TO_SPARE_ONE
+        || present.values().stream().noneMatch(other -> other.busy)) {
+      return;
+    }
     for (Session other : present.values()) {
-      if (present.size() >= ENOUGH_TO_SPARE_ONE && other.busy && !other.name().equals(silent)) {
+      if (!other.name().equals(silent)) {
+        // An idle peer may be relaying a write, adding up a sum or renewing a copy for a busy one.
         other.silentPeers.add(silent);
-        if (warningsLeft-- > 0) {
+        if (other.busy && warningsLeft-- > 0) {
           flushSoon(other);
         }
       }
