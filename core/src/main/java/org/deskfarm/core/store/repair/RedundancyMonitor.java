@@ -94,6 +94,10 @@ public final class RedundancyMonitor {
     suspectWork(peer);
   }
 
+  boolean churnIsFast() {
+    return churn.fast();
+  }
+
   /** These go ahead of all other suspects, of which an exodus brings millions. */
   private void suspectWork(PeerRecord peer) {
     for (ObjectPurpose kind : List.of(ObjectPurpose.UNCOMMITTED, ObjectPurpose.MAP_OUTPUT)) {

@@ -47,6 +47,11 @@ public final class Repairer {
   /** One more for a last copy. */
   private static final int ACQUIRES_PER_PEER = 3;
 
+  /** A small copy takes far less time than a busy leader's next order, so a peer queues some. */
+  private static final long QUEUED_BYTES = 30_000_000;
+
+  private static final int MOST_QUEUED = 12;
+
   /** Copies are moved once no job has run for this long. */
   private static final long LULL_MILLIS = 5_000;
 
@@ -248,6 +253,11 @@ public final class Repairer {
         monitor.inspect(id);
         continue;
       }
+      if (line.demand == Demand.RUNNING_JOB && sourcesAreBooked(id, line.need)) {
+        // A lost depot leaves hundreds of these, which must not hide those that could start.
+        queue.put(id, line);
+        continue;
+      }
       Outcome outcome =
           line.need == Need.SURPLUS ? trim(id, line.demand) : acquire(id, line.need, line.demand);
       if (outcome == Outcome.MUST_WAIT || outcome == Outcome.LINKS_BOOKED) {
@@ -345,7 +355,7 @@ public final class Repairer {
       underway.forgetFailures(id);
       return Outcome.NOT_POSSIBLE;
     }
-    if (!ready(target, need)) {
+    if (!ready(target, id, need)) {
       return Outcome.MUST_WAIT;
     }
     Outcome outcome = order(id, need, target);
@@ -385,7 +395,7 @@ public final class Repairer {
                   other ->
                       !table.heldBy(id, other.peer) && !placer.balance.hasItsShare(id, other.peer));
     }
-    Predicate<Member> ready = member -> ready(member, need);
+    Predicate<Member> ready = member -> ready(member, id, need);
     if (table.kind(id) != ObjectPurpose.PARITY) {
       if (need.protection() && table.copies(id) >= catalogue.holdings.wantedCopies(id)) {
         // It has enough copies, but too many of them are in one place.
@@ -434,7 +444,7 @@ public final class Repairer {
             id,
             false,
             member -> !zones.same(member, source) && mayTake(member, id, need),
-            member -> ready(member, need) && linkIsFree(member));
+            member -> ready(member, id, need) && linkIsFree(member));
     return target == null || zones.slowBetween(source.floor(), target.floor()) ? null : target;
   }
 
@@ -498,7 +508,8 @@ public final class Repairer {
   }
 
   private double routineShare() {
-    return shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
+    // A lost run costs a job about thirty times what its copy does.
+    return shuffling && !monitor.churnIsFast() ? SHUFFLING_SHARE : IDLE_SHARE;
   }
 
   /** While that share is idle, and one order at a time, for protection that has to cross zones. */
@@ -592,8 +603,12 @@ public final class Repairer {
     return Outcome.STARTED;
   }
 
-  private boolean ready(Member target, Need need) {
-    return target.acquiring < ACQUIRES_PER_PEER + (need.urgent() ? 1 : 0)
+  private boolean ready(Member target, long id, Need need) {
+    int queued =
+        table.kind(id) == ObjectPurpose.MAP_OUTPUT
+            ? Math.clamp(QUEUED_BYTES / Math.max(1, table.size(id)), ACQUIRES_PER_PEER, MOST_QUEUED)
+            : ACQUIRES_PER_PEER;
+    return target.acquiring < queued + (need.urgent() ? 1 : 0)
         && (need.urgent() ? urgentBudget : routineBudget).canReceive(target, loop.now());
   }
 
