@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.leader;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -40,6 +42,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   private record Discarded(long id, List<PeerRecord> holders, ObjectPurpose kind) {}
 
   private static final long BARRED_MILLIS = 100;
+  private static final long SHARED_ENTRY_MILLIS = 60;
   private static final int DELETES_PER_TICK = 20_000;
 
   private final Catalogue catalogue;
@@ -49,6 +52,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   private final Depots depots;
   private final Runnable moreCopiesCount;
   private final Map<Member, Reconciler> reconcilers = new HashMap<>();
+  private final SequencedSet<Reconciler> unlogged = new LinkedHashSet<>();
   private final Deque<Discarded> discarded = new ArrayDeque<>();
   final Repairer repairer;
   final ParityPlanner planner;
@@ -128,6 +132,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   public void left(Session session) {
     Member member = members.named(session.name());
     if (member != null) {
+      reconciler(member).logAcquired();
       members.remove(member);
       reconcilers.remove(member);
       repairer.left(member.peer);
@@ -256,6 +261,18 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
                 repairer.passEarly();
               }
             });
+    if (!repairer.monitor.churnIsFast()) {
+      reconciler(member).logAcquired();
+    } else if (unlogged.add(reconciler(member)) && unlogged.size() == 1) {
+      // A storm brings a thousand copies a second, and each entry costs every seat a sync.
+      recorder.loop().after(SHARED_ENTRY_MILLIS, this::logAcquired);
+    }
+  }
+
+  private void logAcquired() {
+    while (!unlogged.isEmpty()) {
+      unlogged.removeFirst().logAcquired();
+    }
   }
 
   private Reconciler reconciler(Member member) {

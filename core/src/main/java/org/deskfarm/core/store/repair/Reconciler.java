@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.repair;
 
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -62,6 +63,8 @@ public final class Reconciler {
   private long excused;
 
   private final Map<Integer, Integer> excusedLeases = new TreeMap<>();
+  private final CopiesChanged.Builder acquired = CopiesChanged.newBuilder();
+  private final List<Runnable> afterAcquired = new ArrayList<>();
   private int discards;
   private int unappliedRecords;
   private long mismatch;
@@ -150,9 +153,26 @@ public final class Reconciler {
     }
   }
 
+  /** It waits for {@link #logAcquired}, or for any other record about this peer's copies. */
   public void acquired(long id, long repairBytes, Runnable applied) {
-    var change = CopiesChanged.newBuilder().setRepairBytes(repairBytes);
-    log(canAcquire(id) ? change.addGained(id) : change, applied);
+    acquired.setRepairBytes(acquired.getRepairBytes() + repairBytes);
+    if (canAcquire(id)) {
+      acquired.addGained(id);
+    }
+    unappliedRecords++;
+    afterAcquired.add(applied);
+  }
+
+  public void logAcquired() {
+    if (afterAcquired.isEmpty()) {
+      return;
+    }
+    CopiesChanged.Builder change = acquired.clone();
+    List<Runnable> actions = List.copyOf(afterAcquired);
+    acquired.clear();
+    afterAcquired.clear();
+    unappliedRecords -= actions.size();
+    log(change, () -> actions.forEach(Runnable::run));
   }
 
   public void damaged(long id, boolean failedSeal) {
@@ -259,6 +279,7 @@ public final class Reconciler {
   }
 
   private void append(StoreRecord.Builder record, Runnable applied) {
+    logAcquired();
     unappliedRecords++;
     recorder.append(
         record,

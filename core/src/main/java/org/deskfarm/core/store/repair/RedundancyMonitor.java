@@ -94,7 +94,7 @@ public final class RedundancyMonitor {
     suspectWork(peer);
   }
 
-  boolean churnIsFast() {
+  public boolean churnIsFast() {
     return churn.fast();
   }
 
