@@ -74,8 +74,10 @@ final class ReducePlanner {
     Integer range =
         switch (search) {
           case LOCAL -> homes.own(worker);
+          // A peer that has just come on duty would take longer over a range than its home.
           case ANYWHERE ->
-              homes.spare(
+              worker.coldAmongOthers() && !slow && costs.warmerIdle(worker, true)
+              ? null : homes.spare(
                   worker,
                   slow,
                   this::delayMillis,

@@ -56,6 +56,11 @@ public final class ReducerAssignment {
   /** In an exodus, two homes of a range that takes this much longer are too often both lost. */
   private static final int VERY_LONG = 3;
 
+  /** A home reduces this much while a newcomer connects to the holders and warms its worker. */
+  private static final double START_BYTES = 100_000_000;
+
+  private static final double MOST_START_RANGES = 1.5;
+
   private record Absence(List<Integer> ranges, long until) {}
 
   /** A peer that may be given ranges. Its load is in usual ranges. */
@@ -161,6 +166,9 @@ public final class ReducerAssignment {
     List<Candidate> candidates = new ArrayList<>();
     for (WorkerState worker : workers) {
       double load = at(worker).stream().mapToDouble(this::weight).sum();
+      if (job.winners.mapsComplete() && !homes.isEmpty() && !homes.containsKey(worker)) {
+        load += Math.min(MOST_START_RANGES, START_BYTES / Math.max(1, meanBytes));
+      }
       candidates.add(new Candidate(worker, requireNonNull(turns.get(worker)), load));
     }
     Set<String> queryUser =
