@@ -31,6 +31,8 @@ final class Speculator {
   /** With this many peers for each attempt, the job is so near its end that any loss delays it. */
   private static final int PEERS_PER_LAST_ATTEMPT = 8;
 
+  private static final double TOLERATED_RISK = 0.03;
+
   private static final long SLOW_TRANSFER_MILLIS = 2_000;
 
   /** Long before a peer is suspected, but a backup then costs only a slot that is idle anyway. */
@@ -118,6 +120,7 @@ final class Speculator {
       // A whole band waits for a rerun, so the loss of that attempt would cost the job its age.
       if (attempt.replaces != 0
           || (churning && ending && inTransfer(attempt, now))
+          || (ending && risksLoss(attempt, peers, now))
           || (ending && attempt.worker.session.overdueMillis(now) > MISSED_BEATS_MILLIS)) {
         gain = Math.max(gain, (double) (1 + now - attempt.startedAt));
       }
@@ -140,6 +143,13 @@ final class Speculator {
         ? pace.gainMillis(
             attempt, bytes.applyAsLong(attempt), !sizer.warm(attempt.worker.session), now)
         : TaskDurations.guessedGainMillis(attempt, alone, now);
+  }
+
+  /** Whether its peer is likely enough to go before it has computed, at the rate that others do. */
+  private boolean risksLoss(Attempt attempt, int peers, long now) {
+    return attempt.stage == Stage.COMPUTING
+        && attempt.fraction > 0
+        && millisLeft(attempt, now) * departures / CHURN_MILLIS > TOLERATED_RISK * peers;
   }
 
   private static boolean inTransfer(Attempt attempt, long now) {
