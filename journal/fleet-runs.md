@@ -85,3 +85,10 @@ What we would try next, none of it measured:
 - **Find where a store's 2 s go** while the cores are idle: the leader's answer, a sleeper or a handshake.
 
 The bed has a fault too: `load` gives up if a machine is lost while it waits for everyone.
+
+## 5. Was it the sleepers that nobody was told of?
+
+The logs of the fourth run show that 93% of storm 2's attempts were done after 21 s. The rest took a minute, and their slowest fetches lasted about 16 s or 32. A stream bears 16 s of silence unless the leader says that its peer is asleep,
+and the leader told only peers that had tasks. Since cores are shared, four in five have none, though they relay writes, add up a rebuild's terms and renew copies. The model gives every PC tasks, so it can't show this.
+
+Now all are told, and copies are ordered and logged in batches. Does the storm commit, and what does it wait for next? The build has a throw-away patch that logs the leader's queues each second.
