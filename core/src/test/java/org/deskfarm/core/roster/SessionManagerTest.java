@@ -122,6 +122,19 @@ class SessionManagerTest implements SessionManager.Listener {
   }
 
   @Test
+  void anIdlePeerIsWarnedWithItsNextHeartbeatSinceItMayRelayForABusyOne() {
+    var relay = new Pc(false);
+    var sleeper = new Pc(true);
+    loop.run(3_000);
+    sleeper.asleep = true;
+    loop.run(10_000);
+
+    long busyWarnedAt = pcs.getFirst().warnedAt.getFirst();
+    assertThat(relay.warnedAt)
+        .anyMatch(at -> at <= busyWarnedAt + Timing.IDLE_BEAT_MILLIS + TICK_MILLIS);
+  }
+
+  @Test
   void oneLatePeerMakesTheLeaderMorePatientWithAllForAWhile() {
     var late = new Pc(true);
     var later = new Pc(true);
