@@ -77,12 +77,13 @@ final class ReducePlanner {
           // A peer that has just come on duty would take longer over a range than its home.
           case ANYWHERE ->
               worker.coldAmongOthers() && !slow && costs.warmerIdle(worker, true)
-              ? null : homes.spare(
-                  worker,
-                  slow,
-                  this::delayMillis,
-                  !costs.warmerIdle(worker, true),
-                  this::worthImporting);
+                  ? null
+                  : homes.spare(
+                      worker,
+                      slow,
+                      this::delayMillis,
+                      !costs.warmerIdle(worker, true),
+                      this::worthImporting);
           // No other peer can take a range that is queued behind a late reduce.
           case AHEAD ->
               speculator.reducesAreShort() && delayMillis(worker) <= 0 ? homes.own(worker) : null;

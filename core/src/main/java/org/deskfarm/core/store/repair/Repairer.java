@@ -508,8 +508,7 @@ public final class Repairer {
   }
 
   private double routineShare() {
-    // A lost run costs a job about thirty times what its copy does.
-    return shuffling && !monitor.churnIsFast() ? SHUFFLING_SHARE : IDLE_SHARE;
+    return shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
   }
 
   /** While that share is idle, and one order at a time, for protection that has to cross zones. */
