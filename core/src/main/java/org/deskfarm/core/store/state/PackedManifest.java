@@ -104,7 +104,7 @@ public final class PackedManifest {
             && rows.getMax() == 0;
   }
 
-  static PackedManifest parse(ByteString serialised, ByteString columns) {
+  public static PackedManifest parse(ByteString serialised, ByteString columns) {
     try {
       return new PackedManifest(
           Manifest.newBuilder().mergeFrom(serialised).setColumns(columns).build(),

@@ -1,10 +1,11 @@
 package org.deskfarm.lab.sim.trial;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteOrder;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,13 +16,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CoordinatorImage;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.KeptState;
-import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NodeFact;
 import org.deskfarm.format.wire.QuarantinedPeer;
+import org.deskfarm.format.wire.RowPageFact;
 import org.deskfarm.format.wire.SnapshotHead;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -31,6 +33,10 @@ import org.deskfarm.format.wire.Winner;
  * What the coordinator believes, read from a snapshot, for the checks to hold against the truth.
  */
 final class Books {
+  private static final int PAGE_ROWS = 256;
+  private static final int BLOCK_ROWS = 16;
+  private static final int FIRST_HOLDER = 3;
+
   /** The chunks of each file at or under each name at the top, in the files' order. */
   final Map<String, List<List<Long>>> files = new TreeMap<>();
 
@@ -82,30 +88,30 @@ final class Books {
     return jobs.getOrDefault(job, JobImage.getDefaultInstance()).getWinnersList();
   }
 
-  private void readHolders(List<StoreFact> facts) throws IOException {
+  private void readHolders(List<StoreFact> facts) {
     List<String> peers = new ArrayList<>();
     for (StoreFact fact : facts) {
       if (fact.hasPeer()) {
         peers.add(fact.getPeer().getInfo().getContact().getName());
-      } else if (fact.hasRows()) {
-        readRows(fact.getRows().getRows().newCodedInput(), peers);
+      } else if (fact.hasRowPage()) {
+        readRows(fact.getRowPage(), peers);
       }
     }
   }
 
-  private void readRows(CodedInputStream rows, List<String> peers) throws IOException {
-    for (long id = 0; !rows.isAtEnd(); ) {
-      id += rows.readSInt64();
-      for (int beforeHolders = 3; beforeHolders > 0; beforeHolders--) {
-        rows.readUInt64();
+  private void readRows(RowPageFact page, List<String> peers) {
+    CharBuffer cells =
+        page.getCells().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asCharBuffer();
+    int width = cells.length() / PAGE_ROWS;
+    for (int row = 0; row < page.getUsedCount() * BLOCK_ROWS; row++) {
+      if ((page.getUsed(row / BLOCK_ROWS) >> (row % BLOCK_ROWS) & 1) != 0) {
+        List<String> names = new ArrayList<>();
+        for (int cell = FIRST_HOLDER; cell < width && cells.get(row * width + cell) > 0; cell++) {
+          names.add(peers.get(cells.get(row * width + cell) - 1));
+        }
+        holders.put(page.getFirstIds(row / BLOCK_ROWS) + row % BLOCK_ROWS, names);
       }
-      List<String> names = new ArrayList<>();
-      for (int left = rows.readUInt32(); left > 0; left--) {
-        names.add(peers.get(rows.readUInt32()));
-      }
-      holders.put(id, names);
     }
-    holders.remove(0L);
   }
 
   private void readTree(Iterator<NodeFact> preorder) throws InvalidProtocolBufferException {
@@ -118,11 +124,11 @@ final class Books {
     }
   }
 
-  private static List<List<Long>> filesOf(NodeFact node, Iterator<NodeFact> preorder)
-      throws InvalidProtocolBufferException {
+  private static List<List<Long>> filesOf(NodeFact node, Iterator<NodeFact> preorder) {
     List<List<Long>> files = new ArrayList<>();
     if (node.hasManifest()) {
-      files.add(objects(Manifest.parseFrom(node.getManifest()).getChunksList().stream()));
+      files.add(
+          objects(PackedManifest.parse(node.getManifest(), ByteString.EMPTY).chunks().stream()));
     }
     for (int left = node.getChildren(); left > 0; left--) {
       files.addAll(filesOf(preorder.next(), preorder));
