@@ -167,6 +167,9 @@ final class LinuxMemoryMeter implements MemoryMeter {
 
   /** A process's share of its pages, without those that are counted already. */
   private static long shareBytes(ProcessHandle process, Set<Holding> counted) {
+    if (LinuxProcess.of(process.pid()).filter(LinuxProcess::runsInParentsMemory).isPresent()) {
+      return 0;
+    }
     String totals = KernelFiles.read(proc(process, "smaps_rollup"));
     long shared = KernelFiles.sum(totals, "Pss_Shmem:");
     if (shared > 0 && !counted.isEmpty()) {

@@ -13,6 +13,14 @@ import java.util.Optional;
  * @param ended whether it is a zombie whose last thread has gone
  */
 public record LinuxProcess(long pid, long parent, long group, long session, boolean ended) {
+  private static final int KCMP = System.getProperty("os.arch").equals("amd64") ? 312 : 272;
+  private static final int KCMP_VM = 1;
+
+  /** As one does between vfork and exec, when Linux shows all its parent's pages as its own. */
+  boolean runsInParentsMemory() {
+    return CLibrary.call(CLibrary.SYSCALL, KCMP, pid, parent, KCMP_VM) == 0;
+  }
+
   /** Empty if there is no such process. */
   public static Optional<LinuxProcess> of(long pid) {
     String stat;

@@ -118,6 +118,25 @@ class TaskMemoryTest {
   }
 
   @Test
+  void aProgramThatIsBeingStartedDoesNotCountItsParentsMemoryAgain() throws Exception {
+    start(false);
+    // Opening the pipe holds the child up while it still runs in its parent's memory.
+    String spawn =
+        """
+        import os
+        os.mkfifo("gate")
+        os.system("(sleep 2; : >gate) >/dev/null 2>&1 &")
+        held = b"x" * 60_000_000
+        gate = (os.POSIX_SPAWN_OPEN, 9, "gate", os.O_RDONLY, 0)
+        os.waitpid(os.posix_spawnp("true", ["true"], {}, file_actions=[gate]), 0)
+        """;
+
+    TaskResult result = run("python3", "-c", spawn);
+
+    assertThat(result.hasOutput()).as(result.toString()).isTrue();
+  }
+
+  @Test
   void scratchFilesCountIfTheyLieInMemory() throws Exception {
     start(false);
     scratch = Files.createDirectory(entry);
