@@ -1,5 +1,6 @@
 package org.deskfarm.cli;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.JobFigures;
@@ -125,6 +127,41 @@ final class JobFaultsIT {
       Farm.eventually("the sleepers' attempts are gone", farm::isIdle);
       assertThat(farm.ok("cat", "/output").out()).isEqualTo(committed);
       farm.ok("fsck");
+    }
+  }
+
+  @Test
+  void byDefaultAMapWhoseHoldersAllSleepRunsAgainAndTheyChangeNothingWhenTheyWake() throws Exception {
+    try (Farm farm = Farm.start(folder, 9);
+        var job = new HeldJob(farm, folder)) {
+      job.holdReducers(HeldJob.REDUCERS / 2);
+      job.submit();
+      job.awaitReducers(HeldJob.REDUCERS / 2);
+      long output = mapOutputs(farm, job).getFirst();
+      Set<Integer> sleepers = Set.copyOf(farm.holders(output).subList(0, 3));
+      List<Integer> others = IntStream.range(0, 9).boxed().filter(not(sleepers::contains)).toList();
+      farm.awaitQuorumWithout(sleepers);
+      for (int sleeper : sleepers) {
+        farm.peer(sleeper).sleep();
+      }
+      // A restart costs the others the pieces that they have gathered.
+      for (int other : others) {
+        farm.peer(other).crash();
+        if (farm.holders(output).contains(other)) {
+          Files.delete(farm.copy(other, output));
+        }
+      }
+      for (int other : others) {
+        farm.ok("local", "start", "cluster", other);
+      }
+
+      JobFigures figures = job.finish().getFigures();
+      assertThat(figures.getFinishedMapsRerun()).isPositive();
+      assertThat(figures.getFinishedReducesRerun()).isGreaterThanOrEqualTo(HeldJob.REDUCERS / 2);
+      String committed = farm.ok("cat", "/output").out();
+      farm.up();
+      Farm.eventually("the sleepers' attempts are gone", farm::isIdle);
+      assertThat(farm.ok("cat", "/output").out()).isEqualTo(committed);
     }
   }
 
