@@ -7,7 +7,8 @@
 **Cause.** Each verdict was what remained when a few known causes were ruled out. Nothing measured absence, and every doubt was red.
 
 **Fix.** The leader estimates the time lost to PCs that can't work, as it does for other jobs' slots. The page has a warning between green and red, checks all files once any chunk is out of reach, and says when a count is unknown.
+It has the phases of `job explain`, opens a traceback at its end, and keeps what the pointer rests on up to date.
 
-**Test.** `UnattendedTest.timeLostToAbsentPcsIsReported`, `JobReportsTest.theExplanationNamesAbsentPcsEarlierJobsAndWhatALeaderTookWithIt`, and two browser tests in `ServerTest`
+**Test.** `UnattendedTest.timeLostToAbsentPcsIsReported`, `JobReportsTest.theExplanationNamesAbsentPcsEarlierJobsAndWhatALeaderTookWithIt`, and three browser tests in `ServerTest`
 
 **Cost.** The estimate takes absent PCs for average ones. It rides on the job's other records, so it adds none. PCs that leave with the leader are still not counted.

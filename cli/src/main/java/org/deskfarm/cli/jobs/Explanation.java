@@ -5,7 +5,9 @@ import static org.deskfarm.cli.text.Units.count;
 import static org.deskfarm.cli.text.Units.duration;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
@@ -34,26 +36,33 @@ final class Explanation {
   public String toString() {
     String headline =
         job.getState() == JobState.RUNNING ? JobText.progress(job) : JobText.outcome(job);
-    return String.join("\n", headline + "\n", phases(), tasks(), String.join("\n", findings()));
+    return String.join("\n", headline + "\n", phaseTable(), tasks(), String.join("\n", findings()));
   }
 
-  private String phases() {
+  private String phaseTable() {
+    var table = new TextTable("lr");
+    table.row("PHASE", "TIME");
+    phases().forEach(table::row);
+    return table.toString();
+  }
+
+  /** How long each took, in their order. */
+  Map<String, String> phases() {
     long elapsed = job.getElapsedMillis();
     long firstMap = job.getMapsDone() > 0 ? figures.getFirstMapDoneMillis() : elapsed;
     long allMaps = figures.getMapsDoneMillis() > 0 ? figures.getMapsDoneMillis() : elapsed;
-    var table = new TextTable("lr");
-    table.row("PHASE", "TIME");
+    Map<String, String> phases = new LinkedHashMap<>();
     long start = job.getWaiting() ? elapsed : figures.getAfterMillis();
     if (start > 0) {
-      table.row("waiting for " + JobText.earlierJobs(job), duration(start));
+      phases.put("waiting for " + JobText.earlierJobs(job), duration(start));
     }
-    table.row(
+    phases.put(
         (start > 0 ? "start" : "submit") + " to first finished map", duration(firstMap - start));
-    table.row("other maps", duration(Math.max(0, allMaps - firstMap)));
-    table.row(
+    phases.put("other maps", duration(Math.max(0, allMaps - firstMap)));
+    phases.put(
         job.getReducers() > 0 ? "reduce and commit" : "commit",
         duration(Math.max(0, elapsed - allMaps)));
-    return table.toString();
+    return phases;
   }
 
   private String tasks() {

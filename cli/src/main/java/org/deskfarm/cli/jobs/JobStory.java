@@ -1,5 +1,6 @@
 package org.deskfarm.cli.jobs;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.util.List;
 import org.deskfarm.cli.command.JsonOption;
@@ -13,7 +14,11 @@ public final class JobStory {
   public static JsonObject of(JobStatus job, List<AttemptLog> logs) {
     var json = new JsonObject();
     json.addProperty("id", job.getJob());
-    json.add("findings", JsonOption.strings(new Explanation(job).findings()));
+    var explanation = new Explanation(job);
+    json.add("findings", JsonOption.strings(explanation.findings()));
+    var phases = new JsonArray();
+    explanation.phases().forEach((phase, time) -> phases.add(phase + " " + time));
+    json.add("phases", phases);
     json.addProperty("last_words", JobText.lastWords(job, logs));
     return json;
   }

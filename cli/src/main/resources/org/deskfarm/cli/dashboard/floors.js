@@ -11,6 +11,7 @@ const tiles = new Map();
 const tallies = new Map();
 let office = null;
 let plan = '';
+let pointedAt = null;
 
 function stateOf(peer) {
   if (peer.removed) return 'removed';
@@ -83,11 +84,14 @@ export function showFloors(latest) {
     write(tallies.get(floor), Object.keys(WORDS).filter(state => states.has(state))
       .map(state => `${count(states.get(state).length, 'PC')} ${WORDS[state]}`).join(' · '));
   }
+  point(peer => peer.name === pointedAt);
 }
 
 function point(matches) {
   const peer = office?.peers.find(matches);
-  if (peer) byId('pc').textContent = describe(peer);
+  if (!peer) return;
+  pointedAt = peer.name;
+  write(byId('pc'), describe(peer));
 }
 
 byId('floors').addEventListener('pointerover', event => {

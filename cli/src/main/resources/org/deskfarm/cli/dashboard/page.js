@@ -21,7 +21,7 @@ const MARGINS = {
 const troubles = new Map();
 const jobRows = new Map();
 let jobs = [];
-let picked = null;
+let picked = Number(location.hash.slice(1));
 let told = null;
 let obstacles = [];
 let doubts = [];
@@ -61,6 +61,7 @@ function showFigure(id, tone, headline, ...notes) {
 async function readOffice() {
   const office = await read('office', 12);
   if (!office.quorum) {
+    write(byId('coordinator'), 'No leader');
     const missing = office.missing_seats.join(', ') || 'none';
     throw new Error(`No leader answers, so jobs and files wait. Seats that are missing: ${missing}.`);
   }
@@ -136,6 +137,7 @@ function rowOf(job) {
     jobRows.set(job.id, element('button', 'job'));
     jobRows.get(job.id).addEventListener('click', () => {
       picked = job.id;
+      history.replaceState(null, '', `#${picked}`);
       getSelection().empty();
       showJobs();
     });
@@ -144,7 +146,7 @@ function rowOf(job) {
   const state = job.state === 'running' ? `${Math.floor(100 * job.progress)}%` : job.state;
   row.ariaPressed = job === chosenJob();
   fill(row,
-    element('div', 'line', element('b', '', job.name), element('span', '', (job.stall ? 'stalled' : queued(job) ? 'queued' : state) + (job.late ? ', late' : ''))),
+    element('div', 'line', element('b', '', job.name), element('span', '', state + (job.stall ? ', stalled' : queued(job) ? ', queued' : '') + (job.late ? ', late' : ''))),
     meter(toneOf(job), unfinished(job) ? job.progress : 1),
     element('div', 'note', `Job ${job.id} · ${job.user} · ${bytes(job.input_bytes)} · ${duration(job.seconds)}${timeLeft(job)}`));
   return row;
@@ -161,7 +163,9 @@ function showJobs() {
   const rows = jobs.length > 0 ? jobs.map(rowOf) : [element('p', 'note', 'No job has run yet.')];
   const list = byId('jobs');
   if (rows.length !== list.children.length || rows.some((row, place) => row !== list.children[place])) {
+    const focused = rows.find(row => row === document.activeElement);
     list.replaceChildren(...rows);
+    focused?.focus({preventScroll: true});
   }
   const job = chosenJob();
   if (!job) return;
@@ -190,7 +194,8 @@ function showJobs() {
   if (job.warning) story.push(element('p', 'warn', `Warning: ${job.warning}.`));
   if (queued(job)) story.push(element('p', 'warn', 'It is waiting for slots that other jobs have.'));
   if (told?.id === job.id) {
-    if (told.last_words) story.push(element('pre', '', told.last_words));
+    if (told.last_words) story.push(element('pre', 'tail', told.last_words));
+    story.push(element('p', 'note', `Phases: ${told.phases.join(' · ')}`));
     story.push(...told.findings.filter(line => !line.startsWith('Stalled')).map(line => element('p', 'note', line)));
   }
   fill(byId('story'), ...story);

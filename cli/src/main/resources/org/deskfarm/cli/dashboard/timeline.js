@@ -4,6 +4,7 @@ import {byId, count, duration, naturally, write} from './text.js';
 
 const AXIS = 22;
 const JOBS_KEPT = 8;
+const LABEL_WIDTH = 60;
 const TALLEST = 360;
 const STEPS = [0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
 const OUTCOMES = {
@@ -15,6 +16,8 @@ const canvas = byId('timeline');
 const spansByJob = new Map();
 let spans = new Map();
 let boxes = [];
+let summary = '';
+let pointedAt = null;
 
 /** A new leader doesn't know the old one's attempts, so the page keeps those that it has seen. */
 export function showTimeline(job, latest) {
@@ -54,12 +57,16 @@ function draw() {
   const bands = arrange();
   const lost = [...spans.values()].filter(span => span.outcome === 'unknown').length;
   canvas.hidden = bands.length === 0;
-  write(byId('span'), canvas.hidden
+  summary = canvas.hidden
     ? 'The leader remembers no attempts of this job.'
     : `${count(spans.size, 'attempt')} on ${count(bands.length, 'PC')}. `
-      + (lost > 0 ? `${count(lost, 'attempt')} lost with a leader. ` : '') + 'Point at one for its details.');
-  if (canvas.hidden) return;
+      + (lost > 0 ? `${count(lost, 'attempt')} lost with a leader. ` : '') + 'Point at one for its details.';
+  boxes = [];
+  if (!canvas.hidden) paint(bands);
+  caption();
+}
 
+function paint(bands) {
   const height = Math.min(TALLEST, 40 * bands.length);
   const band = height / bands.length;
   const labelled = band >= 12;
@@ -79,7 +86,8 @@ function draw() {
   const left = labelled ? Math.min(120, 12 + Math.max(...bands.map(b => pen.measureText(b.peer).width))) : 0;
   const last = [...spans.values()].reduce((latest, span) => Math.max(latest, span.end), 1);
   const x = seconds => left + (width - left - 30) * Math.max(0, seconds) / last;
-  const step = STEPS.find(candidate => last / candidate <= 10) ?? last / 10;
+  const ticks = Math.max(1, Math.min(10, (width - left - 30) / LABEL_WIDTH));
+  const step = STEPS.find(candidate => last / candidate <= ticks) ?? last / ticks;
   for (let tick = 0; tick <= last; tick += step) {
     pen.fillStyle = colours.line;
     pen.fillRect(x(tick), 0, 1, height + 4);
@@ -87,7 +95,6 @@ function draw() {
     pen.fillText(duration(tick), x(tick), height + AXIS / 2 + 3);
   }
 
-  boxes = [];
   bands.forEach(({peer, lanes}, row) => {
     if (labelled) pen.fillText(peer, 0, (row + 0.5) * band, left - 6);
     const lane = (labelled ? band - 4 : band) / lanes.length;
@@ -110,13 +117,19 @@ function draw() {
   }
 }
 
-canvas.addEventListener('pointermove', ({offsetX, offsetY}) => {
-  const span = boxes.findLast(box => offsetX >= box.x && offsetX <= box.x + box.width + 1
-    && offsetY >= box.y && offsetY <= box.y + box.height + 1)?.span;
-  if (span) {
-    byId('span').textContent = `${span.task} on PC ${span.peer}, from ${duration(span.start)}`
-      + ` for ${duration(span.end - span.start)}: ${OUTCOMES[span.outcome]}`;
-  }
-});
+function caption() {
+  const span = spans.get(pointedAt);
+  write(byId('span'), !span ? summary : `${span.task} on PC ${span.peer}, from ${duration(span.start)}`
+    + ` for ${duration(span.end - span.start)}: ${OUTCOMES[span.outcome]}`);
+}
 
+canvas.addEventListener('pointermove', ({offsetX, offsetY}) => {
+  pointedAt = boxes.findLast(box => offsetX >= box.x && offsetX <= box.x + box.width + 1
+    && offsetY >= box.y && offsetY <= box.y + box.height + 1)?.span.id;
+  caption();
+});
+canvas.addEventListener('pointerleave', () => {
+  pointedAt = null;
+  caption();
+});
 addEventListener('resize', draw);

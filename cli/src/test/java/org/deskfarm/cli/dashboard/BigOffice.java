@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.deskfarm.cli.command.JsonOption;
@@ -27,6 +28,7 @@ final class BigOffice implements Server.Source {
   static final String MARKUP = "<img src=x onerror=alert(1)>\"\n";
 
   final AtomicInteger readings = new AtomicInteger();
+  final Semaphore timelines = new Semaphore(0);
   volatile boolean hung;
   volatile boolean paused;
 
@@ -131,12 +133,15 @@ final class BigOffice implements Server.Source {
 
   @Override
   public JsonElement timeline(long id) {
+    timelines.release();
     return JsonOption.array(newLeader ? List.of() : spans, DashboardData::describe);
   }
 
   @Override
   public JsonElement story(long id) {
-    return JobStory.of(job, List.of());
+    JsonObject story = JobStory.of(job, List.of());
+    story.addProperty("last_words", "  File \"map.py\", line 1\n".repeat(40) + "KeyError: 'paid'");
+    return story;
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.deskfarm.format.wire.Presence;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -27,6 +28,26 @@ class ServerTest {
         return Math.max(text, card) / Math.min(text, card);
       })))(colour => colour.match(/\\d+/g).reduce(
         (total, part, at) => total + [0.2126, 0.7152, 0.0722][at] * ((part / 255 + 0.055) / 1.055) ** 2.4, 0.05))\
+      """;
+
+  private static final String LAST_LETTER_IS_IN_VIEW =
+      """
+      (box => {
+        const letter = new Range();
+        letter.setStart(box.firstChild, box.firstChild.length - 1);
+        letter.setEnd(box.firstChild, box.firstChild.length);
+        return box.scrollHeight > box.clientHeight
+          && letter.getBoundingClientRect().top < box.getBoundingClientRect().bottom;
+      })([...document.querySelectorAll('#story pre')].at(-1))\
+      """;
+
+  private static final String POINT_AT_A_PC_AND_AN_ATTEMPT =
+      """
+      (canvas => {
+        document.querySelector('[data-name=pc-9]').dispatchEvent(new Event('pointerover', {bubbles: true}));
+        const {left, top, width} = canvas.getBoundingClientRect();
+        canvas.dispatchEvent(new PointerEvent('pointermove', {clientX: left + width / 2 - 15, clientY: top + 100}));
+      })(document.getElementById('timeline'))\
       """;
 
   private final BigOffice office = new BigOffice();
@@ -153,6 +174,28 @@ class ServerTest {
           "document.querySelector('[data-name=pc-3999]').dispatchEvent(new Event('pointerover',"
               + " {bubbles: true}))");
       browser.awaitText("pc", "away, quarantined");
+    }
+  }
+
+  @Test
+  void detailsStayTrueUnderThePointerAndATracebackOpensAtItsEnd(@TempDir Path folder)
+      throws Exception {
+    office.statusChange = status -> status.getPeersBuilder(9).setPresence(Presence.PRESENT);
+    try (var browser = new Browser(folder)) {
+      browser.open(link);
+      browser.awaitText("story", "KeyError", "submit to first finished map");
+      assertThat(browser.evaluate(LAST_LETTER_IS_IN_VIEW)).isEqualTo("true");
+      browser.awaitText("span", "20,000 attempts");
+      browser.evaluate(POINT_AT_A_PC_AND_AN_ATTEMPT);
+      browser.awaitText("pc", "pc-9", "room for");
+      String attempt = browser.text("span");
+      assertThat(attempt).contains(" on PC ");
+
+      office.statusChange = status -> status.getPeersBuilder(9).setPresence(Presence.AWAY);
+      office.timelines.drainPermits();
+      browser.awaitText("pc", "pc-9", "away");
+      assertThat(office.timelines.tryAcquire(2, 2, TimeUnit.MINUTES)).isTrue();
+      assertThat(browser.text("span")).isEqualTo(attempt);
     }
   }
 
