@@ -10,6 +10,6 @@ Trying ends after 100 PCs, or a job that none of 4,000 can host would take an ho
 **Test.** `StuckJobsTest.theOnePcThatCanHostItsReducesRunsThemThoughAllCanMap` failed in 5 seeds of 5 without it.
 
 **Later** the same job failed once on an overloaded machine, and left no logs. Reading found two ways: the one PC is briefly away during its first reduce, or has yet to find a new leader.
-Both are now excused. `norDoesTheJobFailIfThatPcNapsDuringItsFirstReduce` plays the first. That one of them was the cause is not proven.
+Both are now excused. `norDoesTheJobFailIfThatPcNapsDuringItsFirstReduce` plays the first. Neither was the cause: [its pieces had been deleted](removed_pieces_fail_every_attempt.md).
 
 **Limit.** A lone reduce whose interpreter is on under about one PC in 30 may not find it within those tries.

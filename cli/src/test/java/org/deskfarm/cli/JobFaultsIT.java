@@ -131,7 +131,8 @@ final class JobFaultsIT {
   }
 
   @Test
-  void byDefaultAMapWhoseHoldersAllSleepRunsAgainAndTheyChangeNothingWhenTheyWake() throws Exception {
+  void byDefaultAMapWhoseHoldersAllSleepRunsAgainAndTheyChangeNothingWhenTheyWake()
+      throws Exception {
     try (Farm farm = Farm.start(folder, 9);
         var job = new HeldJob(farm, folder)) {
       job.holdReducers(HeldJob.REDUCERS / 2);

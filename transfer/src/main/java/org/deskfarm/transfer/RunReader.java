@@ -68,6 +68,11 @@ public final class RunReader implements Closeable {
     files.delete(file);
   }
 
+  /** Files that have been removed are begun afresh. */
+  public void forgetRemoved() throws IOException {
+    files.forgetRemoved();
+  }
+
   /** Deletes the files. */
   @Override
   public void close() throws IOException {

@@ -110,6 +110,15 @@ final class ScratchDestination implements Destination<Extent>, Closeable {
     Files.deleteIfExists(file);
   }
 
+  /** Or what is fetched again would go into files that another program has taken the names of. */
+  synchronized void forgetRemoved() throws IOException {
+    for (Path file : List.copyOf(tails.keySet())) {
+      if (Files.notExists(file)) {
+        delete(file);
+      }
+    }
+  }
+
   void keep() {
     kept = true;
   }

@@ -112,6 +112,11 @@ final class Gathering implements AutoCloseable {
 
   /** Forgets a range's pieces, as one of them could not be read. */
   void drop(int range) {
+    try {
+      reader.forgetRemoved();
+    } catch (IOException e) {
+      fail(e);
+    }
     change(() -> planner.drop(range));
   }
 

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PieceMemory {
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
-  private static final String PREFIX = "deskfarm-pieces-";
+
+  /** Containers may share /dev/shm, and a process id means something only in its own namespace. */
+  static final String PREFIX = "deskfarm-pieces-" + processNamespace() + "-";
+
   private static final Pattern OWNER = Pattern.compile(PREFIX + "(\\d{1,18})-\\d+");
 
   /** All of this process's files are under one folder, which a confined worker can be shown. */
@@ -66,6 +69,14 @@ public final class PieceMemory {
             hasOwnFolder()
                 && SHARED_MEMORY.toFile().getUsableSpace() > LEAST_FREE_BYTES
                 && availableBytes() > installed / 4);
+  }
+
+  private static Object processNamespace() {
+    try {
+      return Files.getAttribute(Path.of("/proc/self/ns/pid"), "unix:ino");
+    } catch (IOException | UnsupportedOperationException notLinux) {
+      return 0;
+    }
   }
 
   /** Its name is public, so if it was cleared away, another account may have made one. */

@@ -45,9 +45,10 @@ class PieceMemoryTest {
     Files.createFile(own);
     Process ended = new ProcessBuilder("true").start();
     ended.waitFor();
-    Path abandoned = Files.createDirectory(root.resolve("deskfarm-pieces-" + ended.pid() + "-7"));
+    Path abandoned = Files.createDirectory(root.resolve(PieceMemory.PREFIX + ended.pid() + "-7"));
     Files.createFile(abandoned.resolve("0"));
-    Path stranger = Files.createFile(root.resolve("deskfarm-pieces-notes"));
+    Path stranger = Files.createFile(root.resolve(PieceMemory.PREFIX + "notes"));
+    Path inContainer = Files.createFile(root.resolve("deskfarm-pieces-1-" + ended.pid() + "-7"));
 
     PieceMemory.freeAbandoned(root, 0);
     assertThat(abandoned).doesNotExist();
@@ -56,5 +57,6 @@ class PieceMemoryTest {
     PieceMemory.freeAbandoned(root, ProcessHandle.current().pid());
     assertThat(own).doesNotExist();
     assertThat(stranger).exists();
+    assertThat(inContainer).exists();
   }
 }
