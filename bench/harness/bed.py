@@ -30,7 +30,9 @@ def farm_in(office: Office, keep: Path | None = None, **tuning: object) -> Itera
     """The cluster is deleted afterwards, unless it is given a folder to keep."""
     for pc in office.pcs:
         tuning |= {f"{pc}.prefix": " ".join(office.on(pc)), f"{pc}.host": office.address(pc)}
-    with Farm((keep or office.scratch) / "farm", len(office.pcs), office.slots, tuning, office.spare_cores) as farm:
+    places = ("--sites", len(office.sites), "--floors", len(office.floors) // len(office.sites))
+    folder = (keep or office.scratch) / "farm"
+    with Farm(folder, len(office.pcs), office.slots, tuning, office.spare_cores, places) as farm:
         yield farm
     if not keep:
         shutil.rmtree(farm.folder)

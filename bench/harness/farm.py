@@ -25,7 +25,9 @@ class Farm:
         slots: int,
         tuning: dict[str, object] | None = None,
         client_cores: list[int] | None = None,
+        places: tuple[object, ...] = (),
     ) -> None:
+        self.places = places
         self.folder = folder
         self.peers = peers
         self.slots = slots
@@ -45,7 +47,7 @@ class Farm:
         return self
 
     def up(self) -> None:
-        deskfarm("local", "up", self.folder, "--peers", self.peers, "--slots", self.slots)
+        deskfarm("local", "up", self.folder, "--peers", self.peers, "--slots", self.slots, *self.places)
 
     def restart(self, **tuning: object) -> None:
         self.__exit__()

@@ -46,6 +46,10 @@ def run(command: str) -> str:
 class Office:
     """Make it only after `isolate`. Clients and the rivals' masters are on floor 0, as `master`."""
 
+    sites = range(1)
+    floors = range(2)
+    masters_bridge = "floor0"
+
     def __init__(self, scratch: Path, pcs: int, slots: int, capped: bool, trunk: float = TRUNK_BITS_PER_SECOND) -> None:
         self.trunk = round(trunk)
         self.scratch = scratch
@@ -62,15 +66,17 @@ class Office:
         self._wire()
 
     def floor(self, pc: int) -> int:
-        return 2 * pc // len(self.pcs)
+        return len(self.floors) * pc // len(self.pcs)
 
     def address(self, pc: int) -> str:
         return f"10.42.{self.floor(pc)}.{10 + pc}"
 
     def on(self, pc: int) -> list[str]:
         """The words that run a command on a PC."""
-        own = self.cores[pc * self.slots : (pc + 1) * self.slots]
-        return ["nsenter", f"--net={self.local}/net{pc}", f"--uts={self.local}/uts{pc}", *pinned(own)]
+        return ["nsenter", f"--net={self.local}/net{pc}", f"--uts={self.local}/uts{pc}", *pinned(self._cores_of(pc))]
+
+    def _cores_of(self, pc: int) -> list[int]:
+        return self.cores[pc * self.slots : (pc + 1) * self.slots]
 
     def signal(self, pc: int, number: int) -> None:
         """Signals the bed's processes on one PC, whichever groups they have moved to."""
@@ -87,13 +93,12 @@ class Office:
 
     def trunk_bytes(self) -> int:
         """What has crossed between the floors so far, both ways, with packet headers."""
-        rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
-        return next(int(row[1]) + int(row[9]) for row in rows if row[0] == "trunk0:")
+        return sum(bytes_through("trunk0"))
 
     @contextlib.contextmanager
     def caps(self, ports_only: bool = False) -> Iterator[None]:
         """Holds the links to their speeds, if this bed has any. Loading and checking run without."""
-        links = [("tc", f"trunk{floor}", self.trunk) for floor in (0, 1) if not ports_only]
+        links = [("tc", end, rate) for end, rate in self._trunk_ends().items() if not ports_only]
         links += [("tc", end, PORT_BITS_PER_SECOND) for end in ("eth0", "port")]
         for pc in self.pcs:
             links.append(("tc", f"port{pc}", PORT_BITS_PER_SECOND))
@@ -107,20 +112,25 @@ class Office:
             for tc, link, _ in links:
                 run(f"{tc} qdisc del dev {link} root")
 
+    def _trunk_ends(self) -> dict[str, int]:
+        return {"trunk0": self.trunk, "trunk1": self.trunk}
+
+    def _join_floors(self) -> None:
+        cable({"trunk0": "floor0", "trunk1": "floor1"})
+
     def _wire(self) -> None:
         hosts = "".join(f"{self.address(pc)} pc{pc}\n" for pc in self.pcs)
         (self.local / "hosts").write_text(f"127.0.0.1 localhost\n10.42.0.1 master\n{hosts}")
         run(f"mount --bind {self.local}/hosts /etc/hosts")
         run("hostname master")
         run("ip link set dev lo up")
-        run("ip link add name trunk0 type veth peer name trunk1")
-        for floor in (0, 1):
+        for floor in self.floors:
             run(f"ip link add name floor{floor} up type bridge")
-            run(f"ip link set dev trunk{floor} master floor{floor} up")
+        self._join_floors()
         # Otherwise the bridges would answer for the master's address, and its traffic would skip the caps.
         Path("/proc/sys/net/ipv4/conf/all/arp_ignore").write_text("1")
         run("ip link add name eth0 up type veth peer name port")
-        run("ip link set dev port master floor0 up")
+        run(f"ip link set dev port master {self.masters_bridge} up")
         run("ip address add 10.42.0.1/16 dev eth0")
         for pc in self.pcs:
             net, uts = self.local / f"net{pc}", self.local / f"uts{pc}"
@@ -131,6 +141,18 @@ class Office:
             run(f"ip link set dev port{pc} master floor{self.floor(pc)} up")
             for setting in ("link set dev lo up", "link set dev eth0 up", f"addr add {self.address(pc)}/16 dev eth0"):
                 run(f"nsenter --net={net} ip {setting}")
+
+
+def cable(bridges_by_end: dict[str, str]) -> None:
+    run("ip link add name {} type veth peer name {}".format(*bridges_by_end))
+    for end, bridge in bridges_by_end.items():
+        run(f"ip link set dev {end} master {bridge} up")
+
+
+def bytes_through(end: str) -> tuple[int, int]:
+    """What this end of a cable has received and sent, with packet headers."""
+    rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
+    return next((int(row[1]), int(row[9])) for row in rows if row[0] == f"{end}:")
 
 
 def pinned(cores: list[int]) -> list[str]:

@@ -64,7 +64,11 @@ final class ModelCoordinator implements SessionManager.Listener {
 
   /** Throws {@link Refused} as a client would. */
   StoreReply ask(StoreRequest.Builder request) {
-    var call = new ModelCall();
+    return ask(request, "");
+  }
+
+  StoreReply ask(StoreRequest.Builder request, String host) {
+    var call = new ModelCall(host);
     store.handle(request.build(), call);
     timeline.runUntil(() -> call.reply != null, 2 * Ticker.LONGEST_TICK_MILLIS);
     Reply reply = Objects.requireNonNull(call.reply);
@@ -120,7 +124,17 @@ final class ModelCoordinator implements SessionManager.Listener {
   }
 
   private final class ModelCall implements Call {
+    private final String host;
     private @Nullable Reply reply;
+
+    ModelCall(String host) {
+      this.host = host;
+    }
+
+    @Override
+    public String host() {
+      return host;
+    }
 
     @Override
     public Identity caller() {

@@ -202,7 +202,11 @@ final class ProductStore implements ModelledStore {
 
   private StoredObject write(ObjectRef object, Place.Builder place) {
     place.setCount(1).setSize(object.getSize());
-    var placements = ask(StoreRequest.newBuilder().setPlace(place)).getPlacements();
+    // Every site has claims of its own to put.
+    int site = Math.floorMod(object.getId(), premises().sites());
+    String host = Integer.toString(site * premises().floorsPerSite());
+    var placements =
+        office.coordinator.ask(StoreRequest.newBuilder().setPlace(place), host).getPlacements();
     var stored = StoredObject.newBuilder().setObject(object);
     for (Contact target : placements.getPlacements(0).getTargetsList()) {
       StoragePc desk = office.desk(target.getName());
