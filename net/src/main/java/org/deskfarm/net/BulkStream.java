@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import org.deskfarm.core.env.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,12 @@ public final class BulkStream implements Closeable {
 
   /** Sends a region of a file, leaving the file's own position alone. */
   public void send(FileChannel file, long position, long length) throws IOException {
+    send(file, position, length, _ -> {});
+  }
+
+  /** The same, and tells of each frame's bytes. On a slow link, frames are small. */
+  public void send(FileChannel file, long position, long length, LongConsumer progress)
+      throws IOException {
     for (long end = position + length; position < end; ) {
       int size = reserve(end - position);
       ByteBuf frame = BulkConnection.frame(BulkConnection.DATA, id, size);
@@ -157,6 +164,7 @@ public final class BulkStream implements Closeable {
         frame.release();
       }
       position += size;
+      progress.accept(size);
     }
   }
 

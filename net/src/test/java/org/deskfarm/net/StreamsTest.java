@@ -91,6 +91,25 @@ class StreamsTest {
   }
 
   @Test
+  void aFileOnASlowLinkShowsItsProgressInSmallSteps(@TempDir Path folder) throws Exception {
+    serve(stream -> stream.receive(ByteBuffer.allocate(100_000)));
+    ann.transport.streams().sitOn("cellar");
+    ann.transport
+        .streams()
+        .pacers()
+        .limit(List.of(TrunkAllowance.newBuilder().setBytesPerSecond(1_000_000).build()));
+    List<Long> steps = new ArrayList<>();
+
+    try (var file = FileChannel.open(Files.write(folder.resolve("run"), new byte[100_000]));
+        BulkStream far =
+            ann.transport.streams().open(cable.contact.toBuilder().setFloor("attic").build())) {
+      far.send(file, 0, file.size(), steps::add);
+    }
+
+    assertThat(steps).hasSize(5).containsOnly(20_000L);
+  }
+
+  @Test
   void aNamedLinkCountsOnlyWhatCrossesIt() throws Exception {
     serve(stream -> stream.send(ByteBuffer.allocate(30_000)));
     TrunkPacers sender = bob.transport.streams().pacers();

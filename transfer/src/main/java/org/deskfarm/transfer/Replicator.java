@@ -19,14 +19,10 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.WriteOutcome;
-import org.deskfarm.net.BulkStream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out a {@link WritePlan} for each object, along chains of peers. */
 final class Replicator {
-  /** A whole number of a stream's frames. */
-  private static final long PROGRESS_BYTES = BulkStream.BODY_BYTES;
-
   /** More than a client or a peer writes at once. */
   private static final int MOST_REFUSED = 1_024;
 
@@ -52,7 +48,9 @@ final class Replicator {
       if (channel.size() != object.getSize()) {
         throw new DamagedObjectException(object.getId(), "its file has the wrong size");
       }
-      return new Write(object, wish, file, stream -> send(channel, stream, progress)).carryOut();
+      return new Write(
+              object, wish, file, stream -> stream.send(channel, 0, object.getSize(), progress))
+          .carryOut();
     }
   }
 
@@ -65,16 +63,6 @@ final class Replicator {
     refused.put(partly.getObject().getId(), partly.getCopiesList());
     if (refused.size() > MOST_REFUSED) {
       refused.pollFirstEntry();
-    }
-  }
-
-  private static void send(FileChannel file, BulkStream stream, LongConsumer progress)
-      throws IOException {
-    long size = file.size();
-    for (long sent = 0; sent < size; sent += PROGRESS_BYTES) {
-      long length = Math.min(PROGRESS_BYTES, size - sent);
-      stream.send(file, sent, length);
-      progress.accept(length);
     }
   }
 

@@ -81,6 +81,15 @@ public final class SchedulerContext {
     trunk.allowances().forEach(sessionManager::allowTrunks);
   }
 
+  /**
+   * The peer has work whose output will go to this place. It hears its allowance with that work.
+   */
+  public void expectCrossing(WorkerState worker, String to) {
+    if (trunk.expect(worker.session.info(), to)) {
+      trunk.allowances().forEach(sessionManager::allowTrunks);
+    }
+  }
+
   /** Those that may be given work. */
   public Collection<WorkerState> workers() {
     return working;

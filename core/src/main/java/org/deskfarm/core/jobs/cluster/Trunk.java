@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.cluster;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -51,8 +52,24 @@ final class Trunk {
   /** Reports don't line up with windows, so the peak is of a mean over about this many. */
   private static final int PEAK_WINDOWS = 3;
 
+  /** Of those that are about to send, some are still computing. */
+  private static final double OVERBOOKING = 1.5;
+
+  /**
+   * Senders that got so far ahead of the link explain a queue, for as long as it takes to drain.
+   */
+  private static final long OVERRUN_MILLIS = 250;
+
+  private static final long DRAINING_MILLIS = 3_000;
+
   /** By side and then peer, the latest use of those that have any. */
   private final Map<String, Map<PeerInfo, TrunkUse>> uses = new TreeMap<>();
+
+  /** By side and then name, those that are about to send, and when that was last said. */
+  private final Map<String, Map<String, Long>> expected = new TreeMap<>();
+
+  /** By side, when the link will have carried all that has been sent. */
+  private final Map<String, Double> clearAt = new TreeMap<>();
 
   private final Map<PeerInfo, Long> stated = new LinkedHashMap<>();
   private final Map<String, Long> inflow = new TreeMap<>();
@@ -76,6 +93,8 @@ final class Trunk {
   private int calmWindows;
   private int queuedWindows;
   private long windowStart;
+  private long tickedAt;
+  private long drainingUntil = Long.MIN_VALUE;
 
   /** The links between the floors of a site, each floor being one side. */
   Trunk(long now) {
@@ -121,6 +140,13 @@ final class Trunk {
     usesOn(sideOf.apply(peer)).put(peer, use);
     inflow.merge(sideOf.apply(peer), use.getReceivedBytes(), Long::sum);
     heldBack |= wantsMore(use);
+    clearAt.compute(
+        sideOf.apply(peer),
+        (_, before) ->
+            Math.max(
+                    before == null ? Double.NEGATIVE_INFINITY : before,
+                    (double) (tickedAt - use.getMillis()))
+                + 1000 * use.getSentBytes() / bytesPerSecond());
     if (use.hasFarDelayMillis()) {
       baseDelayMillis = Math.min(baseDelayMillis, use.getFarDelayMillis());
       farDelays.merge(peer, use.getFarDelayMillis(), Math::min);
@@ -130,7 +156,19 @@ final class Trunk {
     }
   }
 
+  /** Returns whether the peers that are about to send have doubled. */
+  boolean expect(PeerInfo peer, long now) {
+    var senders = expected.computeIfAbsent(sideOf.apply(peer), _ -> new HashMap<>());
+    return senders.put(peer.getContact().getName(), now) == null
+        && Integer.bitCount(senders.size()) == 1;
+  }
+
   void tick(long now) {
+    tickedAt = now;
+    if (!expected.isEmpty()
+        && clearAt.values().stream().anyMatch(at -> at > now + OVERRUN_MILLIS)) {
+      drainingUntil = now + DRAINING_MILLIS;
+    }
     long millis = now - windowStart;
     if (millis < WINDOW_MILLIS) {
       return;
@@ -141,7 +179,7 @@ final class Trunk {
     peakRate = Math.max(peakRate, recentRate);
     // A link that has carried far more is filled by this only if a trial shows it to have slowed.
     boolean nearPeak = delivered >= LEAST_OF_PEAK * peakRate;
-    boolean queued = bytes >= FEWEST_BYTES && queued();
+    boolean queued = bytes >= FEWEST_BYTES && now >= drainingUntil && queued();
     queuedWindows = queued && nearPeak ? queuedWindows + 1 : 0;
     boolean onTrial = Double.isFinite(trial.limit());
     if (trial.proves(onTrial ? queued() : queued && !nearPeak, heldBack, delivered)) {
@@ -166,6 +204,8 @@ final class Trunk {
     }
     windowStart = now;
     heldBack = false;
+    expected.values().forEach(side -> side.values().removeIf(at -> now - at > WINDOW_MILLIS));
+    expected.values().removeIf(Map::isEmpty);
     inflow.clear();
     farDelays.clear();
     nearDelays.clear();
@@ -188,23 +228,35 @@ final class Trunk {
     return verifier >= FEWEST_WITNESSES && 2 * verifier > farDelays.size();
   }
 
-  /** The most that each peer on this side may send across in a second, or 0 for no limit. */
+  /**
+   * The most that each peer on this side may send across in a second, or 0 for no limit. Peers that
+   * began together, each at the whole link's speed, would bury it before they reported. So those
+   * that are expected count already.
+   */
   long allowance(String side) {
     double left = Math.min(bytesPerSecond(), trial.limit());
     if (Double.isInfinite(left)) {
       return 0;
+    }
+    int senders = expected.getOrDefault(side, Map.of()).size();
+    if (senders > 0) {
+      // What was sent too soon lies in the senders' sockets, and would keep the queue full for
+      // good.
+      double behindMillis = clearAt.getOrDefault(side, (double) tickedAt) - tickedAt;
+      left /= 1 + Math.clamp(behindMillis / WINDOW_MILLIS, 0, 1);
     }
     double[] demands =
         usesOn(side).values().stream()
             .mapToDouble(use -> wantsMore(use) ? Double.POSITIVE_INFINITY : rate(use))
             .sorted()
             .toArray();
+    double most = senders > 0 ? OVERBOOKING * left / senders : left;
     int sharers = demands.length;
     for (int i = 0; sharers > 1 && demands[i] < left / sharers; i++) {
       left -= demands[i];
       sharers--;
     }
-    return (long) Math.ceil(left / Math.max(1, sharers));
+    return (long) Math.ceil(Math.min(most, left / Math.max(1, sharers)));
   }
 
   private Map<PeerInfo, TrunkUse> usesOn(String side) {

@@ -86,6 +86,11 @@ public final class Trunks implements LinkGauge {
     return trunk == null ? Double.POSITIVE_INFINITY : trunk.bytesPerSecond();
   }
 
+  /** Those whose links are much slower than their neighbours'. */
+  public Set<String> slowFloors() {
+    return ofPlaces.keySet().stream().filter(floors::containsKey).collect(Collectors.toSet());
+  }
+
   public void joined(PeerInfo peer) {
     if (peer.getStoresNothing() && peer.getSlots() == 0) {
       return;
@@ -121,6 +126,17 @@ public final class Trunks implements LinkGauge {
                     .filter(use -> use.hasPlace() && use.getPlace().equals(place))
                     .findAny()
                     .orElse(TrunkUse.getDefaultInstance())));
+  }
+
+  /** The peer is about to send to this place. Returns whether allowances have fallen by much. */
+  boolean expect(PeerInfo peer, String to) {
+    boolean fallen = false;
+    for (var link : ofPlaces.entrySet()) {
+      fallen |=
+          Floors.separates(link.getKey(), peer.getContact().getFloor(), to)
+              && link.getValue().expect(peer, clock.getAsLong());
+    }
+    return fallen;
   }
 
   void tick() {

@@ -71,6 +71,38 @@ class TrunksTest {
     assertThat(allowed("/a/1")).isEqualTo(Map.of("", FAST, "/a/", 0L, "/b/", SLOW));
   }
 
+  @Test
+  void thoseAboutToSendShareALinkBeforeTheyHaveReported() {
+    expectTenSendersIntoASlowSite();
+
+    assertThat(allowed("/a/1").get("/c/")).isBetween(SLOW / 10, SLOW / 5);
+    assertThat(allowed("/c/1")).containsEntry("/c/", SLOW);
+
+    now += 2 * Trunk.WINDOW_MILLIS;
+    trunks.tick();
+    assertThat(allowed("/a/1")).containsEntry("/c/", SLOW);
+  }
+
+  @Test
+  void whatWasSentTooSoonIsMadeUpFor() {
+    expectTenSendersIntoASlowSite();
+    for (int pc = 0; pc < 10; pc++) {
+      report(
+          pc("/a/1", pc),
+          TrunkUse.newBuilder().setPlace("/c/").setSentBytes(SLOW / 5).setHeldMillis(900));
+    }
+
+    assertThat(allowed("/a/1")).containsEntry("/c/", SLOW / 20);
+  }
+
+  private void expectTenSendersIntoASlowSite() {
+    Stream.of("/a/1", "/b/1", "/c/1").forEach(floor -> trunks.joined(pc(floor, 0)));
+    narrow("site", "c");
+    for (int pc = 0; pc < 10; pc++) {
+      var _ = trunks.expect(pc("/a/1", pc), "/c/");
+    }
+  }
+
   private void report(PeerInfo peer, TrunkUse.Builder use) {
     trunks.reported(peer, List.of(TrunkUse.getDefaultInstance(), use.setMillis(1_000).build()));
   }
