@@ -134,6 +134,11 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
       description = "The job keeps its work, and maps only each day's new claims.")
   private boolean incremental;
 
+  @Option(
+      names = "--map-once",
+      description = "At full size: the map isn't pure, so only one floor or site may run it.")
+  private boolean mapOnce;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   private long seed = 1;
 
@@ -240,8 +245,12 @@ public final class SimCommand extends Subcommand implements Callable<Integer> {
     require(
         !incremental || (reads == null && policy == Scenario.Policy.DESKFARM),
         "--incremental goes with neither --reads nor another --policy");
+    require(
+        !mapOnce || (fullSize && !incremental),
+        "--map-once needs --full-size, and no --incremental");
     checkFullSize();
-    var job = new Scenario.Job(readBytes, cpuPerGigabyte, start, maps, reducers, incremental);
+    var job =
+        new Scenario.Job(readBytes, cpuPerGigabyte, start, maps, reducers, incremental, !mapOnce);
     Trace absences =
         trace == null ? new Trace(List.of()) : Trace.read(trace, hardware().floorsInOrder());
     var scenario =

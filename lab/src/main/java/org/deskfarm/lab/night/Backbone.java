@@ -17,7 +17,7 @@ final class Backbone {
   final List<Resource> intoFloor;
   final List<Resource> intoSite;
   private final List<Resource> outOfFloor;
-  private final List<Resource> outOfSite;
+  final List<Resource> outOfSite;
   private final Premises premises;
   private final List<String> paths;
 
@@ -26,6 +26,7 @@ final class Backbone {
     paths = IntStream.range(0, premises.floors()).mapToObj(premises::floorPath).toList();
     intoFloor = Site.links(flows, premises.floors(), hardware.trunkBytesPerSecond());
     outOfFloor = Site.links(flows, premises.floors(), hardware.trunkBytesPerSecond());
+
     intoSite = Site.links(flows, premises.sites(), premises.siteBytesPerSecond());
     outOfSite = Site.links(flows, premises.sites(), premises.siteBytesPerSecond());
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Stage;
@@ -20,7 +21,11 @@ final class Gauges {
     this.site = site;
     leaderNanos = site.seat.chargedNanos;
     Stream.concat(
-            Stream.of(site.backbone.intoFloor, site.backbone.intoSite, site.uplinks)
+            Stream.of(
+                    site.backbone.intoFloor,
+                    site.backbone.intoSite,
+                    site.backbone.outOfSite,
+                    site.uplinks)
                 .flatMap(List::stream),
             site.pcs.stream().flatMap(pc -> Stream.of(pc.cores, pc.drive)))
         .forEach(resource -> carried.put(resource, resource.carried()));
@@ -33,28 +38,36 @@ final class Gauges {
     double leaderSeconds = (site.seat.chargedNanos - leaderNanos) / 1e9;
     leaderNanos = site.seat.chargedNanos;
     site.attempts.removeIf(attempt -> !attempt.running());
-    return String.format(
-        Locale.ROOT,
-        "%4d s: %d PCs; %.1f%% mapped in %d maps; %d of %d ranges; %s; attempts: %d fetch, %d wait"
-            + " for a slot, %d compute, %d store; busy: cores %.0f%%, disks %.0f%%, uplinks %.0f%%,"
-            + " %s, leader %.0f%%%s",
-        readAt / 1_000,
-        present.size(),
-        100.0 * job.getMappedBytes() / job.getInputBytes(),
-        job.getMapsDone(),
-        job.getRangesDone(),
-        job.getRanges(),
-        job.hasMillisLeft() ? job.getMillisLeft() / 1_000 + " s left" : "no forecast",
-        attempts(Stage.FETCHING),
-        attempts(Stage.QUEUED),
-        attempts(Stage.COMPUTING),
-        attempts(Stage.STORING),
-        percent(present.stream().map(pc -> pc.cores), seconds),
-        percent(present.stream().map(pc -> pc.drive), seconds),
-        percent(site.uplinks.stream(), seconds),
-        links(seconds),
-        100 * leaderSeconds / seconds,
-        job.getStall().getObstacle().isEmpty() ? "" : "; " + job.getStall().getObstacle());
+    String office =
+        String.format(
+            Locale.ROOT,
+            "%4d s: %d PCs; %.1f%% mapped in %d maps; %d of %d ranges; %s; attempts: %d fetch, %d"
+                + " wait for a slot, %d compute, %d store; busy: cores %.0f%%, disks %.0f%%,"
+                + " uplinks %.0f%%, %s, leader %.0f%%%s",
+            readAt / 1_000,
+            present.size(),
+            100.0 * job.getMappedBytes() / job.getInputBytes(),
+            job.getMapsDone(),
+            job.getRangesDone(),
+            job.getRanges(),
+            job.hasMillisLeft() ? job.getMillisLeft() / 1_000 + " s left" : "no forecast",
+            attempts(Stage.FETCHING),
+            attempts(Stage.QUEUED),
+            attempts(Stage.COMPUTING),
+            attempts(Stage.STORING),
+            percent(present.stream().map(pc -> pc.cores), seconds),
+            percent(present.stream().map(pc -> pc.drive), seconds),
+            percent(site.uplinks.stream(), seconds),
+            links(seconds),
+            100 * leaderSeconds / seconds,
+            job.getStall().getObstacle().isEmpty() ? "" : "; " + job.getStall().getObstacle());
+    int sites = site.backbone.intoSite.size();
+    String eachSite =
+        IntStream.range(0, sites > 1 ? sites : 0)
+            .mapToObj(number -> describeSite(number, present, seconds))
+            .collect(Collectors.joining());
+    carried.replaceAll((resource, _) -> resource.carried());
+    return office + eachSite;
   }
 
   private String links(double seconds) {
@@ -62,10 +75,24 @@ final class Gauges {
     if (site.scenario.hardware().premises().hasOneTrunk()) {
       return "trunk " + each(links.intoFloor, seconds);
     }
-    String floors = "floors " + Math.round(percent(links.intoFloor.stream(), seconds)) + "%";
-    return links.intoSite.size() == 1
-        ? floors
-        : floors + ", sites " + each(links.intoSite, seconds);
+    return "floors " + Math.round(percent(links.intoFloor.stream(), seconds)) + "%";
+  }
+
+  private String describeSite(int number, List<NightPc> present, double seconds) {
+    int floors = site.scenario.hardware().premises().floorsPerSite();
+    List<NightPc> there = present.stream().filter(pc -> pc.floor / floors == number).toList();
+    Backbone links = site.backbone;
+    return String.format(
+        Locale.ROOT,
+        "%n        site %d: %d PCs; cores %.0f%%, disks %.0f%%, floors %.0f%%, in %.0f%%, out"
+            + " %.0f%%",
+        number + 1,
+        there.size(),
+        percent(there.stream().map(pc -> pc.cores), seconds),
+        percent(there.stream().filter(pc -> pc.stores).map(pc -> pc.drive), seconds),
+        percent(links.intoFloor.stream().skip((long) number * floors).limit(floors), seconds),
+        percent(Stream.of(links.intoSite.get(number)), seconds),
+        percent(Stream.of(links.outOfSite.get(number)), seconds));
   }
 
   private String each(List<Resource> links, double seconds) {
@@ -83,7 +110,6 @@ final class Gauges {
     List<Resource> all = resources.toList();
     for (Resource resource : all) {
       sum += (resource.carried() - carried.getOrDefault(resource, 0.0)) / resource.capacity();
-      carried.put(resource, resource.carried());
     }
     return 100 * sum / seconds / Math.max(1, all.size());
   }

@@ -192,7 +192,7 @@ public final class Night {
             .setMaps(options.maps())
             .setIndependentKeys(true)
             .setEvenPartitions(true)
-            .setPureMap(true);
+            .setPureMap(options.pure());
     job.getProgramBuilder()
         .setRecords(RecordKind.CSV_ROWS)
         .setDivisibleGroups(true)

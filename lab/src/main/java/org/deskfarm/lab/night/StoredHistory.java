@@ -60,8 +60,11 @@ final class StoredHistory {
 
   final int chunks;
 
+  /** The PCs that the job could have. */
+  final BitSet usable;
+
   /**
-   * By zone, how many chunks its present PCs hold alone, and with others. Then how many none does.
+   * By zone, how many chunks its usable PCs hold alone, and with others. Then how many none does.
    */
   final int[] heldOnlyIn;
 
@@ -89,6 +92,7 @@ final class StoredHistory {
     heldAlsoIn = new int[heldOnlyIn.length];
     chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
     present = evening.presentAt(startMillis);
+    usable = site.scenario.rules().wakes() ? evening.withinCallAfter(startMillis) : present;
     draws =
         new HolderDraws(
             site.scenario.hardware(), evening, startMillis, site.timeline.random().split());
@@ -254,13 +258,15 @@ final class StoredHistory {
 
   private void countReach(long chunk, IntList holders) {
     var zones = new BitSet();
+    boolean held = false;
     for (int i = 0; i < holders.size(); i++) {
-      if (present.get(holders.getInt(i))) {
+      held |= present.get(holders.getInt(i));
+      if (usable.get(holders.getInt(i))) {
         zones.set(site.scenario.hardware().zoneOf(holders.getInt(i)));
       }
     }
-    if (zones.isEmpty()) {
-      orphans++;
+    orphans += zones.isEmpty() ? 1 : 0;
+    if (!held) {
       site.orphans.add(chunk);
     }
     int[] counts = zones.cardinality() == 1 ? heldOnlyIn : heldAlsoIn;

@@ -36,6 +36,17 @@ public record Evening(int day, List<IntList> holders, List<Change> changes, List
   }
 
   public BitSet presentAt(long millis) {
+    return stateAt(changes, millis);
+  }
+
+  /** With those that can be woken, and as the buildings will be that are emptying just then. */
+  public BitSet withinCallAfter(long millis) {
+    BitSet pcs = presentAt(millis + HORIZON_MILLIS);
+    pcs.or(stateAt(dozes, millis + HORIZON_MILLIS));
+    return pcs;
+  }
+
+  private static BitSet stateAt(List<Change> changes, long millis) {
     var present = new BitSet();
     changes.stream()
         .takeWhile(change -> change.millis <= millis)

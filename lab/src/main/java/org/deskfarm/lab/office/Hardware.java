@@ -152,9 +152,15 @@ public record Hardware(
   /** What this many PCs can send to each other within their zones. */
   public double networkBytesPerSecond(int present) {
     double ports = (double) present * portBitsPerSecond / Byte.SIZE;
-    double uplinks = switches() == premises.floors() ? ports : switches() * uplinkBytesPerSecond();
     double trunks =
         premises.floors() == premises.zones() ? ports : premises.floors() * trunkBytesPerSecond();
-    return PAYLOAD * Math.min(ports, Math.min(uplinks, trunks));
+    return Math.min(switchedBytesPerSecond(present), PAYLOAD * trunks);
+  }
+
+  /** What their ports and their switches' uplinks carry. */
+  public double switchedBytesPerSecond(int present) {
+    double ports = (double) present * portBitsPerSecond / Byte.SIZE;
+    double uplinks = switches() == premises.floors() ? ports : switches() * uplinkBytesPerSecond();
+    return PAYLOAD * Math.min(ports, uplinks);
   }
 }

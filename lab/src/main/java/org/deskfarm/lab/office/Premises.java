@@ -71,6 +71,7 @@ public record Premises(
           .setPlace(Topology.EVERY)
           .setBitsPerSecond(siteBitsPerSecond);
     }
+
     return change.build();
   }
 }

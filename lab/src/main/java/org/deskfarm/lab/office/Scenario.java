@@ -84,7 +84,18 @@ public record Scenario(
       Start start,
       int maps,
       int reducers,
-      boolean incremental) {
+      boolean incremental,
+      boolean pure) {
+    public Job(
+        long readBytes,
+        double cpuSecondsPerGigabyte,
+        Start start,
+        int maps,
+        int reducers,
+        boolean incremental) {
+      this(readBytes, cpuSecondsPerGigabyte, start, maps, reducers, incremental, true);
+    }
+
     public Job(long readBytes, double cpuSecondsPerGigabyte, Start start, int maps, int reducers) {
       this(readBytes, cpuSecondsPerGigabyte, start, maps, reducers, false);
     }
@@ -113,7 +124,8 @@ public record Scenario(
             job.start,
             (int) Math.ceil(share * job.maps),
             (int) Math.ceil(share * job.reducers),
-            job.incremental);
+            job.incremental,
+            job.pure);
     return new Scenario(
         hardware.shrunkTo(peers),
         routine,
