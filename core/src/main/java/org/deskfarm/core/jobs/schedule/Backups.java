@@ -118,14 +118,20 @@ final class Backups {
     stragglers.remove(attempt);
   }
 
-  @Nullable TaskName next(WorkerState worker, Predicate<Attempt> eligible) {
-    for (Attempt late : stragglers) {
+  /** One that isn't {@code runnable}, which is slow to tell, is forgotten until the next review. */
+  @Nullable TaskName next(
+      WorkerState worker, Predicate<Attempt> eligible, Predicate<TaskName> runnable) {
+    for (var each = stragglers.iterator(); each.hasNext(); ) {
+      Attempt late = each.next();
       if (!late.worker.equals(worker)
           && !late.reported
           && !costs.waitsForWarmer(worker, late.task)
           && eligible.test(late)
           && suits(worker, late)) {
-        return late.task;
+        if (runnable.test(late.task)) {
+          return late.task;
+        }
+        each.remove();
       }
     }
     return null;

@@ -1,27 +1,20 @@
 package org.deskfarm.core.jobs.schedule;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.PrimitiveIterator;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.schedule.MapOffer.Reason;
 import org.deskfarm.core.jobs.shuffle.Backlog;
 import org.deskfarm.core.jobs.shuffle.Bands;
 import org.deskfarm.core.jobs.shuffle.Crossings;
@@ -29,7 +22,6 @@ import org.deskfarm.core.jobs.shuffle.JobZones;
 import org.deskfarm.core.jobs.shuffle.MapSizer;
 import org.deskfarm.core.jobs.shuffle.SplitIndex;
 import org.deskfarm.core.jobs.state.LoggedJob;
-import org.deskfarm.core.jobs.state.Shuffle;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
@@ -41,56 +33,6 @@ import org.jspecify.annotations.Nullable;
  * only while the trunk has time to spare; otherwise each zone maps the split for its own band.
  */
 final class MapPlanner {
-  /** Why a peer would map a split, best first. */
-  private enum Reason {
-    /** The zone of some band lacks it. */
-    EXPORT,
-    /** No zone that works has it, so it is rebuilt from parity or read from afar. */
-    ORPHAN,
-    /** The trunk has time, so one map can serve other zones as well as this one. */
-    ALL_BANDS,
-    /** Nothing crosses. */
-    OWN_BANDS,
-    /** It is mapped once, and some of its output crosses whichever zone does that. */
-    SHARED,
-    /** Its readers' zone has it too, but the trunk and this peer have time. */
-    HELP,
-    /** This zone lacks it, and moving its input costs little beside mapping it. */
-    IMPORT,
-    /** This zone lacks it, and can rebuild it sooner than the trunk would bring its output. */
-    REBUILD
-  }
-
-  /**
-   * What splits must have in common to share a map. Recent puts go last: a peer holds few splits of
-   * any one, and the rest are only quick to find once the backlog is short.
-   */
-  private record Offer(Reason reason, int bands, long cohort) implements Comparable<Offer> {
-    private static final Comparator<Offer> BEST_FIRST =
-        Comparator.comparing((Offer offer) -> offer.cohort != 0)
-            .thenComparing(Offer::reason)
-            .thenComparingInt(offer -> -offer.bands)
-            .thenComparingLong(Offer::cohort);
-
-    Offer(Reason reason, int bands) {
-      this(reason, bands, 0);
-    }
-
-    Offer of(long cohort) {
-      return new Offer(reason, bands, cohort);
-    }
-
-    @Override
-    public int compareTo(Offer other) {
-      return BEST_FIRST.compare(this, other);
-    }
-  }
-
-  private static final int MOST_SPLITS = 1_000;
-
-  /** How many splits a search beyond the peer's own disk may look at. */
-  private static final int SEARCH = 20_000;
-
   /** A rebuild reads a whole parity group, so its maps are this much smaller. */
   private static final int REBUILD_COST = 8;
 
@@ -98,6 +40,10 @@ final class MapPlanner {
   private static final int TOP_UP_PART = 3;
 
   private static final long MOST_REBUILT_BYTES = 300_000_000;
+
+  /** Far from a large job's end they may be larger, and then take about a tenth of what is left. */
+  private static final double REBUILT_BYTES_PER_SECOND_LEFT = 1.5e6;
+
   private static final int MOST_REBUILD_TRIES = 100;
   private static final long SMALL_INPUT_BYTES = 16_000_000;
   private static final long SMALL_SPLIT_BYTES = 8_000_000;
@@ -110,6 +56,9 @@ final class MapPlanner {
 
   private static final double NEGLIGIBLE_SECONDS = 0.05;
 
+  /** With less mapping left, nothing is put off in the hope of more PCs. */
+  private static final double PATIENT_SECONDS = 120;
+
   private final LoggedJob job;
   private final SchedulerContext context;
   private final SplitIndex index;
@@ -118,10 +67,7 @@ final class MapPlanner {
   private final MapSizer sizer;
   private final Crossings crossings;
 
-  /** The searches beyond a peer's disk that found nothing since the last review. */
-  private final Set<Outlook> vain = new HashSet<>();
-
-  private int cursor;
+  private final SplitSearch search;
   private @Nullable TaskName lastRebuild;
 
   MapPlanner(
@@ -138,61 +84,69 @@ final class MapPlanner {
     zones = bands.zones;
     this.sizer = sizer;
     this.crossings = crossings;
+    search = new SplitSearch(job, context, index, bands);
   }
 
-  /** What a peer's zone may do just now. */
-  private record Outlook(
-      int zone,
-      int own,
-      boolean room,
-      boolean spare,
-      boolean imports,
-      boolean orphans,
-      boolean rebuilds,
-      Reason worst) {}
-
   void review() {
-    vain.clear();
+    search.review();
   }
 
   /** A map of splits that the peer holds, unless others must go first to keep the trunk busy. */
   @Nullable TaskName local(WorkerState worker, Backlog backlog) {
-    Outlook outlook = outlook(worker, backlog, 0, Reason.HELP);
-    var offers = offers(index.near(worker, backlog).iterator(), outlook, backlog);
-    if (outlook.room) {
-      boolean exports = !offers.isEmpty() && offers.firstKey().reason == Reason.EXPORT;
+    ZoneOutlook outlook = outlook(worker, backlog, 0, Reason.HELP);
+    var offers = search.held(worker, outlook, backlog);
+    if (crossings.hasRoom(zones.of(worker))) {
+      boolean exports = !offers.isEmpty() && offers.firstKey().reason().exports();
       TaskName urgent = urgent(worker, backlog, exports);
       if (urgent != null) {
         return urgent;
       }
     }
     if (index.complete() && !offers.isEmpty()) {
-      // What this peer holds may be too little for a map, or for the size that the job asked for.
-      Offer best = offers.firstKey();
-      IntList held = requireNonNull(offers.get(best));
-      long wanted =
-          job.spec.getMaps() > 0
-              ? sizer.bytes(worker.session, backlog, best.bands)
-              : sizer.leastBytes(backlog) / TOP_UP_PART;
-      long lacking = wanted / backlog.meanWeight() - held.size();
-      if (lacking > 0) {
-        IntSet own = new IntOpenHashSet(held);
-        offers(pending(backlog), outlook, backlog)
-            .getOrDefault(best, IntList.of())
-            .intStream()
-            .filter(split -> !own.contains(split))
-            .limit(lacking)
-            .forEach(held::add);
-      }
+      topUp(offers.firstKey(), offers.firstEntry().getValue(), worker, outlook, backlog);
     }
     return best(offers, worker, outlook, backlog);
   }
 
+  /** What a peer holds may be too little for a map, or for the size that the job asked for. */
+  private void topUp(
+      MapOffer offer, IntList held, WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
+    long usual = sizer.bytes(worker.session, backlog, offer.bands());
+    long wanted =
+        job.spec.getMaps() > 0 ? usual : Math.min(usual, sizer.leastBytes(backlog)) / TOP_UP_PART;
+    long lacking = wanted / backlog.meanWeight() - held.size();
+    if (lacking <= 0) {
+      return;
+    }
+    IntSet own = new IntOpenHashSet(held);
+    var _ =
+        search.anywhere(
+            outlook,
+            backlog,
+            others -> {
+              IntList candidates = others.getOrDefault(offer, new IntArrayList());
+              int seen = 0;
+              for (; seen < candidates.size() && held.size() < own.size() + lacking; seen++) {
+                int split = candidates.getInt(seen);
+                if (!own.contains(split)
+                    && offer
+                        .of(0)
+                        .equals(outlook.offer(bands, index.reach(split), backlog.pending(split)))) {
+                  held.add(split);
+                }
+              }
+              candidates.removeElements(0, seen);
+              return held.size() > own.size() ? held : null;
+            });
+  }
+
   /** A map of splits that the peer must fetch. {@code mapSeconds} is about how long one takes. */
   @Nullable TaskName remote(WorkerState worker, Backlog backlog, double mapSeconds) {
-    return index.complete()
-        ? search(worker, outlook(worker, backlog, mapSeconds, Reason.REBUILD), backlog)
-        : null;
+    if (!index.complete()) {
+      return null;
+    }
+    ZoneOutlook outlook = outlook(worker, backlog, mapSeconds, Reason.REBUILD);
+    return search.anywhere(outlook, backlog, offers -> best(offers, worker, outlook, backlog));
   }
 
   /** Of the map that was made up last. */
@@ -220,7 +174,11 @@ final class MapPlanner {
 
   /** How long the slowest zone needs for its pending splits. */
   double secondsLeft(Backlog backlog) {
-    return Tasks.bands(job.shuffle.allBands())
+    return secondsLeft(backlog, bands.all());
+  }
+
+  private double secondsLeft(Backlog backlog, int mask) {
+    return Tasks.bands(mask)
         .mapToDouble(
             band -> backlog.pendingWeight(band) / sizer.bytesPerSecond() / bands.slots(band))
         .max()
@@ -234,35 +192,36 @@ final class MapPlanner {
         !holdsExports
             && crossings.waitingSeconds(zones.of(worker)) < horizon / 2
             && exportSeconds(zones.of(worker), backlog) > horizon;
-    if (!idling && index.count(reach -> reach >= 0 && (reach & bands.workingZones()) == 0) == 0) {
+    if (!idling && orphans() == 0) {
       return null;
     }
-    Outlook outlook = outlook(worker, backlog, 0, Reason.ORPHAN);
-    if (!idling && !outlook.orphans) {
+    ZoneOutlook outlook = outlook(worker, backlog, 0, Reason.ORPHAN);
+    if (!idling && !outlook.orphans()) {
       return null;
     }
-    var offers = search(outlook, backlog);
-    offers.keySet().removeIf(offer -> offer.reason == Reason.EXPORT && !idling);
-    TaskName task = best(offers, worker, outlook, backlog);
-    if (task == null) {
-      vain.add(outlook);
-    }
-    return task;
+    return search.anywhere(
+        outlook,
+        backlog,
+        found -> {
+          var offers = new TreeMap<>(found);
+          offers.keySet().removeIf(offer -> offer.reason().exports() && !idling);
+          return best(offers, worker, outlook, backlog);
+        });
   }
 
-  private @Nullable TaskName search(WorkerState worker, Outlook outlook, Backlog backlog) {
-    TaskName task = best(search(outlook, backlog), worker, outlook, backlog);
-    if (task == null) {
-      vain.add(outlook);
-    }
-    return task;
+  private int orphans() {
+    return index.count(reach -> reach >= 0 && (reach & bands.workingZones()) == 0);
   }
 
-  private NavigableMap<Offer, IntList> search(Outlook outlook, Backlog backlog) {
-    return vain.contains(outlook) ? new TreeMap<>() : offers(pending(backlog), outlook, backlog);
+  /** While the office fills and there is other work, an orphan's holder may yet come. */
+  private boolean orphansWait(Backlog backlog) {
+    return bands.influx.filling()
+        && secondsLeft(backlog) > PATIENT_SECONDS
+        && 2 * orphans() < index.count(_ -> true);
   }
 
-  private Outlook outlook(WorkerState worker, Backlog backlog, double mapSeconds, Reason worst) {
+  private ZoneOutlook outlook(
+      WorkerState worker, Backlog backlog, double mapSeconds, Reason worst) {
     String name = zones.of(worker);
     int zone = zones.bit(name);
     double trunkSeconds = crossings.waitingSeconds(name) + exportSeconds(name, backlog);
@@ -280,20 +239,33 @@ final class MapPlanner {
                     .filter(each -> each.foreign && each.stage == Stage.FETCHING)
                     .count()
                 < worker.slots();
-    return new Outlook(
-        zone,
-        bands.on(zone),
-        room,
+    boolean spare =
         room
             && trunkSeconds + splitSeconds
                 <= SPARE_SHARE * secondsLeft(backlog) / crossings.speedUpToCome()
-                    + NEGLIGIBLE_SECONDS,
+                    + NEGLIGIBLE_SECONDS;
+    return new ZoneOutlook(
+        zone,
+        bands.on(zone),
+        bands.on(zone) | (room ? crossings.receptiveBands() : 0),
+        spare,
+        spare && crossings.cheaperThanMappingAgain(),
         imports,
-        mayRebuild,
-        mayRebuild
-            && mapBytes / REBUILD_COST >= (double) sizer.leastBytes(backlog)
-            && crossings.slowerThanRebuilding(importSeconds(name, backlog), mapSeconds),
+        mayRebuild && !orphansWait(backlog),
+        mayRebuild && worthRebuilding(name, backlog, mapBytes, mapSeconds),
         worst);
+  }
+
+  /**
+   * Rebuilding loads the disks and the floors' links far more than mapping does. A large job keeps
+   * those busy anyway, unless its links hold it up by far.
+   */
+  private boolean worthRebuilding(
+      String zone, Backlog backlog, double mapBytes, double mapSeconds) {
+    double importing = importSeconds(zone, backlog);
+    return crossings.slowerThanRebuilding(importing, mapSeconds)
+        && (mapBytes / REBUILD_COST >= (double) sizer.leastBytes(backlog)
+            || importing > 2 * secondsLeft(backlog, bands.on(zones.bit(zone))) + PATIENT_SECONDS);
   }
 
   /** How long the trunk needs for the pending output that must leave this zone. */
@@ -306,13 +278,22 @@ final class MapPlanner {
     return crossings.seconds(zone, bytes);
   }
 
-  /** The same for what must reach it. */
+  /** The same for what must reach it, or for the part that only a slower link can send. */
   private double importSeconds(String zone, Backlog backlog) {
     double bytes =
         Tasks.bands(bands.on(zones.bit(zone)))
             .mapToDouble(band -> lackedBytes(band, _ -> true, backlog))
             .sum();
-    return crossings.seconds(zone, bytes);
+    double seconds = crossings.seconds(zone, bytes);
+    for (String sender : zones.slowerThan(zone)) {
+      int bit = zones.bit(sender);
+      double sent =
+          Tasks.bands(bands.on(zones.bit(zone)))
+              .mapToDouble(band -> lackedBytes(band, reach -> reach == bit, backlog))
+              .sum();
+      seconds = Math.max(seconds, crossings.seconds(sender, sent));
+    }
+    return seconds;
   }
 
   private double lackedBytes(int band, IntPredicate counted, Backlog backlog) {
@@ -322,104 +303,26 @@ final class MapPlanner {
     return lacked * backlog.meanWeight() * sizer.expansion() * job.shuffle.share(1 << band);
   }
 
-  /** Some pending splits. Searches take turns through a long backlog. */
-  private PrimitiveIterator.OfInt pending(Backlog backlog) {
-    IntList some = new IntArrayList();
-    int split = backlog.next(cursor) < 0 ? backlog.next(0) : backlog.next(cursor);
-    for (; split >= 0 && some.size() < SEARCH; split = backlog.next(split + 1)) {
-      some.add(split);
-    }
-    cursor = Math.max(0, split);
-    return some.iterator();
-  }
-
-  private NavigableMap<Offer, IntList> offers(
-      PrimitiveIterator.OfInt splits, Outlook outlook, Backlog backlog) {
-    NavigableMap<Offer, IntList> offers = new TreeMap<>();
-    // Splits with the same cohort, reach and pending bands get the same offer.
-    Long2ObjectMap<IntList> alike = new Long2ObjectOpenHashMap<>();
-    while (splits.hasNext()) {
-      int split = splits.nextInt();
-      long cohort = job.kept.cohort(split);
-      long place = (cohort << (JobZones.BITS + 1)) + index.reach(split);
-      long kind = place << Shuffle.MOST_BANDS | backlog.pending(split);
-      IntList list = alike.get(kind);
-      if (list == null) {
-        Offer offer = offer(index.reach(split), backlog.pending(split), outlook);
-        list =
-            offer == null
-                ? new IntArrayList()
-                : offers.computeIfAbsent(offer.of(cohort), _ -> new IntArrayList());
-        alike.put(kind, list);
-      }
-      if (list.size() < MOST_SPLITS) {
-        list.add(split);
-      }
-    }
-    return offers;
-  }
-
-  private @Nullable Offer offer(int reach, int pending, Outlook outlook) {
-    // A band whose zone is empty waits until that zone is back, or the band has moved.
-    int open = bands.divisible() ? pending & bands.on(bands.workingZones()) : pending;
-    if (reach < 0 || open == 0 || (!bands.divisible() && pending != job.shuffle.allBands())) {
-      return null;
-    }
-    int working = reach & bands.workingZones();
-    Offer offer =
-        (reach & outlook.zone) != 0
-            ? heldHere(open, bands.on(working), outlook)
-            : lacked(open, working, outlook);
-    return offer == null
-            || offer.reason.compareTo(outlook.worst) > 0
-            || ((offer.bands & ~outlook.own) != 0 && !outlook.room)
-        ? null
-        : offer;
-  }
-
-  /** {@code served} are the bands whose own zones have the split. */
-  private @Nullable Offer heldHere(int open, int served, Outlook outlook) {
-    int own = open & outlook.own;
-    int stuck = open & ~served & ~own;
-    if (own == open) {
-      return new Offer(Reason.OWN_BANDS, own);
-    } else if (stuck != 0) {
-      return new Offer(Reason.EXPORT, bands.divisible() ? own | stuck : open);
-    } else if (bands.divisible() && own != 0) {
-      return outlook.spare && crossings.cheaperThanMappingAgain()
-          ? new Offer(Reason.ALL_BANDS, open)
-          : new Offer(Reason.OWN_BANDS, own);
-    } else if (own != 0) {
-      return new Offer(Reason.SHARED, open);
-    }
-    return outlook.spare ? new Offer(Reason.HELP, open) : null;
-  }
-
-  private @Nullable Offer lacked(int open, int working, Outlook outlook) {
-    int own = open & outlook.own;
-    if (working == 0) {
-      return own != 0 && outlook.orphans ? new Offer(Reason.ORPHAN, open) : null;
-    } else if (own != 0 && outlook.imports) {
-      return new Offer(Reason.IMPORT, open);
-    }
-    return own != 0 && outlook.rebuilds && (own == open || bands.divisible())
-        ? new Offer(Reason.REBUILD, own)
-        : null;
-  }
-
   private @Nullable TaskName best(
-      NavigableMap<Offer, IntList> offers, WorkerState worker, Outlook outlook, Backlog backlog) {
-    for (Map.Entry<Offer, IntList> entry : offers.entrySet()) {
-      Offer offer = entry.getKey();
+      NavigableMap<MapOffer, IntList> offers,
+      WorkerState worker,
+      ZoneOutlook outlook,
+      Backlog backlog) {
+    for (Map.Entry<MapOffer, IntList> entry : offers.entrySet()) {
+      MapOffer offer = entry.getKey();
       long room = room(offer, worker, outlook, backlog);
       IntList candidates = entry.getValue();
       if (candidates.size() < worthStarting(room, backlog) / backlog.meanWeight()) {
         continue;
-      } else if (offer.reason == Reason.REBUILD) {
-        candidates = candidates.subList(0, Math.min(candidates.size(), MOST_REBUILD_TRIES));
       }
+      int tries =
+          Math.min(
+              candidates.size(),
+              offer.reason() == Reason.REBUILD ? MOST_REBUILD_TRIES : Integer.MAX_VALUE);
       var splits = new TreeSet<Integer>();
-      for (int split : candidates) {
+      int seen = 0;
+      for (; seen < tries; seen++) {
+        int split = candidates.getInt(seen);
         if (!splits.isEmpty() && full(splits, split, room, backlog)) {
           break;
         }
@@ -430,6 +333,7 @@ final class MapPlanner {
           room -= backlog.weight(split);
         }
       }
+      candidates.removeElements(0, seen);
       if (!splits.isEmpty()) {
         return name(splits, offer);
       }
@@ -443,35 +347,45 @@ final class MapPlanner {
     if (!index.complete()) {
       return room + backlog.meanWeight() - 1;
     }
-    return plentiful(backlog, least) ? Math.min(room, least / TOP_UP_PART) : 0;
+    return plentiful(backlog, least) ? Math.min(room, least) / TOP_UP_PART : 0;
   }
 
   private boolean stillOffered(
-      int split, Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
-    return offer.of(0).equals(offer(index.check(split), backlog.pending(split), outlook))
-        && (offer.reason != Reason.REBUILD
+      int split, MapOffer offer, WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
+    return backlog.pending(split) != 0
+        && offer.of(0).equals(outlook.offer(bands, index.check(split), backlog.pending(split)))
+        && (offer.reason() != Reason.REBUILD
             || context.store.rebuildableOn(job.splits.object(split), zones.of(worker)));
   }
 
-  private long room(Offer offer, WorkerState worker, Outlook outlook, Backlog backlog) {
-    double room = sizer.bytes(worker.session, backlog, offer.bands);
-    double crossing = sizer.expansion() * job.shuffle.share(offer.bands & ~outlook.own);
+  private long room(MapOffer offer, WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
+    double room = sizer.bytes(worker.session, backlog, offer.bands());
+    double crossing = sizer.expansion() * job.shuffle.share(offer.bands() & ~outlook.own());
     room =
         crossing > 0 ? Math.min(room, crossings.largestBytes(zones.of(worker)) / crossing) : room;
-    if (offer.reason == Reason.EXPORT
+    if (offer.reason().exports()
         && job.spec.getMaps() == 0
         && exportSeconds(zones.of(worker), backlog) > crossings.horizonSeconds()) {
       // The trunk sets the job's time, so this map must be ready before the trunk runs dry.
       double inHand = crossings.waitingSeconds(zones.of(worker));
       room = Math.min(room, (double) sizer.promptBytes(backlog, inHand));
     }
-    boolean rebuilt = offer.reason == Reason.ORPHAN || offer.reason == Reason.REBUILD;
-    return (long) (rebuilt ? Math.min(room / REBUILD_COST, MOST_REBUILT_BYTES) : room);
+
+    if (!offer.reason().rebuilds()) {
+      return (long) room;
+    }
+    double seconds =
+        Math.max(importSeconds(zones.of(worker), backlog), secondsLeft(backlog, outlook.own()));
+    double unhurried =
+        Math.min(
+            Math.min(room, (double) sizer.leastBytes(backlog)) / TOP_UP_PART,
+            seconds * REBUILT_BYTES_PER_SECOND_LEFT);
+    return (long) Math.max(unhurried, Math.min(room / REBUILD_COST, MOST_REBUILT_BYTES));
   }
 
   private boolean full(Collection<Integer> splits, int next, long room, Backlog backlog) {
     return backlog.weight(next) / 2 >= room
-        || splits.size() == MOST_SPLITS
+        || splits.size() == SplitSearch.MOST_SPLITS
         || job.splits.generators() > 0
         || job.spec.getMapPerSplit();
   }
@@ -494,11 +408,11 @@ final class MapPlanner {
     return run;
   }
 
-  private TaskName name(Collection<Integer> splits, Offer offer) {
-    int mask = offer.bands == job.shuffle.allBands() ? 0 : offer.bands;
+  private TaskName name(Collection<Integer> splits, MapOffer offer) {
+    int mask = offer.bands() == job.shuffle.allBands() ? 0 : offer.bands();
     TaskName map = TaskName.newBuilder().addAllSplits(splits).setBands(mask).build();
-    lastRebuild = offer.reason == Reason.REBUILD || offer.reason == Reason.ORPHAN ? map : null;
-    if (offer.reason == Reason.ALL_BANDS) {
+    lastRebuild = offer.reason().rebuilds() ? map : null;
+    if (offer.reason() == Reason.ALL_BANDS) {
       crossings.choseToCross();
     }
     return map;

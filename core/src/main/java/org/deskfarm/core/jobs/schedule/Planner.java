@@ -77,6 +77,7 @@ final class Planner {
   private final SplitIndex index;
   private final Bands bands;
   private final Crossings crossings;
+  private final LayoutPlanner layouts;
   private final MapPlanner maps;
   private final ReducePlanner reduces;
   private final Backups backups;
@@ -105,7 +106,8 @@ final class Planner {
     sizes = new RangeSizes(job);
     sampler = new Sampler(job, context, index);
     purity = new PurityCheck(job, context, index);
-    crossings = new Crossings(context, index.zones);
+    crossings = new Crossings(job, context, index.zones);
+    layouts = new LayoutPlanner(job, context, index, bands.influx);
     maps = new MapPlanner(job, context, index, bands, sizer, crossings);
     homes = new ReducerAssignment(job, context, bands, sizes);
     costs = new TaskCosts(job, context, index, bands, blocklist, crew::onDuty);
@@ -129,10 +131,10 @@ final class Planner {
       return null;
     }
     sampler.expansion().ifPresent(sizer::sampled);
-    index.invalidate();
-    index.survey(backlog, LEAST_SURVEY);
     double shuffleBytes = sizer.expansion() * job.history.inputBytes();
-    return LayoutPlanner.plan(job, context, index, sampler.boundaries(), shuffleBytes);
+    return layouts.awaitsWokenPcs(shuffleBytes)
+        ? null
+        : layouts.plan(sampler.boundaries(), shuffleBytes);
   }
 
   void laidOut() {
@@ -354,10 +356,10 @@ final class Planner {
   /** Whether the attempt should rebuild its input on its own floor, where that can be done. */
   boolean rebuilds(Attempt attempt) {
     return attempt.foreign
-        && attempt.weight < UNREBUILT_BYTES
         && (maps.choseToRebuild(attempt.task)
-            || crossings.seconds(zoneOf(attempt.worker), (double) attempt.weight)
-                > QUICK_IMPORT_SECONDS);
+            || (attempt.weight < UNREBUILT_BYTES
+                && crossings.seconds(zoneOf(attempt.worker), (double) attempt.weight)
+                    > QUICK_IMPORT_SECONDS));
   }
 
   private void claim(TaskName task) {
@@ -537,7 +539,8 @@ final class Planner {
   private @Nullable TaskName map(WorkerState worker, Search search, long now) {
     return switch (search) {
       case LOCAL ->
-          vainLooks.unlessResting(worker, backlog.size(), now, () -> maps.local(worker, backlog));
+          vainLooks.unlessResting(
+              worker, backlog.size(), context.slots(), now, () -> maps.local(worker, backlog));
       case ANYWHERE ->
           maps.remote(
               worker, backlog, Math.max(speculator.maps.meanMillis(), now - progressedAt) / 1000.0);
@@ -552,7 +555,7 @@ final class Planner {
         late ->
             wanted.test(late)
                 && (late.replaces != 0 || job.winners.open(late.task))
-                && (!contested(late.task) || backups.unbacked(late.task))
-                && runnable(late.task));
+                && (!contested(late.task) || backups.unbacked(late.task)),
+        this::runnable);
   }
 }

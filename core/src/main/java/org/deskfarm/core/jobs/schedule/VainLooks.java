@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * back most peers have a free slot, and one look at each of them passes over the whole backlog.
  */
 final class VainLooks {
-  private static final int SPLITS_PER_MILLI = 4_000;
+  /** For each pending split that there is to a slot. */
+  private static final int MILLIS_PER_SPLIT = 2;
 
   /** Up to this many are looked through as often as anyone asks. */
   private static final int FREE_SPLITS = 100_000;
@@ -20,13 +21,18 @@ final class VainLooks {
   private final Map<String, Long> restsUntil = new HashMap<>();
 
   @Nullable TaskName unlessResting(
-      WorkerState worker, int pendingSplits, long now, Supplier<@Nullable TaskName> look) {
+      WorkerState worker,
+      int pendingSplits,
+      int slots,
+      long now,
+      Supplier<@Nullable TaskName> look) {
     if (now < restsUntil.getOrDefault(worker.name(), Long.MIN_VALUE)) {
       return null;
     }
     TaskName map = look.get();
     if (map == null && pendingSplits > FREE_SPLITS) {
-      restsUntil.put(worker.name(), now + pendingSplits / SPLITS_PER_MILLI);
+      restsUntil.put(
+          worker.name(), now + (long) MILLIS_PER_SPLIT * pendingSplits / Math.max(1, slots));
     }
     return map;
   }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.shuffle;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,9 +18,17 @@ record BandShares(
     List<Zone> zones, double inputBytes, double shuffleBytes, double orphans, boolean pure) {
   /**
    * Peers of one machine share a disk. {@code reach} is the part of the input that a present peer
-   * of the zone holds, and {@code link} the bytes a second that it can send, and receive.
+   * of the zone holds, {@code sole} the part that no other zone does, and {@code link} the bytes a
+   * second that it can send, and receive.
    */
-  record Zone(String name, int machines, int slots, long freeBytes, double reach, double link) {}
+  record Zone(
+      String name,
+      int machines,
+      int slots,
+      long freeBytes,
+      double reach,
+      double sole,
+      double link) {}
 
   private static final double MAPPED_BYTES_PER_SLOT_SECOND = 200e6;
   private static final double REDUCED_BYTES_PER_SLOT_SECOND = 25e6;
@@ -112,6 +121,33 @@ record BandShares(
     return new BandShares(some, inputBytes, shuffleBytes, orphans, pure);
   }
 
+  /** The same, if one zone had so many times its PCs, and with them this reach. */
+  BandShares grown(Zone grower, double times, double reach) {
+    double stillLacked = grower.reach < 1 ? (1 - reach) / (1 - grower.reach) : 1;
+    List<Zone> changed = new ArrayList<>();
+    for (Zone zone : zones) {
+      changed.add(
+          zone.name.equals(grower.name)
+              ? new Zone(
+                  zone.name,
+                  (int) (times * zone.machines),
+                  (int) (times * zone.slots),
+                  (long) (times * zone.freeBytes),
+                  reach,
+                  zone.sole + orphans * (1 - stillLacked),
+                  zone.link)
+              : new Zone(
+                  zone.name,
+                  zone.machines,
+                  zone.slots,
+                  zone.freeBytes,
+                  zone.reach,
+                  zone.sole * stillLacked,
+                  zone.link));
+    }
+    return new BandShares(changed, inputBytes, shuffleBytes, orphans * stillLacked, pure);
+  }
+
   double secondsWithOneBand() {
     return mapSeconds(bySlots(), false) + reduceSeconds(bySlots());
   }
@@ -144,7 +180,10 @@ record BandShares(
       double rebuilding = shares[i] * orphans * inputBytes * STORED_SHARE;
       double arriving = (shares[i] * (1 - mapped) * shuffleBytes + rebuilding) / zone.link;
       double disks = diskSeconds(zone, mapped, shares[i]);
-      seconds = Math.max(seconds, Math.max(Math.max(computing, disks), arriving));
+      double sent = twice ? zone.sole : Math.max(zone.sole, mapped);
+      double leaving = sent * (1 - shares[i]) * shuffleBytes / zone.link;
+      seconds =
+          Math.max(seconds, Math.max(Math.max(computing, disks), Math.max(arriving, leaving)));
     }
     return seconds;
   }

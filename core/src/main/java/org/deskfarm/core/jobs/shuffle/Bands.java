@@ -22,12 +22,14 @@ public final class Bands {
   private static final long LEAST_GRACE_MILLIS = 1_000;
 
   public final JobZones zones;
+  public final Influx influx = new Influx();
 
   private final LoggedJob job;
   private final SchedulerContext context;
   private final Map<String, Integer> slots = new TreeMap<>();
   private final Map<Integer, Long> movesAt = new TreeMap<>();
   private int workingZones;
+  private int strongZones;
 
   public Bands(LoggedJob job, SchedulerContext context, JobZones zones) {
     this.zones = zones;
@@ -43,7 +45,28 @@ public final class Bands {
         .forEach(
             (zone, workers) ->
                 slots.put(zone, workers.stream().mapToInt(WorkerState::slots).sum()));
-    workingZones = slots.keySet().stream().mapToInt(zones::bit).reduce(0, (a, b) -> a | b);
+    int most = slots.values().stream().mapToInt(each -> each).max().orElse(0);
+    workingZones = zonesWith(0);
+    strongZones = zonesWith(most / 2);
+    if (context.sessionManager.settled()) {
+      influx.note(context.now(), context.slots());
+    }
+  }
+
+  private int zonesWith(int leastSlots) {
+    return slots.keySet().stream()
+        .filter(zone -> slots(zone) >= leastSlots)
+        .mapToInt(zones::bit)
+        .reduce(0, (a, b) -> a | b);
+  }
+
+  /** As bits, those that have half of the largest one's slots. */
+  public int strongZones() {
+    return strongZones;
+  }
+
+  public int all() {
+    return job.shuffle.allBands();
   }
 
   /** As bits. */

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.shuffle;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskTimes;
 
@@ -45,10 +48,14 @@ public final class Crossings {
 
   public boolean yielding;
 
+  private final LoggedJob job;
   private final SchedulerContext context;
   private final JobZones zones;
   private final Map<String, Long> waiting = new HashMap<>();
   private final long startedAt;
+
+  /** The same bytes as are {@code waiting}, by the zone that they go to. */
+  private final Map<String, Long> awaited = new HashMap<>();
 
   /** From a crossing map's start until it has something to send. */
   private double leadSeconds = 1;
@@ -67,7 +74,8 @@ public final class Crossings {
   /** How many more maps may send output across that needn't. */
   private int optionalMaps;
 
-  public Crossings(SchedulerContext context, JobZones zones) {
+  public Crossings(LoggedJob job, SchedulerContext context, JobZones zones) {
+    this.job = job;
     this.zones = zones;
     this.context = context;
     startedAt = context.now();
@@ -79,7 +87,37 @@ public final class Crossings {
     if (runningLeadSeconds == 0 && attempt.crossingBytes > 0) {
       runningLeadSeconds = computingSeconds(List.of(attempt), _ -> true);
     }
-    waiting.merge(zones.of(attempt.worker), attempt.crossingBytes, Long::sum);
+    String from = zones.of(attempt.worker);
+    waiting.merge(from, attempt.crossingBytes, Long::sum);
+    List<String> places = job.shuffle.floors();
+    if (attempt.crossingBytes == 0 || places.isEmpty() || attempt.task.hasRange()) {
+      return;
+    }
+    int[] foreign =
+        Tasks.bands(job.shuffle.bandsOf(attempt.task))
+            .filter(band -> !places.get(band).equals(from))
+            .toArray();
+    double all = Arrays.stream(foreign).mapToDouble(band -> job.shuffle.share(1 << band)).sum();
+    for (int band : foreign) {
+      awaited.merge(
+          places.get(band),
+          (long) (attempt.crossingBytes * job.shuffle.share(1 << band) / all),
+          Long::sum);
+      context.expectCrossing(attempt.worker, places.get(band));
+    }
+  }
+
+  /** The bands whose zones' links can take more. Several zones may be sending to one. */
+  public int receptiveBands() {
+    List<String> places = job.shuffle.floors();
+    int mask = job.shuffle.allBands();
+    for (int band = 0; band < places.size(); band++) {
+      String zone = places.get(band);
+      if (seconds(zone, awaited.getOrDefault(zone, 0L)) >= horizonSeconds()) {
+        mask &= ~(1 << band);
+      }
+    }
+    return mask;
   }
 
   public void finished(Attempt attempt, TaskTimes times) {
@@ -113,6 +151,7 @@ public final class Crossings {
     mapSeconds = computingSeconds(attempts, _ -> true);
     runningLeadSeconds = computingSeconds(attempts, each -> each.crossingBytes > 0);
     waiting.clear();
+    awaited.clear();
     for (Attempt attempt : attempts) {
       boolean stuck = context.now() - attempt.advancedAt > STUCK_MILLIS + 1000 * leadSeconds;
       if (attempt.crossingBytes > 0 && !attempt.reported && !stuck) {

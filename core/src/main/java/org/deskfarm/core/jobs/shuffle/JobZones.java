@@ -7,8 +7,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -29,6 +31,10 @@ public final class JobZones {
 
   private final SchedulerContext context;
   private final boolean areSites;
+
+  /** A floor behind a slow link is a zone of its own, or its whole site would wait for it. */
+  private final Set<String> slowFloors;
+
   private final List<String> numbered = new ArrayList<>();
   private final Object2IntMap<String> bits = new Object2IntOpenHashMap<>();
   private final Map<String, Double> rates = new HashMap<>();
@@ -41,7 +47,9 @@ public final class JobZones {
     areSites =
         ofBands.isEmpty()
             ? hasSeveralSites(context.workers())
-            : Floors.sitePath(ofBands.getFirst()).equals(ofBands.getFirst());
+            : ofBands.stream().anyMatch(place -> Floors.sitePath(place).equals(place));
+    slowFloors = new HashSet<>(context.trunk.slowFloors());
+    slowFloors.addAll(ofBands);
     ofBands.forEach(this::bit);
     review(context.workers());
     largestFirst().forEach(this::bit);
@@ -53,7 +61,7 @@ public final class JobZones {
 
   /** That of a floor, or of a zone itself. */
   public String of(String place) {
-    return areSites ? Floors.sitePath(place) : place;
+    return areSites && !slowFloors.contains(place) ? Floors.sitePath(place) : place;
   }
 
   public int bit(String place) {
@@ -83,6 +91,12 @@ public final class JobZones {
                 .mapToDouble(other -> context.trunk.bytesPerSecond(zone, other))
                 .max()
                 .orElseGet(context.trunk::bytesPerSecond));
+  }
+
+  public List<String> slowerThan(String zone) {
+    return working.keySet().stream()
+        .filter(other -> bytesPerSecond(other) < bytesPerSecond(zone))
+        .toList();
   }
 
   /** Where a peer's run for this zone is stored: on its own floor, or on any PC's there. */

@@ -36,7 +36,7 @@ class BandSharesTest {
 
   @Test
   void aFloorGetsNoMoreThanItsDisksCanTake() {
-    var cramped = new BandShares.Zone("cramped", 22, 44, 40_000_000_000L, 1, 1e12);
+    var cramped = new BandShares.Zone("cramped", 22, 44, 40_000_000_000L, 1, 0, 1e12);
 
     assertThat(shares(1e12, true, cramped, floor(44, 1))[0]).isBetween(0.15, 0.2);
   }
@@ -59,11 +59,19 @@ class BandSharesTest {
 
   @Test
   void aSlowLinkShrinksOnlyItsOwnZonesShare() {
-    var remote = new BandShares.Zone("remote", 22, 44, ROOMY, 0.5, 1e6);
+    var remote = new BandShares.Zone("remote", 22, 44, ROOMY, 0.5, 0, 1e6);
 
     double[] shares = shares(1e9, true, floor(44, 0.5), remote, floor(44, 0.5));
 
     assertThat(shares).containsExactly(new double[] {0.5, 0, 0.5}, within(0.03));
+  }
+
+  @Test
+  void aZoneKeepsTheKeysOfWhatItAloneHoldsSinceAllElseWouldLeaveByItsLink() {
+    var rich = new BandShares.Zone("rich", 22, 44, ROOMY, 0.6, 0.6, 1e6);
+
+    assertThat(shares(1e6, true, rich, floor(44, 0.4), floor(44, 0.4))[0])
+        .isCloseTo(0.6, within(0.02));
   }
 
   private static double[] shares(double trunk, boolean pure, BandShares.Zone... zones) {
@@ -82,12 +90,14 @@ class BandSharesTest {
                         zone.slots(),
                         zone.freeBytes(),
                         zone.reach(),
+                        zone.sole(),
                         Math.min(trunk, zone.link())))
             .toList();
     return new BandShares(linked, 400e9, 50e9, 0, pure);
   }
 
   private static BandShares.Zone floor(int slots, double reach) {
-    return new BandShares.Zone("floor", slots / 2, slots, ROOMY, reach, Double.POSITIVE_INFINITY);
+    return new BandShares.Zone(
+        "floor", slots / 2, slots, ROOMY, reach, 0, Double.POSITIVE_INFINITY);
   }
 }

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.LinkRate;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.Reply;
@@ -179,14 +180,7 @@ class FloorsTest {
 
   @EverySeed
   void behindSlowLinksEachSiteMapsForItsOwnBandAndAllItsFloorsReduce(long seed) {
-    var scene = new Scene(seed, new Office.Plan(27, 3, 1, 20_000_000_000L).inSites(3), CHUNKS);
-    var change = PolicyChange.newBuilder().setReplaceLinks(true);
-    change.addLinksBuilder().setTier("site").setPlace("*").setBitsPerSecond(SLOW_TRUNK);
-    scene.user.<Reply>await(
-        "the links are stated",
-        done -> scene.user.change(AccessRequest.newBuilder().setChangePolicy(change), done));
-    scene.office.runFor(2_000);
-
+    Scene scene = threeSites(seed, link("site", "*", SLOW_TRUNK));
     long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 27).setMaps(CHUNKS).setPureMap(true));
 
     scene.awaitAttempt(attempt -> attempt.task.hasReduce());
@@ -200,6 +194,23 @@ class FloorsTest {
   }
 
   @EverySeed
+  void aSlowFloorTakesNoPartInItsSitesBand(long seed) {
+    Scene scene =
+        threeSites(
+            seed, link("site", "*", SLOW_TRUNK), link("floor", "site0/floor0", SLOW_TRUNK / 100));
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 50, 27).setMaps(CHUNKS).setPureMap(true));
+    scene.awaitAttempt(attempt -> attempt.task.hasReduce());
+
+    assertThat(
+            scene.winners(job, false).stream()
+                .flatMap(map -> Books.objects(map).stream())
+                .flatMap(run -> scene.office.contents.holders(run).stream()))
+        .noneMatch(pc -> floor(pc).equals("/site0/floor0"));
+    scene.awaitCommit(job);
+    assertThat(floors(scene, attempt -> attempt.task.hasReduce())).doesNotContain("/site0/floor0");
+  }
+
+  @EverySeed
   void everyOneOfManyFloorsReduces(long seed) {
     var scene = new Scene(seed, new Office.Plan(48, 16, 1, SLOW_TRUNK), CHUNKS);
 
@@ -207,6 +218,24 @@ class FloorsTest {
         scene.submit(scene.job(Code.Kind.STEADY, 50, 48).setMaps(CHUNKS).setPureMap(true)));
 
     assertThat(floors(scene, attempt -> attempt.task.hasReduce())).hasSize(16);
+  }
+
+  private static Scene threeSites(long seed, LinkRate... links) {
+    var scene = new Scene(seed, new Office.Plan(27, 3, 1, 20_000_000_000L).inSites(3), CHUNKS);
+    var change = PolicyChange.newBuilder().setReplaceLinks(true).addAllLinks(List.of(links));
+    scene.user.<Reply>await(
+        "the links are stated",
+        done -> scene.user.change(AccessRequest.newBuilder().setChangePolicy(change), done));
+    scene.office.runFor(2_000);
+    return scene;
+  }
+
+  private static LinkRate link(String tier, String place, long bitsPerSecond) {
+    return LinkRate.newBuilder()
+        .setTier(tier)
+        .setPlace(place)
+        .setBitsPerSecond(bitsPerSecond)
+        .build();
   }
 
   private static SubmitJob.Builder job(Scene scene, Code.Kind kind, long taskMillis) {
