@@ -44,12 +44,6 @@ public final class Galois {
    * coefficient, and 0 or 1 times a byte never carries into the next.
    */
   public static void multiplyAndAdd(int coefficient, byte[] term, byte[] sum, int length) {
-    if (coefficient == 1) {
-      for (int at = 0; at < length; at++) {
-        sum[at] ^= term[at];
-      }
-      return;
-    }
     // Copied in blocks: a peer's quick compiler would make a call of each word read from bytes.
     LongBuffer terms = words(term);
     LongBuffer sums = words(sum);
@@ -69,6 +63,12 @@ public final class Galois {
   }
 
   private static void multiplyAndAdd(int coefficient, long[] term, long[] sum, int count) {
+    if (coefficient == 1) {
+      for (int at = 0; at < count; at++) {
+        sum[at] ^= term[at];
+      }
+      return;
+    }
     long times1 = coefficient;
     long times2 = multiply(coefficient, 2);
     long times4 = multiply(coefficient, 4);
