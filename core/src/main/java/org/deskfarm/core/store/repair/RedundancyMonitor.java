@@ -38,6 +38,9 @@ public final class RedundancyMonitor {
 
   private static final long SWEEP_REST_MILLIS = 1_000;
 
+  private static final List<ObjectPurpose> KINDS_OF_WORK =
+      List.of(ObjectPurpose.UNCOMMITTED, ObjectPurpose.MAP_OUTPUT);
+
   private final Catalogue catalogue;
   private final ObjectTable table;
   private final Members members;
@@ -45,6 +48,10 @@ public final class RedundancyMonitor {
   private final Balance balance;
   private final RepairQueue queue;
   private final Demands demands;
+
+
+  /** What running jobs wrote has looks of its own, as an exodus brings millions of suspects. */
+  private final LongLinkedOpenHashSet work = new LongLinkedOpenHashSet();
 
   private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
   private final LinkedHashSet<PeerRecord> suspectPeers = new LinkedHashSet<>();
@@ -77,7 +84,7 @@ public final class RedundancyMonitor {
   }
 
   public void suspect(long id) {
-    suspects.add(id);
+    (table.contains(id) && KINDS_OF_WORK.contains(table.kind(id)) ? work : suspects).add(id);
   }
 
   public void suspect(PeerRecord peer) {
@@ -98,10 +105,9 @@ public final class RedundancyMonitor {
     return churn.fast();
   }
 
-  /** These go ahead of all other suspects, of which an exodus brings millions. */
-  private void suspectWork(PeerRecord peer) {
-    for (ObjectPurpose kind : List.of(ObjectPurpose.UNCOMMITTED, ObjectPurpose.MAP_OUTPUT)) {
-      table.objectsOf(peer, kind).sorted().forEach(suspects::addAndMoveToFirst);
+  void suspectWork(PeerRecord peer) {
+    for (ObjectPurpose kind : KINDS_OF_WORK) {
+      table.objectsOf(peer, kind).sorted().forEach(work::addAndMoveToFirst);
     }
   }
 
@@ -117,6 +123,9 @@ public final class RedundancyMonitor {
       }
     }
     churn.review(members.reconciledCount(), now).forEach(this::suspectWork);
+    for (int i = 0; i < LOOKS_PER_TICK && !work.isEmpty(); i++) {
+      inspect(work.removeFirstLong());
+    }
     looks = 0;
     inspectWhatIsReadByDay(LOOKS_PER_TICK / slowdown / 2);
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {

@@ -189,6 +189,7 @@ public final class Repairer {
     if (!peer.away) {
       monitor.stoppedAnswering(peer, loop.now());
     }
+    monitor.suspectWork(peer);
     monitor.suspect(peer);
   }
 
