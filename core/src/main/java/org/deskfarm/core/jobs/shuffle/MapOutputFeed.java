@@ -62,6 +62,7 @@ public final class MapOutputFeed {
 
   private final List<ByteString> editions = new ArrayList<>();
   private final Map<Long, Listing> listings = new HashMap<>();
+  private final Map<Long, Listing> byObject = new HashMap<>();
   private final Set<Long> unpublished = new LinkedHashSet<>();
   private final Map<String, Integer> numbers = new HashMap<>();
   private final Set<String> away = new LinkedHashSet<>();
@@ -84,7 +85,9 @@ public final class MapOutputFeed {
 
   public void entered(Winner map) {
     for (MapOutput run : runs(map)) {
-      listings.put(run.getDigest(), new Listing(map, run, new HashSet<>()));
+      var listing = new Listing(map, run, new HashSet<>());
+      listings.put(run.getDigest(), listing);
+      byObject.put(run.getObject().getId(), listing);
       unpublished.add(run.getDigest());
       newBytes += run.getObject().getSize();
       allBytes += run.getObject().getSize();
@@ -94,6 +97,7 @@ public final class MapOutputFeed {
   public void ousted(Winner map) {
     for (MapOutput run : runs(map)) {
       listings.remove(run.getDigest());
+      byObject.remove(run.getObject().getId());
       unpublished.remove(run.getDigest());
       draft.addRevoked(run.getDigest());
       corrections = true;
@@ -105,6 +109,16 @@ public final class MapOutputFeed {
     if (number != null && away.add(peer)) {
       draft.addDeparted(number);
       corrections = true;
+      // Renewal has moved them, and a new home would otherwise have to ask for each.
+      context
+          .store
+          .taskOutputsOn(peer)
+          .mapToObj(byObject::get)
+          .filter(listing -> listing != null && away.containsAll(listing.holders))
+          .filter(listing -> !listing.holders.isEmpty())
+          .mapToLong(listing -> listing.run.getDigest())
+          .sorted()
+          .forEach(unpublished::add);
     }
   }
 
