@@ -62,8 +62,7 @@ public final class BulkStream implements Closeable {
    */
   public static final int BODY_BYTES = 512 << 10;
 
-  /** A reader gives credit for this much at once. What is left still holds a frame. */
-  private static final int CREDIT_BYTES = WINDOW_BYTES / 2;
+  static final int NARROW_WINDOW_BYTES = WINDOW_BYTES / 4;
 
   private static final int TICK_MILLIS = 250;
   private static final int STUCK_TICKS = 300_000 / TICK_MILLIS;
@@ -95,6 +94,9 @@ public final class BulkStream implements Closeable {
   private long awaitedBytes;
 
   private boolean awaitsCredit;
+
+  /** A reader gives credit for half of it at once. What is left still holds a frame. */
+  private volatile int window = WINDOW_BYTES;
 
   // The receiving thread alone uses this.
   private int uncredited;
@@ -293,13 +295,26 @@ public final class BulkStream implements Closeable {
     }
   }
 
+  /**
+   * Keeps the sender only a little ahead, so that little is wasted if the reader gives up. Both
+   * ends must call this before the bulk of the bytes.
+   */
+  public void narrow() {
+    change(() -> maySend -= window - NARROW_WINDOW_BYTES);
+    window = NARROW_WINDOW_BYTES;
+  }
+
+  private int largestFrame() {
+    return Math.min(BODY_BYTES, window / 2);
+  }
+
   void end(String reason) {
     change(() -> ended = ended == null ? reason : ended);
   }
 
   /** Waits for leave to send some of {@code wanted} bytes, and returns how many. */
   private int reserve(long wanted) throws IOException {
-    int most = (int) Math.min(wanted, BODY_BYTES);
+    int most = (int) Math.min(wanted, largestFrame());
     lock.lock();
     try {
       awaitsCredit = true;
@@ -329,7 +344,7 @@ public final class BulkStream implements Closeable {
   private ByteBuf take(long most) throws IOException {
     lock.lock();
     try {
-      await(Need.DATA, Math.min(most, BODY_BYTES));
+      await(Need.DATA, Math.min(most, largestFrame()));
       ByteBuf first = inbox.element();
       return first.readableBytes() <= most ? inbox.remove() : first.readRetainedSlice((int) most);
     } finally {
@@ -339,7 +354,7 @@ public final class BulkStream implements Closeable {
 
   private void consumed(int bytes) {
     uncredited += bytes;
-    if (uncredited >= CREDIT_BYTES) {
+    if (uncredited >= window / 2) {
       int credit = uncredited;
       uncredited = 0;
       lock.lock();

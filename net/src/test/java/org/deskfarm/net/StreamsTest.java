@@ -218,6 +218,28 @@ class StreamsTest {
   }
 
   @Test
+  void aNarrowStreamsWriterStaysOnlyALittleAhead() throws Exception {
+    int block = 100_000;
+    var sent = new AtomicLong();
+    serve(
+        stream -> {
+          stream.narrow();
+          while (sent.get() < 40 * block) {
+            stream.send(ByteBuffer.allocate(block));
+            sent.addAndGet(block);
+          }
+        });
+    try (BulkStream stream = open()) {
+      stream.narrow();
+      for (int received = block; received <= 40 * block; received += block) {
+        stream.receive(ByteBuffer.allocate(block));
+        Thread.sleep(10);
+        assertThat(sent.get()).isLessThanOrEqualTo(received + BulkStream.NARROW_WINDOW_BYTES);
+      }
+    }
+  }
+
+  @Test
   void aSlowLinkIsWaitedForAndControlDoesNotQueueBehindIt() throws Exception {
     cable.bytesPerSecond = 100_000;
     var done = new CountDownLatch(1);

@@ -28,6 +28,8 @@ final class RemoteSum implements Summand {
             .setLength(length);
     try {
       stream = holders.open(peer, TransferRequest.newBuilder().setSum(sum));
+      // If any one of a rebuild's sources leaves, what all the others have sent ahead is lost.
+      stream.narrow();
     } catch (BulkStream.Broken e) {
       throw unreachable(e);
     }
@@ -35,6 +37,7 @@ final class RemoteSum implements Summand {
 
   /** The other end of this class. */
   static void serve(Holders holders, SumTerms request, BulkStream stream) throws IOException {
+    stream.narrow();
     byte[] allWell = new byte[0];
     try {
       new Sum(holders, request.getRecipe(), request.getStart(), request.getLength())

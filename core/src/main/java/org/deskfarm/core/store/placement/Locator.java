@@ -151,7 +151,8 @@ public final class Locator {
     }
     // A reader that asks again gets the same blocks, whose holders it is connected to.
     sources.sort(
-        Comparator.comparingLong(source -> ObjectIds.hash(source.id + id + reader.name.hashCode())));
+        Comparator.comparingLong(
+            source -> ObjectIds.hash(source.id + id + reader.name.hashCode())));
     sources.sort(Comparator.comparing(source -> source.holders.getFirst(), nearer));
     return sources.size() < group.width() ? List.of() : sources.subList(0, group.width());
   }

@@ -49,7 +49,6 @@ public final class RedundancyMonitor {
   private final RepairQueue queue;
   private final Demands demands;
 
-
   /** What running jobs wrote has looks of its own, as an exodus brings millions of suspects. */
   private final LongLinkedOpenHashSet work = new LongLinkedOpenHashSet();
 
