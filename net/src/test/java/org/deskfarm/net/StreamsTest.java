@@ -224,7 +224,7 @@ class StreamsTest {
     serve(
         stream -> {
           stream.narrow();
-          while (sent.get() < 40 * block) {
+          while (sent.get() < 40L * block) {
             stream.send(ByteBuffer.allocate(block));
             sent.addAndGet(block);
           }
