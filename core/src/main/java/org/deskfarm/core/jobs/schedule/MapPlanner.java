@@ -66,6 +66,7 @@ final class MapPlanner {
   private final JobZones zones;
   private final MapSizer sizer;
   private final Crossings crossings;
+  private final RebuildLimit rebuildLimit;
 
   private final SplitSearch search;
   private @Nullable TaskName lastRebuild;
@@ -76,7 +77,9 @@ final class MapPlanner {
       SplitIndex index,
       Bands bands,
       MapSizer sizer,
-      Crossings crossings) {
+      Crossings crossings,
+      RebuildLimit rebuildLimit) {
+    this.rebuildLimit = rebuildLimit;
     this.job = job;
     this.context = context;
     this.index = index;
@@ -235,6 +238,7 @@ final class MapPlanner {
     // One at a time for each slot: a rebuild whose source leaves may fall back on the trunk.
     boolean mayRebuild =
         context.sessionManager.settled()
+            && rebuildLimit.hasRoom()
             && worker.attempts.stream()
                     .filter(each -> each.foreign && each.stage == Stage.FETCHING)
                     .count()

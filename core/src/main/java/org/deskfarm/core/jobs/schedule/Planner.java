@@ -78,6 +78,7 @@ final class Planner {
   private final Bands bands;
   private final Crossings crossings;
   private final LayoutPlanner layouts;
+  private final RebuildLimit rebuildLimit;
   private final MapPlanner maps;
   private final ReducePlanner reduces;
   private final Backups backups;
@@ -108,7 +109,9 @@ final class Planner {
     purity = new PurityCheck(job, context, index);
     crossings = new Crossings(job, context, index.zones);
     layouts = new LayoutPlanner(job, context, index, bands.influx);
-    maps = new MapPlanner(job, context, index, bands, sizer, crossings);
+    rebuildLimit =
+        new RebuildLimit(split -> job.splits.bytes(split) > 0 && index.holders(split).isEmpty());
+    maps = new MapPlanner(job, context, index, bands, sizer, crossings, rebuildLimit);
     homes = new ReducerAssignment(job, context, bands, sizes);
     costs = new TaskCosts(job, context, index, bands, blocklist, crew::onDuty);
     failures = new FailureClassifier(job, context, blocklist);
@@ -342,6 +345,7 @@ final class Planner {
             .mapToLong(job.splits::bytes)
             .sum();
     crossings.started(attempt);
+    rebuildLimit.started(task);
   }
 
   String zoneOf(WorkerState worker) {
@@ -477,6 +481,7 @@ final class Planner {
     maps.review();
     crossings.review(attempts);
     reduces.review(attempts);
+    rebuildLimit.review(attempts, context.slots(), context.store.storming());
     homes.review(!backlog.isEmpty());
     if (job.winners.mapped() > 0) {
       homes.settle(fit, new LinkedHashSet<>(crew.onDuty(fit)));
@@ -517,6 +522,7 @@ final class Planner {
       return null;
     }
     return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt))
+        .filter(rebuildLimit::admits)
         .filter(task -> wanted.test(task) && costs.cheapest(worker, task) && runnable(task))
         .findFirst()
         .orElse(null);
@@ -554,6 +560,7 @@ final class Planner {
         worker,
         late ->
             wanted.test(late)
+                && rebuildLimit.admits(late.task)
                 && (late.replaces != 0 || job.winners.open(late.task))
                 && (!contested(late.task) || backups.unbacked(late.task)),
         this::runnable);

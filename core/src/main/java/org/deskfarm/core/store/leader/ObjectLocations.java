@@ -81,6 +81,9 @@ public interface ObjectLocations {
   /** Has its holders try their copies with the key of its file or job, unless that is empty. */
   void doubt(long object, ByteString key);
 
+  /** Whether peers are going so fast that a rebuild is likely to lose a source. */
+  boolean storming();
+
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);
 

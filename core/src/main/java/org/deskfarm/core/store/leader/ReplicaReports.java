@@ -261,7 +261,7 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
                 repairer.passEarly();
               }
             });
-    if (!repairer.monitor.churnIsFast()) {
+    if (!repairer.monitor.storming()) {
       reconciler(member).logAcquired();
     } else if (unlogged.add(reconciler(member)) && unlogged.size() == 1) {
       // A storm brings a thousand copies a second, and each entry costs every seat a sync.

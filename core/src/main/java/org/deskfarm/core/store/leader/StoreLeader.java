@@ -381,6 +381,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
+  public boolean storming() {
+    return replicaReports.repairer.monitor.storming();
+  }
+
+  @Override
   public Confirmations confirmations() {
     return replicaReports.tagger.confirmations;
   }

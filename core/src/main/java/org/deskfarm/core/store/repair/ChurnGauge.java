@@ -24,6 +24,7 @@ final class ChurnGauge {
   private final SequencedMap<PeerRecord, Long> recent = new LinkedHashMap<>();
 
   private boolean fast;
+  private boolean storm;
 
   void stoppedAnswering(PeerRecord peer, long now) {
     recent.putIfAbsent(peer, now);
@@ -34,12 +35,18 @@ final class ChurnGauge {
     recent.values().removeIf(at -> now - at > WINDOW_MILLIS);
     boolean was = fast;
     fast = isFast(recent.size(), present);
+    storm = recent.size() >= STEADY_DEPARTURES && recent.size() * FAST_AT_ONE_IN > present;
     return fast && !was ? List.copyOf(recent.keySet()) : List.of();
   }
 
   static boolean isFast(int departures, int present) {
     return departures * (departures >= STEADY_DEPARTURES ? STEADY_AT_ONE_IN : FAST_AT_ONE_IN)
         > present;
+  }
+
+  /** Far more than an evening's exodus, or a small office's odd departure. */
+  boolean storm() {
+    return storm;
   }
 
   boolean fast() {

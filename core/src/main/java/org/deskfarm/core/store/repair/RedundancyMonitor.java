@@ -100,8 +100,8 @@ public final class RedundancyMonitor {
     suspectWork(peer);
   }
 
-  public boolean churnIsFast() {
-    return churn.fast();
+  public boolean storming() {
+    return churn.storm();
   }
 
   void suspectWork(PeerRecord peer) {

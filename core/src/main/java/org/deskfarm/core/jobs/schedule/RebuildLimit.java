@@ -1,0 +1,54 @@
+package org.deskfarm.core.jobs.schedule;
+
+import java.util.Collection;
+import java.util.function.IntPredicate;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+
+/**
+ * Admission control, in a storm, for the maps that must rebuild their input. A rebuild loads 32
+ * peers, and the longer it takes, the more of them leave. With one in every slot, few finish and
+ * all else stands still. Most of those that wait get a holder back (journal/rebuild-limit.md).
+ */
+final class RebuildLimit {
+  private static final int SLOTS_PER_REBUILD = 8;
+  private static final int LEAST_REBUILDS = 8;
+
+  /** Maps that are made to rebuild are small, so a few splits tell. */
+  private static final int SPLITS_LOOKED_AT = 4;
+
+  private final IntPredicate hasNoHolder;
+  private boolean storm;
+  private long room;
+
+  RebuildLimit(IntPredicate hasNoHolder) {
+    this.hasNoHolder = hasNoHolder;
+  }
+
+  void review(Collection<Attempt> attempts, int slots, boolean churning) {
+    storm = churning;
+    room = Math.max(LEAST_REBUILDS, slots / SLOTS_PER_REBUILD);
+    for (Attempt attempt : attempts) {
+      if (attempt.stage == Stage.FETCHING && !attempt.reported) {
+        started(attempt.task);
+      }
+    }
+  }
+
+  void started(TaskName task) {
+    room -= storm && rebuilds(task) ? 1 : 0;
+  }
+
+  boolean hasRoom() {
+    return !storm || room > 0;
+  }
+
+  boolean admits(TaskName task) {
+    return hasRoom() || !rebuilds(task);
+  }
+
+  private boolean rebuilds(TaskName task) {
+    return task.getSplitsList().stream().limit(SPLITS_LOOKED_AT).anyMatch(hasNoHolder::test);
+  }
+}
