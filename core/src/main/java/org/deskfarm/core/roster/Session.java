@@ -80,6 +80,11 @@ public final class Session {
     return floor;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Both are interned.
+  public boolean sharesFloorWith(Session other) {
+    return floor == other.floor;
+  }
+
   /** Empty in an office that names no sites. */
   public String site() {
     return site;

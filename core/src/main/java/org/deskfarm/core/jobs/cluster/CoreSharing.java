@@ -86,8 +86,13 @@ public final class CoreSharing {
     } else if (!jobsRun) {
       return;
     }
+    for (WorkerState worker : crowded) {
+      changed |= worker.noteWork(ready.test(worker), now);
+    }
+    if (!changed) {
+      return;
+    }
     changed = false;
-    crowded.forEach(worker -> worker.noteWork(now));
     crowded.sort(SENIORITY);
     Set<WorkerState> onDuty = choose(_ -> true);
     crowded.forEach(worker -> setReserve(worker, !onDuty.contains(worker)));
@@ -99,7 +104,8 @@ public final class CoreSharing {
 
   /** The reserves that work for a job in place of the peers on duty that aren't fit for it. */
   public Set<WorkerState> substitutes(Predicate<WorkerState> fit) {
-    if (crowded.stream().allMatch(worker -> worker.reserve || fit.test(worker))) {
+    if (crowded.stream()
+        .allMatch(worker -> worker.reserve || fit.test(worker) || !ready.test(worker))) {
       return Set.of();
     }
     Set<WorkerState> chosen = choose(fit);

@@ -46,12 +46,7 @@ public final class SchedulerContext {
     this.store = store;
     this.log = log;
     eligible = new EligibleWorkers(working, store);
-    sharing =
-        new CoreSharing(
-            worker ->
-                working.contains(worker)
-                    && !worker.session.quiet(loop.now())
-                    && store.reconciled(worker.session));
+    sharing = new CoreSharing(this::ready);
     records = new JobRecordBatcher(loop, log);
     attemptTimeline = new AttemptTimeline(loop);
     trunk = new Trunks(loop::now, sessionManager::topology);
@@ -104,6 +99,12 @@ public final class SchedulerContext {
     return workers.get(session);
   }
 
+  /** Whether a present peer can be given a task just now. */
+  public boolean ready(WorkerState worker) {
+    worker.reconciled = worker.reconciled || store.reconciled(worker.session);
+    return worker.reconciled && !worker.spared && !worker.session.quiet(now());
+  }
+
   /** Whether only one peer can work for the job, and no other has left lately. */
   public boolean hasOneWorker(LoggedJob job) {
     return eligible.of(job).size() == 1 && now() - changedAt >= RETURN_MILLIS;
@@ -111,9 +112,9 @@ public final class SchedulerContext {
 
   public void join(Session session) {
     if (session.info().getSlots() > 0) {
-      var worker = new WorkerState(session, now());
+      var worker = new WorkerState(session, store.spared(session), now());
       workers.put(session, worker);
-      if (!store.spared(session)) {
+      if (!worker.spared) {
         working.add(worker);
       }
       eligible.invalidate();

@@ -18,6 +18,8 @@ public final class WorkerState {
 
   private static final long LASTING_MILLIS = 2_000;
 
+  private record Standing(boolean ready, boolean waiting, long firstWorkedAt) {}
+
   public final Session session;
   public final List<Attempt> attempts = new ArrayList<>();
 
@@ -30,15 +32,28 @@ public final class WorkerState {
   boolean crowded;
   long firstWorkedAt = Long.MAX_VALUE;
 
+  /** Its copies count, as they then do for the rest of its session. */
+  boolean reconciled;
+
+  final boolean spared;
+
+  // Every review asks these of every peer.
+  private final int slots;
+  private final long allowance;
+
   private final long joinedAt;
 
   /** The jobs that it has had work for, and has yet to be told to forget. */
   private final Set<Long> jobs = new HashSet<>();
 
+  private Standing noted = new Standing(false, false, 0);
   private String queryUser = "";
   private long queriedAt;
 
-  WorkerState(Session session, long now) {
+  WorkerState(Session session, boolean spared, long now) {
+    this.spared = spared;
+    slots = session.info().getSlots();
+    allowance = TaskMemory.allowance(session.info());
     joinedAt = now;
     this.session = session;
   }
@@ -48,7 +63,7 @@ public final class WorkerState {
   }
 
   public int slots() {
-    return session.info().getSlots();
+    return slots;
   }
 
   /** False while other peers fill the cores that it shares with them. */
@@ -70,9 +85,14 @@ public final class WorkerState {
     return crowded && firstWorkedAt == Long.MAX_VALUE;
   }
 
-  void noteWork(long now) {
+  /** Returns whether anything that its duty depends on has changed since the last call. */
+  boolean noteWork(boolean ready, long now) {
     waiting &= !attempts.isEmpty();
     firstWorkedAt = attempts.isEmpty() ? firstWorkedAt : Math.min(firstWorkedAt, now);
+    boolean changed =
+        noted.ready != ready || noted.waiting != waiting || noted.firstWorkedAt != firstWorkedAt;
+    noted = changed ? new Standing(ready, waiting, firstWorkedAt) : noted;
+    return changed;
   }
 
   /** Attempts that hold a slot or soon will. */
@@ -95,7 +115,7 @@ public final class WorkerState {
   }
 
   public boolean everFits(long memory) {
-    return memory <= TaskMemory.allowance(session.info());
+    return memory <= allowance;
   }
 
   /** Whether a task that needs this much memory could start at once. */

@@ -301,6 +301,18 @@ final class Planner {
         && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
   }
 
+  /** False if {@link #next} is sure to find nothing that this peer has room for. */
+  boolean mayHaveWorkFor(WorkerState worker) {
+    return (crew.onDuty(worker)
+            || backlog.isEmpty()
+            || backups.count() > 0
+            || blocklist.anyFailure()
+            || purity.anyFailure())
+        && (speculator.mapsAreShort()
+            || speculator.reducesAreShort()
+            || worker.load(context.now()) < worker.slots());
+  }
+
   /** Only what it has gathered, and what needs another peer than those on duty. */
   private @Nullable TaskName forReserve(WorkerState worker) {
     TaskName task = blocklist.anyFailure() ? urgent(worker, costs::hasFailed) : null;

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -90,7 +91,7 @@ public final class Scheduler {
   public final JobMemory memory;
 
   /** Peers that may have room since the last pass. */
-  private final Set<WorkerState> stirred = new LinkedHashSet<>();
+  private final SequencedSet<WorkerState> stirred = new LinkedHashSet<>();
 
   private final Preemption preemption = new Preemption();
   private final long startedAt;
@@ -217,7 +218,9 @@ public final class Scheduler {
         run.done(worker, done, joining);
       }
     }
-    stir(worker);
+    if (mayGetWork(worker)) {
+      stir(worker);
+    }
   }
 
   public void left(Session session) {
@@ -304,8 +307,19 @@ public final class Scheduler {
     return context.now() - startedAt >= ADOPTION_MILLIS && !context.sessionManager.crowdRushing();
   }
 
+  private boolean mayGetWork(WorkerState worker) {
+    for (JobExecution run : runs.values()) {
+      if (run.planner.mayHaveWorkFor(worker)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void stirAll() {
     List<WorkerState> workers = new ArrayList<>(context.workers());
+    workers.removeIf(worker -> !mayGetWork(worker));
+    passSoon();
     Collections.shuffle(workers, context.loop.random());
     workers.sort(warmFirst());
     workers.forEach(this::stir);
@@ -322,9 +336,13 @@ public final class Scheduler {
     return Comparator.comparing(worker -> !worker.isWarmFor(users, now));
   }
 
-  /** However many events arrive together, they cause one pass. */
   private void stir(WorkerState worker) {
     stirred.add(worker);
+    passSoon();
+  }
+
+  /** However many events arrive together, they cause one pass. */
+  private void passSoon() {
     if (!passDue) {
       passDue = true;
       context.loop.execute(this::pass);
@@ -335,9 +353,13 @@ public final class Scheduler {
     passDue = false;
     work = 0;
     long now = context.now();
-    List<WorkerState> workers = new ArrayList<>(stirred.stream().limit(PEERS_PER_PASS).toList());
-    workers.forEach(stirred::remove);
-    stirred.stream().findFirst().ifPresent(this::stir);
+    List<WorkerState> workers = new ArrayList<>();
+    while (workers.size() < PEERS_PER_PASS && !stirred.isEmpty()) {
+      workers.add(stirred.removeFirst());
+    }
+    if (!stirred.isEmpty()) {
+      passSoon();
+    }
     workers.retainAll(context.workers());
     List<JobExecution> hungry = new ArrayList<>(runs.values());
     if (!adopted()) {
@@ -348,8 +370,7 @@ public final class Scheduler {
     if (hungry.isEmpty()) {
       return;
     }
-    workers.removeIf(
-        worker -> worker.session.quiet(now) || !context.store.reconciled(worker.session));
+    workers.removeIf(worker -> !context.ready(worker));
     workers.sort(warmFirst().thenComparingInt(worker -> worker.load(now)));
     hungry.sort(FAIR);
     boolean shared = hungry.size() > 1;

@@ -10,6 +10,7 @@ import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,8 +42,10 @@ public final class SplitIndex {
   /** Passing a split that isn't pending costs this much less than looking one up. */
   private static final int SKIPS_PER_LOOKUP = 32;
 
-  /** Neighbouring splits are near each other in memory, so this many are looked up together. */
-  private static final int BLOCK = 16;
+  /** Neighbouring splits are near each other in memory, so they are looked up in blocks. */
+  private static final int SMALLEST_BLOCK = 16;
+
+  private static final int MOST_BLOCKS = 50_000;
 
   /** Several maps' worth. Each task that is dealt looks through so many. */
   private static final int MOST_HELD = 8_000;
@@ -62,16 +65,21 @@ public final class SplitIndex {
   private static final class Round {
     final Map<String, IntArrayList> held = new HashMap<>();
     final Set<String> sorted = new HashSet<>();
+    final IdentityHashMap<Session, Holder> holders = new IdentityHashMap<>();
   }
+
+  /** All that the survey needs of a peer, which it meets thousands of times. */
+  private record Holder(int zone, IntArrayList held) {}
 
   public final JobZones zones;
 
   private final LoggedJob job;
   private final SchedulerContext context;
   private final short[] entries;
-  private final Int2IntMap countByReach = new Int2IntAVLTreeMap();
+  private final Int2IntAVLTreeMap countByReach = new Int2IntAVLTreeMap();
   private final BitSet stranded = new BitSet();
 
+  private final int blockSize;
   private final int blocks;
 
   /**
@@ -92,7 +100,8 @@ public final class SplitIndex {
     this.context = context;
     zones = new JobZones(job, context);
     entries = new short[job.splits.count()];
-    blocks = Math.ceilDiv(entries.length, BLOCK);
+    blockSize = Math.max(SMALLEST_BLOCK, entries.length / MOST_BLOCKS);
+    blocks = Math.ceilDiv(entries.length, blockSize);
     BigInteger count = BigInteger.valueOf(blocks);
     stride =
         LongStream.iterate((long) (blocks * 0.618) | 1, step -> step + 1)
@@ -119,8 +128,8 @@ public final class SplitIndex {
     stale &= cursor > 0;
     long work = 0;
     long most = (long) SKIPS_PER_LOOKUP * (complete() ? Math.min(budget, RESURVEY_BUDGET) : budget);
-    for (; cursor < blocks * BLOCK && work < most; cursor++) {
-      int split = (int) (cursor / BLOCK * stride % blocks) * BLOCK + cursor % BLOCK;
+    for (; cursor < blocks * blockSize && work < most; cursor++) {
+      int split = (int) (cursor / blockSize * stride % blocks) * blockSize + cursor % blockSize;
       work++;
       if (split < entries.length && backlog.pending(split) != 0) {
         work += SKIPS_PER_LOOKUP;
@@ -131,7 +140,7 @@ public final class SplitIndex {
       }
     }
     next.sorted.clear();
-    if (cursor == blocks * BLOCK) {
+    if (cursor == blocks * blockSize) {
       cursor = 0;
       surveyedAt = context.now();
       current = next;
@@ -239,14 +248,18 @@ public final class SplitIndex {
 
   /** Asks the catalogue afresh, and keeps the answer. Returns {@link #reach}. */
   public int check(int split) {
-    List<Session> holders = holders(split);
-    note(
-        split, holders, (!holders.isEmpty() && job.splits.selfContained(split)) || readable(split));
+    int reach = 0;
+    for (Session holder : holders(split)) {
+      reach |= zones.bit(holder.floor());
+    }
+    note(split, reach, (reach != 0 && job.splits.selfContained(split)) || readable(split));
     return reach(split);
   }
 
   public boolean readable(int split) {
-    return Tasks.objects(job.splits.chunks(split)).stream().allMatch(context.store::readable);
+    return job.splits.selfContained(split)
+        ? context.store.readable(job.splits.object(split))
+        : Tasks.objects(job.splits.chunks(split)).stream().allMatch(context.store::readable);
   }
 
   public List<Session> holders(int split) {
@@ -261,36 +274,44 @@ public final class SplitIndex {
 
   private void enter(int split, Round round) {
     List<Session> holders = holders(split);
-    // Only a split that has given trouble is worth the look at the other chunks that it needs.
-    note(split, holders, (!holders.isEmpty() && !stranded.get(split)) || readable(split));
-    for (Session holder : holders) {
+    int reach = 0;
+    for (int i = 0; i < holders.size(); i++) {
+      Session peer = holders.get(i);
       int rivals = -1;
-      for (Session other : holders) {
-        rivals += other.floor().equals(holder.floor()) ? 1 : 0;
+      for (int other = 0; other < holders.size(); other++) {
+        rivals += peer.sharesFloorWith(holders.get(other)) ? 1 : 0;
       }
-      round
-          .held
-          .computeIfAbsent(holder.name(), _ -> new IntArrayList())
-          .add(Math.min(rivals, MOST_RIVALS) << SPLIT_BITS | split);
+      Holder holder = round.holders.get(peer);
+      if (holder == null) {
+        holder =
+            new Holder(
+                zones.bit(peer.floor()),
+                round.held.computeIfAbsent(peer.name(), _ -> new IntArrayList()));
+        round.holders.put(peer, holder);
+      }
+      holder.held.add(Math.min(rivals, MOST_RIVALS) << SPLIT_BITS | split);
+      reach |= holder.zone;
     }
+    // Only a split that has given trouble is worth the look at the other chunks that it needs.
+    note(split, reach, (reach != 0 && !stranded.get(split)) || readable(split));
   }
 
-  private void note(int split, List<Session> holders, boolean readable) {
+  private void note(int split, int reach, boolean readable) {
     // A split with nothing to read is at home on every floor.
-    int floors = holders.isEmpty() && job.splits.bytes(split) == 0 ? COUNTED - 1 : 0;
-    for (Session holder : holders) {
-      floors |= zones.bit(holder.floor());
+    int floors = reach == 0 && job.splits.bytes(split) == 0 ? COUNTED - 1 : reach;
+    short entry = (short) (floors | COUNTED | (readable ? READABLE : 0));
+    if (entry != entries[split]) {
+      uncount(split);
+      entries[split] = entry;
+      countByReach.addTo(reach(split), 1);
+      stranded.set(split, !readable);
     }
-    uncount(split);
-    entries[split] = (short) (floors | COUNTED | (readable ? READABLE : 0));
-    countByReach.mergeInt(reach(split), 1, Integer::sum);
-    stranded.set(split, !readable);
   }
 
   private void uncount(int split) {
     if ((entries[split] & COUNTED) != 0) {
       entries[split] &= (short) ~COUNTED;
-      countByReach.mergeInt(reach(split), -1, Integer::sum);
+      countByReach.addTo(reach(split), -1);
     }
   }
 

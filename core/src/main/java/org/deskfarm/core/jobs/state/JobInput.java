@@ -50,6 +50,9 @@ public final class JobInput {
 
   private long exactCount;
 
+  /** Most callers ask of one split several times, or of the next. */
+  private int lastFile;
+
   /** A chunk is cut into slices of about {@code sliceBytes}. */
   public JobInput(FileList stored, SubmitJob spec, long sliceBytes) {
     files = stored.asReadBy(spec.getProgram());
@@ -98,7 +101,10 @@ public final class JobInput {
 
   /** Its place among the files. */
   int file(int split) {
-    return runOf(split, fileStarts);
+    if (files.count() == 0 || !isOf(split, lastFile)) {
+      lastFile = runOf(split, fileStarts);
+    }
+    return lastFile;
   }
 
   /** Those of a map's splits that lie in one file, by their places in its list. */
@@ -134,7 +140,7 @@ public final class JobInput {
   }
 
   public String path(int split) {
-    return generators > 0 ? "" : files.path(runOf(split, fileStarts));
+    return generators > 0 ? "" : files.path(file(split));
   }
 
   public long bytes(int split) {
@@ -225,7 +231,7 @@ public final class JobInput {
   }
 
   private Place place(int split) {
-    int file = runOf(split, fileStarts);
+    int file = file(split);
     int inFile = split - fileStarts[file];
     if (!mapsByFile.isEmpty() && whole(files.manifest(file))) {
       return new Place(file, 0, inFile, fileStarts[file + 1] - fileStarts[file]);

@@ -69,6 +69,7 @@ public final class Directory implements Network.Receiver {
   private Position rumoured;
   private boolean trusted;
   private boolean checking;
+  private boolean saveDue;
   private long heardAt;
   private long orderedAt = Long.MIN_VALUE / 2;
   private Runnable branchChanged = () -> {};
@@ -495,8 +496,15 @@ public final class Directory implements Network.Receiver {
     if (claimed.getName().equals(sender)) {
       boolean moved = !claimed.equals(addresses.find(sender));
       addresses.put(claimed);
-      if (moved) {
-        save();
+      if (moved && !saveDue) {
+        saveDue = true;
+        // Every peer asks a seat after a change of leader, and most are new to its address book.
+        loop.after(
+            size() / 10,
+            () -> {
+              saveDue = false;
+              save();
+            });
       }
     }
   }

@@ -6,7 +6,6 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +32,6 @@ import org.deskfarm.core.store.repair.DecommissionCheck;
 import org.deskfarm.core.store.repair.TrialCopies;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
-import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Put;
@@ -354,9 +352,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
 
   @Override
   public List<Session> presentHolders(long object) {
-    List<Session> holders = new ArrayList<>(ObjectTable.MAX_HOLDERS);
-    locator.present(object).forEach(member -> holders.add(member.session));
-    return holders;
+    return members.sessionsHolding(object, catalogue.objects);
   }
 
   @Override

@@ -7,11 +7,13 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Iterator;
 import java.util.List;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's estimate of each object's {@link Demand}. It is derived from the catalogue, so a new
@@ -27,6 +29,8 @@ public final class Demands {
 
   private static final long SURVEY_MILLIS = 30_000;
 
+  private static final int GROUPS_PER_TICK = 2_000;
+
   /** A request for more objects than a download makes is a check of the store, and not a read. */
   private static final int MOST_OBJECTS_OF_A_READ = 256;
 
@@ -39,6 +43,7 @@ public final class Demands {
   private final Long2IntMap liveCopies = new Long2IntOpenHashMap();
   private final LongSet unloggedReads = new LongLinkedOpenHashSet();
 
+  private @Nullable NewestData survey;
   private long outputsFrom;
   private long putsFrom;
   private long resultBytes;
@@ -79,7 +84,7 @@ public final class Demands {
     return resultBytes;
   }
 
-  /** A new output counts towards {@link #resultBytes} at the next tick. */
+  /** A new output counts towards {@link #resultBytes} after the next survey, which is now due. */
   public void jobEnded() {
     surveyAt = Long.MIN_VALUE;
   }
@@ -106,27 +111,46 @@ public final class Demands {
 
   public void tick(long now) {
     trashed.tick();
-    if (now >= surveyAt) {
+    if (survey == null && now >= surveyAt) {
       surveyAt = now + SURVEY_MILLIS;
-      resultBytes = 0;
-      surveyNewest();
+      survey = new NewestData();
+    }
+    if (survey != null && survey.advance()) {
+      outputsFrom = survey.outputsFrom;
+      putsFrom = survey.putsFrom;
+      resultBytes = survey.outputBytes;
+      survey = null;
       surveyReads();
     }
   }
 
-  private void surveyNewest() {
-    long outputsLeft = OUTPUT_BYTES_PER_PEER * catalogue.peers.members();
-    long putsLeft = PUT_BYTES_PER_PEER * catalogue.peers.members();
-    outputsFrom = 0;
-    putsFrom = 0;
-    for (ParityGroup group : catalogue.holdings.groups.newestFirst()) {
+  /** A walk through the groups, the newest first, that finds where each allowance runs out. */
+  private final class NewestData {
+    long outputsFrom;
+    long putsFrom;
+    long outputBytes;
+    private long outputsLeft = OUTPUT_BYTES_PER_PEER * catalogue.peers.members();
+    private long putsLeft = PUT_BYTES_PER_PEER * catalogue.peers.members();
+    private long reached = Long.MAX_VALUE;
+
+    /** Returns whether it is over. */
+    boolean advance() {
+      Iterator<ParityGroup> rest = catalogue.holdings.groups.olderThan(reached).iterator();
+      for (int steps = 0; steps < GROUPS_PER_TICK && rest.hasNext(); steps++) {
+        count(rest.next());
+      }
+      return !rest.hasNext() || Math.max(outputsLeft, putsLeft) <= 0;
+    }
+
+    private void count(ParityGroup group) {
+      reached = group.key();
       boolean output = table.kind(group.id(0)) == ObjectPurpose.OUTPUT;
       if ((output ? outputsLeft : putsLeft) <= 0 || trashed.contains(group.key())) {
-        continue;
+        return;
       }
       long bytes = group.length * group.width();
       if (output) {
-        resultBytes += bytes;
+        outputBytes += bytes;
         outputsLeft -= bytes;
         outputsFrom = outputsLeft > 0 ? 0 : group.key();
       } else {

@@ -14,7 +14,9 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.topology.Floors;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class Members {
   /** By peer's number, since every look at an object asks these of each of its holders. */
   private final List<@Nullable Member> byNumber = new ArrayList<>();
 
+  private final List<@Nullable Session> sessions = new ArrayList<>();
   private final BitSet here = new BitSet();
   private final BitSet counting = new BitSet();
   private final BitSet quiet = new BitSet();
@@ -84,6 +87,20 @@ public final class Members {
         found.add(member);
       }
     }
+    return found;
+  }
+
+  /** Those of an object's holders that are here and reconciled. */
+  public List<Session> sessionsHolding(long object, ObjectTable table) {
+    List<Session> found = new ArrayList<>(ObjectTable.MAX_HOLDERS);
+    table.forEachHolder(
+        object,
+        number -> {
+          Session session = sessions.size() > number ? sessions.get(number) : null;
+          if (session != null) {
+            found.add(session);
+          }
+        });
     return found;
   }
 
@@ -229,6 +246,7 @@ public final class Members {
     byName.put(member.name(), member);
     while (byNumber.size() <= member.peer.number) {
       byNumber.add(null);
+      sessions.add(null);
       graceUntil.add(Long.MIN_VALUE);
     }
     byNumber.set(member.peer.number, member);
@@ -257,6 +275,7 @@ public final class Members {
     reconciledBySwitch.computeIfAbsent(member.switchName, _ -> new ArrayList<>()).add(member);
     member.reconciled = true;
     counting.set(member.peer.number);
+    sessions.set(member.peer.number, member.session);
     reconciledCount++;
     everyReconciled = null;
   }
@@ -264,6 +283,7 @@ public final class Members {
   public void remove(Member member) {
     byName.remove(member.name());
     byNumber.set(member.peer.number, null);
+    sessions.set(member.peer.number, null);
     here.clear(member.peer.number);
     counting.clear(member.peer.number);
     quiet.clear(member.peer.number);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -208,6 +209,16 @@ public final class ObjectTable {
       }
     }
     return false;
+  }
+
+  /** By their {@link PeerRecord#number}s, so that no peer's record is read. */
+  public void forEachHolder(long id, IntConsumer action) {
+    int row = index.find(id);
+    for (int copy = 0, holder;
+        row != RowIndex.NONE && (holder = cells.holder(row, copy)) != ObjectRows.NOBODY;
+        copy++) {
+      action.accept(holder);
+    }
   }
 
   /** False too if there is no such object. */

@@ -1,6 +1,7 @@
 package org.deskfarm.core.store.state;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -245,7 +246,7 @@ public final class PackedManifest {
     }
   }
 
-  /** A view that parses a chunk each time that it is asked for one. */
+  /** A view that parses only the chunks that it is asked for. */
   public List<Chunk> chunks() {
     return new Chunks();
   }
@@ -376,9 +377,17 @@ public final class PackedManifest {
   }
 
   private final class Chunks extends AbstractList<Chunk> implements RandomAccess {
+    // Whoever makes a split looks at its chunk and the next several times.
+    private final @Nullable Chunk[] latest = new Chunk[2];
+    private final int[] places = {-1, -1};
+
     @Override
     public Chunk get(int index) {
-      return chunk(index);
+      if (places[index & 1] != index) {
+        latest[index & 1] = chunk(index);
+        places[index & 1] = index;
+      }
+      return requireNonNull(latest[index & 1]);
     }
 
     @Override

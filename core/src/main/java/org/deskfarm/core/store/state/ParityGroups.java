@@ -151,6 +151,11 @@ public final class ParityGroups {
     return groups.descendingMap().values();
   }
 
+  /** The same for those with lower keys. */
+  public Collection<ParityGroup> olderThan(long key) {
+    return groups.headMap(key, false).descendingMap().values();
+  }
+
   /** One of the group's chunks has lost its last hold. */
   void released(ParityGroup group) {
     if (group.data().allMatch(chunk -> table.holds(chunk) == 0)) {
