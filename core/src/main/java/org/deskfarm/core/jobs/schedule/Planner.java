@@ -50,6 +50,9 @@ final class Planner {
 
   private static final long PASSING_BYTES_PER_SLOT = 64_000_000;
 
+  /** In a full office a holder's slot is had sooner than its chunk (journal/small-jobs.md). */
+  private static final long HOLDER_WAIT_MILLIS = 400;
+
   /** A map this large was not sized for rebuilding, which reads up to 32 times as much. */
   private static final long UNREBUILT_BYTES = 600_000_000;
 
@@ -560,8 +563,12 @@ final class Planner {
           vainLooks.unlessResting(
               worker, backlog.size(), context.slots(), now, () -> maps.local(worker, backlog));
       case ANYWHERE ->
-          maps.remote(
-              worker, backlog, Math.max(speculator.maps.meanMillis(), now - progressedAt) / 1000.0);
+          sizer.crowded && now - startedAt < HOLDER_WAIT_MILLIS && job.splits.generators() == 0
+              ? null
+              : maps.remote(
+                  worker,
+                  backlog,
+                  Math.max(speculator.maps.meanMillis(), now - progressedAt) / 1000.0);
       case AHEAD ->
           speculator.mapsAreShort() && maps.plentiful(backlog) ? maps.local(worker, backlog) : null;
     };

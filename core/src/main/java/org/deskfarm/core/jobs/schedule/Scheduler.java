@@ -373,6 +373,9 @@ public final class Scheduler {
     workers.removeIf(worker -> !context.ready(worker));
     workers.sort(warmFirst().thenComparingInt(worker -> worker.load(now)));
     hungry.sort(FAIR);
+    boolean full =
+        runs.values().stream().anyMatch(run -> !run.planner.passing() && fillsOffice(run));
+    hungry.forEach(run -> run.planner.sizer.crowded = full && run.planner.passing());
     boolean shared = hungry.size() > 1;
     // A job on its own gives every peer its local work before any peer fetches. Among several, the
     // job whose turn it is comes first, or one with its input everywhere would take every slot.

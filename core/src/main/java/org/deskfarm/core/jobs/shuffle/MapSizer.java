@@ -10,6 +10,7 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.roster.Session;
+import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
@@ -52,6 +53,9 @@ public final class MapSizer {
   // Until a sample or a map shows otherwise.
   private static final double USUAL_EXPANSION = 0.25;
   static final double USUAL_BYTES_PER_SECOND = 200e6;
+
+  /** Another job fills the office, so no slot would idle for want of smaller maps. */
+  public boolean crowded;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -195,6 +199,8 @@ public final class MapSizer {
     least = Math.min(least, pending / LAST_MAPS);
     // First maps of one size would all end together, and leave the links idle between their waves.
     least *= warm(peer) ? 1 : context.loop.random().nextDouble(1.0 / TAPER, 1);
+    // Each map of a slice reads its whole chunk, from the same few holders.
+    least = crowded ? Math.max(least, ChunkCutter.DEFAULT_CHUNK_SIZE) : least;
     return (long) Math.min(usual, Math.max(least, Math.min(grown, last)));
   }
 }
