@@ -304,6 +304,13 @@ final class Planner {
         && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
   }
 
+  /** Whether this is a passing job, and some of its next tasks' input is on the peer. */
+  boolean prefers(WorkerState worker) {
+    return passing()
+        && crew.onDuty(worker)
+        && (backlog.isEmpty() ? homes.isHome(worker) : index.anyNear(worker));
+  }
+
   /** False if {@link #next} is sure to find nothing that this peer has room for. */
   boolean mayHaveWorkFor(WorkerState worker) {
     return (crew.onDuty(worker)
@@ -313,7 +320,8 @@ final class Planner {
             || purity.anyFailure())
         && (speculator.mapsAreShort()
             || speculator.reducesAreShort()
-            || worker.load(context.now()) < worker.slots());
+            || worker.load(context.now()) < worker.slots()
+            || prefers(worker));
   }
 
   /** Only what it has gathered, and what needs another peer than those on duty. */

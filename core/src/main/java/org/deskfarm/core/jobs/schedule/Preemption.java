@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.format.wire.Stage;
@@ -31,7 +33,7 @@ final class Preemption {
    * An attempt that will end this soon is left to end, if it is a slot that lacks. Memory might
    * never come free all at once.
    */
-  private static final long SOON_MILLIS = 1_000;
+  static final long SOON_MILLIS = 1_000;
 
   /** A job that has no task for so many peers is held up by something else. */
   private static final int MOST_REFUSALS = 50;
@@ -74,7 +76,11 @@ final class Preemption {
       JobExecution claimant, long credit, Victims victims, Dealer dealer, long now) {
     int refusals = 0;
     boolean saving = false;
-    for (Victim first : victims.cheapestFirst()) {
+    Map<Boolean, List<Victim>> preferred =
+        victims.cheapestFirst().stream()
+            .collect(
+                Collectors.partitioningBy(each -> claimant.planner.prefers(each.attempt.worker)));
+    for (Victim first : Stream.of(true, false).map(preferred::get).flatMap(List::stream).toList()) {
       if (refusals == MOST_REFUSALS) {
         break;
       } else if (surplus(first.run, claimant) == 0 || !victims.beside(first).contains(first)) {

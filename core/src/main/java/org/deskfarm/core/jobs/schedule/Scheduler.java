@@ -24,6 +24,7 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
+import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
@@ -383,6 +384,9 @@ public final class Scheduler {
       fill(workers, hungry, List.of(Search.LOCAL), 1, now);
     }
     fill(workers, hungry, FAR_AND_NEAR, 1, now);
+    hungry.stream()
+        .filter(run -> run.planner.sizer.crowded)
+        .forEach(run -> queueAtInput(workers, run));
     List<JobExecution> lasting = new ArrayList<>(hungry);
     lasting.removeIf(run -> shared && run.planner.passing());
     if (lasting.size() == 1) {
@@ -411,6 +415,28 @@ public final class Scheduler {
         var _ = deal(worker, run, FAR_AND_NEAR);
       }
     }
+  }
+
+  /** A passing job waits at its input for the slots that are not worth taking back. */
+  private void queueAtInput(List<WorkerState> workers, JobExecution run) {
+    for (WorkerState worker : workers) {
+      if (!run.planner.yielding() && run.planner.prefers(worker)) {
+        List<Attempt> ending =
+            worker.attempts.stream()
+                .filter(each -> each.job != run.job.id() && (each.ahead || endsSoon(each)))
+                .toList();
+        if (worker.hasRoom(run.job.taskMemory(), 1, ending, context.now())) {
+          var _ = deal(worker, run, List.of(Search.LOCAL));
+        }
+      }
+    }
+  }
+
+  private boolean endsSoon(Attempt attempt) {
+    JobExecution run = runs.get(attempt.job);
+    return run != null
+        && attempt.stage != Stage.QUEUED
+        && run.planner.millisLeft(attempt) <= Preemption.SOON_MILLIS;
   }
 
   /** Deals tasks round the peers, one at a time, up to {@code depth} for each slot. */

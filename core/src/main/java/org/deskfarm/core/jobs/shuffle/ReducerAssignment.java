@@ -308,6 +308,10 @@ public final class ReducerAssignment {
     return claims.containsKey(range);
   }
 
+  public boolean isHome(WorkerState worker) {
+    return !at(worker).isEmpty();
+  }
+
   public boolean contested(int range) {
     return claims.getOrDefault(range, 0) > 1;
   }

@@ -196,6 +196,16 @@ public final class SplitIndex {
     return new IntArrayList(near);
   }
 
+  /** False if {@link #near} is sure to find none in the latest round. Far quicker than that. */
+  public boolean anyNear(WorkerState worker) {
+    return lists(worker) || context.sharing.neighbours(worker).stream().anyMatch(this::lists);
+  }
+
+  private boolean lists(WorkerState worker) {
+    IntList held = current.held.get(worker.name());
+    return held != null && !held.isEmpty();
+  }
+
   public boolean onMachineOf(int split, WorkerState worker) {
     List<Session> holders = holders(split);
     return holders.contains(worker.session)
