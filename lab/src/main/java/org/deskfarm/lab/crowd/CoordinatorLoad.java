@@ -36,7 +36,6 @@ public final class CoordinatorLoad {
   private final SeatHosts hosts;
   private final Crowd crowd;
   private final Operator operator;
-  private final int seats;
 
   private CoordinatorLoad(
       Path launcher,
@@ -48,29 +47,26 @@ public final class CoordinatorLoad {
       List<String> cores)
       throws IOException, InterruptedException {
     var authority = Authority.create();
-    seats = hostCount < 9 ? 5 : 7;
-    var history =
-        workplace == Workplace.COMPANY
-            ? new SeededHistory(peers, objects)
-            : new SeededHistory(0, 0);
     List<Contact> contacts =
         IntStream.range(0, hostCount)
             .mapToObj(
                 number ->
-                    SeatHosts.contact(ProcessHandle.current(), "host" + number, number)
+                    SeatHosts.contact(folder, "host" + number, number)
                         .setFloor(workplace.floor(number))
                         .build())
             .toList();
-    hosts = new SeatHosts(launcher, folder, authority, cores, contacts, history.snapshot());
-    Runtime.getRuntime().addShutdownHook(new Thread(hosts::close));
-    history.writeDisks(folder);
     crowd = new Crowd(authority, folder, peers, workplace);
+    hosts =
+        new SeatHosts(launcher, folder, authority, cores, contacts, SeededHistory.snapshot(folder));
+    Runtime.getRuntime().addShutdownHook(new Thread(hosts::close));
+
     operator = new Operator(authority, hosts.contacts);
   }
 
   /**
-   * Takes deskfarm's launcher, an empty folder, the workplace, and how many real peers, stand-ins,
-   * objects and failovers. Any further arguments are cores, one of which each real peer is held to.
+   * Takes deskfarm's launcher, the folder of a {@link SeededHistory}, the workplace, and how many
+   * real peers, stand-ins, objects and failovers. Any further arguments are cores, one of which
+   * each real peer is held to.
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     var workplace = Workplace.valueOf(arguments[2]);
@@ -112,8 +108,8 @@ public final class CoordinatorLoad {
 
   /** Leaders are killed and frozen in turn, while a job reads the whole history. */
   private void company(int failovers) throws IOException, InterruptedException {
-    measure("the first seat loads", operator::awaitCommit);
-    measure(crowd.size + " join, and seats load", () -> arrive(crowd.size, MINUTE.dividedBy(3)));
+    measure("the seats load", operator::awaitCommit);
+    measure(crowd.size + " join", () -> arrive(crowd.size, MINUTE.dividedBy(4)));
     measure("calm", () -> Thread.sleep(MINUTE.dividedBy(4)));
     var job = new AtomicLong();
     measure(
@@ -216,7 +212,7 @@ public final class CoordinatorLoad {
           }
           await(
               status ->
-                  status.getSeatsCount() == seats
+                  status.getSeatsCount() == hosts.seats()
                       && Collections.disjoint(status.getSeatsList(), lost));
         });
   }
@@ -225,7 +221,7 @@ public final class CoordinatorLoad {
     int expected = hosts.contacts.size() + crowd.running();
     await(
         status ->
-            status.getSeatsCount() == seats
+            status.getSeatsCount() == hosts.seats()
                 && status.getPeersList().stream()
                         .filter(peer -> peer.getPresence() == Presence.PRESENT)
                         .count()

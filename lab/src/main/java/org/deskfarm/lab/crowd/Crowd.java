@@ -35,6 +35,12 @@ final class Crowd {
                   "--sun-misc-unsafe-memory-access=allow",
                   "-XX:ActiveProcessorCount=2",
                   "-XX:+UseCompactObjectHeaders",
+                  // Ten optimising compilers would take the cores that the seats need.
+                  "-XX:TieredStopAtLevel=1",
+                  "-XX:+UseSerialGC",
+                  "-XX:+UseTransparentHugePages",
+                  "-Xms1500m",
+                  "-Xmn100m",
                   "-Xmx1500m",
                   "-cp",
                   System.getProperty("java.class.path"),

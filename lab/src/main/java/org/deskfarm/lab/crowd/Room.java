@@ -26,15 +26,15 @@ public final class Room {
     Path folder = Path.of(arguments[0]);
     var authority = Authority.read(folder.resolve(Authority.FILE));
     int first = Integer.parseInt(arguments[1]);
-    ProcessHandle run = ProcessHandle.current().parent().orElseThrow();
-    List<Contact> seed = List.of(SeatHosts.contact(run, "host0", 0).build());
+
+    List<Contact> seed = List.of(SeatHosts.contact(folder, "host0", 0).build());
     var loop = new EventLoop();
     List<StandIn> peers = new ArrayList<>();
     for (int number = first; number < first + SIZE; number++) {
       String name = StandIn.PREFIX + number;
       var credentials = authority.issue(new Identity(Identity.Role.PEER, name));
       peers.add(
-          new StandIn(Workplace.valueOf(arguments[2]).describe(run, number), credentials, loop));
+          new StandIn(Workplace.valueOf(arguments[2]).describe(folder, number), credentials, loop));
       SeededHistory.fill(peers.getLast().objects, name, folder);
     }
     System.out.println("ready");

@@ -17,6 +17,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.quorum.raft.StoredSeat;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Member;
+import org.deskfarm.format.wire.Membership;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.PeerConfig;
@@ -36,7 +37,7 @@ final class SeatHosts implements AutoCloseable {
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
 
   /**
-   * Unless {@code cores} is empty, each host may use only one of them. The first begins with this
+   * Unless {@code cores} is empty, each host may use only one of them. The seats begin with this
    * state.
    */
   SeatHosts(
@@ -56,19 +57,27 @@ final class SeatHosts implements AutoCloseable {
       Credentials credentials =
           authority.issue(new Identity(Identity.Role.PEER, contact.getName()));
       credentials.write(folder);
-      if (contact.equals(contacts.getFirst())) {
+      if (contacts.indexOf(contact) < seats()) {
         found(contact, credentials, state);
       }
       configure(contact);
+    }
+    for (Contact contact : contacts) {
       start(contact.getName());
     }
   }
 
   /** Runs at the same time get different addresses, so that none calls another's peers. */
-  static Contact.Builder contact(ProcessHandle run, String name, int number) {
+  static Contact.Builder contact(Path run, String name, int number) {
     return Contact.newBuilder()
         .setName(name)
-        .setHost("127." + (1 + run.pid() % 250) + "." + number / 250 + "." + (1 + number % 250))
+        .setHost(
+            "127."
+                + (1 + Math.floorMod(run.hashCode(), 250))
+                + "."
+                + number / 250
+                + "."
+                + (1 + number % 250))
         .setPort(9_900);
   }
 
@@ -78,12 +87,25 @@ final class SeatHosts implements AutoCloseable {
     try (var log =
         new SeatFiles(root.resolve(host.getName(), "seat"), bookmark, Runnable::run, true)) {
       var _ = log.load();
-      Member member = Member.newBuilder().setName(host.getName()).setId(1).build();
-      log.replace(StoredSeat.founding(1, member, state).at(host).records());
+      StoredSeat alone = StoredSeat.founding(1, member(host), state).at(host);
+      var voters =
+          Membership.newBuilder()
+              .addAllVoters(contacts.stream().limit(seats()).map(this::member).toList());
+      var head = alone.snapshot().toBuilder().setMembership(voters).build();
+      log.replace(
+          new StoredSeat(alone.charter(), alone.vote(), head, alone.parts(), List.of()).records());
       var synced = new CompletableFuture<Boolean>();
       log.sync(() -> synced.complete(true));
       var _ = synced.join();
     }
+  }
+
+  private Member member(Contact host) {
+    return Member.newBuilder().setName(host.getName()).setId(1L + contacts.indexOf(host)).build();
+  }
+
+  int seats() {
+    return contacts.size() < 9 ? 5 : 7;
   }
 
   private void configure(Contact contact) throws IOException {

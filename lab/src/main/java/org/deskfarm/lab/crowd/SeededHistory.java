@@ -27,6 +27,7 @@ import org.deskfarm.core.store.tags.TagDigests;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
+import org.deskfarm.format.wire.CatalogueCopy;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
@@ -42,7 +43,9 @@ import org.deskfarm.net.EventLoop;
  * A stored history, made up in a minute where its puts would take hours. Every chunk has its copies
  * in turn in each site, its parity and its tags.
  */
-final class SeededHistory {
+public final class SeededHistory {
+  private static final String FOLDER = "history";
+  private static final String SNAPSHOT = "snapshot";
   private static final int CHUNKS_PER_FILE = 2_304;
   private static final int LINES_PER_CHUNK = 200_000;
 
@@ -55,9 +58,9 @@ final class SeededHistory {
   private final List<IntList> desktopsBySite =
       Stream.<IntList>generate(IntArrayList::new).limit(Workplace.SITES).toList();
 
-  SeededHistory(int peers, long objects) {
+  private SeededHistory(Path run, int peers, long objects) {
     for (int number = 0; number < peers; number++) {
-      PeerInfo info = Workplace.COMPANY.describe(ProcessHandle.current(), number);
+      PeerInfo info = Workplace.COMPANY.describe(run, number);
       apply(StoreRecord.newBuilder().setJoined(info));
       if (!info.getStoresNothing()) {
         desktopsBySite.get(number % Workplace.SITES).add(number);
@@ -72,37 +75,48 @@ final class SeededHistory {
     }
   }
 
-  List<ByteString> snapshot() {
-    return coordinator.snapshot();
+  /** Takes the folder of the run that is to begin with it, and how many stand-ins and objects. */
+  public static void main(String[] arguments) throws IOException {
+    Path run = Path.of(arguments[0]);
+    var history =
+        new SeededHistory(run, Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]));
+    history.writeDisks(run);
+    try (var out = Files.newOutputStream(run.resolve(FOLDER, SNAPSHOT))) {
+      CatalogueCopy.newBuilder().addAllParts(history.coordinator.snapshot()).build().writeTo(out);
+    }
+  }
+
+  static List<ByteString> snapshot(Path run) throws IOException {
+    try (var in = Files.newInputStream(run.resolve(FOLDER, SNAPSHOT))) {
+      return CatalogueCopy.parseFrom(in).getPartsList();
+    }
   }
 
   /** One file for each stand-in, which {@link #fill} reads. */
-  void writeDisks(Path folder) throws IOException {
+  private void writeDisks(Path folder) throws IOException {
     Long2LongMap tags = new Long2LongOpenHashMap();
     TagDigests.forEach(catalogue, tags::put);
-    Files.createDirectories(folder.resolve("disks"));
+    Files.createDirectories(folder.resolve(FOLDER));
     for (PeerRecord peer : catalogue.peers.all()) {
       long[] objects = catalogue.objects.objectsOf(peer);
       ByteBuffer disk = ByteBuffer.allocate(3 * Long.BYTES * objects.length);
       for (long object : objects) {
         disk.putLong(object).putLong(catalogue.objects.size(object)).putLong(tags.get(object));
       }
-      Files.write(folder.resolve("disks", peer.name()), disk.array());
+      Files.write(folder.resolve(FOLDER, peer.name()), disk.array());
     }
   }
 
   static void fill(ObjectDisk disk, String peer, Path folder) throws IOException {
-    Path file = folder.resolve("disks", peer);
-    if (Files.exists(file)) {
-      for (ByteBuffer held = ByteBuffer.wrap(Files.readAllBytes(file)); held.hasRemaining(); ) {
-        long object = held.getLong();
-        disk.add(object, held.getLong());
-        long tag = held.getLong();
-        if (tag != 0) {
-          disk.tags.putDigest(object, tag);
-        }
+    Path file = folder.resolve(FOLDER, peer);
+
+    for (ByteBuffer held = ByteBuffer.wrap(Files.readAllBytes(file)); held.hasRemaining(); ) {
+      long object = held.getLong();
+      disk.add(object, held.getLong());
+      long tag = held.getLong();
+      if (tag != 0) {
+        disk.tags.putDigest(object, tag);
       }
-      Files.delete(file);
     }
   }
 

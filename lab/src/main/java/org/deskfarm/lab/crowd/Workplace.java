@@ -1,5 +1,6 @@
 package org.deskfarm.lab.crowd;
 
+import java.nio.file.Path;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.PeerInfo;
 
@@ -20,7 +21,7 @@ enum Workplace {
         : Floors.path("site" + number % SITES, Integer.toString(number % floors()));
   }
 
-  PeerInfo describe(ProcessHandle run, int number) {
+  PeerInfo describe(Path run, int number) {
     String name = StandIn.PREFIX + number;
     return PeerInfo.newBuilder()
         .setContact(SeatHosts.contact(run, name, SeatHosts.MOST + number).setFloor(floor(number)))

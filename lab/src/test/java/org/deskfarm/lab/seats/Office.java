@@ -2,6 +2,7 @@ package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,6 +37,8 @@ final class Office {
   int reigns;
   int snapshots;
   int spareSnapshotParts;
+
+  ByteString sparePart = ByteString.copyFromUtf8("spare");
   long lastRecordMillis;
 
   /** The founder's disk, from when it was the only seat. */

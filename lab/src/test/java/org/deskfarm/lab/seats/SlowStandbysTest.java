@@ -2,10 +2,13 @@ package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -35,6 +38,33 @@ class SlowStandbysTest {
     office.timeline.runFor(1_000);
 
     assertThat(loaders).doesNotContainAnyElementsOf(standbys);
+  }
+
+  @Test
+  void aNewcomerKeepsItsPlaceThroughTheSilenceOfRestoringALargeSnapshot() {
+    office.spareSnapshotParts = 200;
+    office.sparePart = ByteString.copyFrom(new byte[1_000_000]);
+    logUntilASnapshot();
+    List<Pc> loaders = new ArrayList<>();
+    Set<Long> members = new HashSet<>();
+    office.network.transit(
+        (_, to, message) -> {
+          if (message.getSeat().getSnapshotPart().getNumber() == office.spareSnapshotParts
+              && members.add(message.getSeat().getTo())) {
+            loaders.add(
+                office.pcs.stream()
+                    .filter(pc -> pc.name().equals(to.name()))
+                    .findAny()
+                    .orElseThrow());
+            loaders.getLast().freezeFor(20_000);
+          }
+          return PROMPT_MICROS;
+        });
+
+    standbys().getFirst().crash();
+    office.timeline.runFor(60_000);
+
+    assertThat(loaders).hasSize(1).isSubsetOf(standbys());
   }
 
   @Test

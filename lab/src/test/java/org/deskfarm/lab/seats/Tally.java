@@ -108,7 +108,7 @@ final class Tally implements Replica {
     var parts =
         new ArrayList<>(
             List.of(ByteString.copyFrom(totals.flip()), ByteString.copyFrom(callers.flip())));
-    parts.addAll(Collections.nCopies(office.spareSnapshotParts, ByteString.copyFromUtf8("spare")));
+    parts.addAll(Collections.nCopies(office.spareSnapshotParts, office.sparePart));
     return parts;
   }
 

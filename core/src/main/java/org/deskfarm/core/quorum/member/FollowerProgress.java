@@ -208,8 +208,9 @@ final class FollowerProgress {
       seen.everReady = true;
     }
     long allowance = directory.allowanceMillis();
+    boolean loading = consensus.acknowledged(member) < consensus.snapshotIndex();
     if (seen.unreachable
-        || !aliveWithin(seen, allowance + GONE_MILLIS)
+        || !aliveWithin(seen, allowance + GONE_MILLIS + (loading ? consensus.loadingMillis() : 0))
         || seen.standing == SeatEcho.Standing.RETIRING) {
       return Health.GONE;
     } else if (seen.standing == SeatEcho.Standing.DORMANT

@@ -44,6 +44,8 @@ public final class Consensus {
 
   private static final int PADDING_ENTRIES = 64;
 
+  private static final long LOADED_BYTES_PER_MILLI = 10_000;
+
   private final Loop loop;
   private final SeatDisk disk;
   private final RaftStateMachine machine;
@@ -148,6 +150,11 @@ public final class Consensus {
 
   public long snapshotIndex() {
     return state.log().snapshotIndex();
+  }
+
+  /** How long a slow PC may take to restore the snapshot, and say nothing meanwhile. */
+  public long loadingMillis() {
+    return machine.snapshotBytes() / LOADED_BYTES_PER_MILLI;
   }
 
   public long diskLagMillis() {
@@ -378,7 +385,7 @@ public final class Consensus {
     if (SnapshotSpacing.allowsOne(state)
         && machine.worthASnapshot()
         && !candidate()
-        && !laggards.wouldStartAgain()) {
+        && !laggards.wouldStartAgain(loadingMillis())) {
       laggards.keepingEntries(() -> node.takeSnapshot().isDone());
     }
     machine.fuse.check();

@@ -31,8 +31,8 @@ final class Laggards {
   }
 
   /** Whether a member that answers lacks entries that a snapshot would drop. */
-  boolean wouldStartAgain() {
-    long since = loop.now() - Elections.BUSY_PATIENCE_MILLIS;
+  boolean wouldStartAgain(long loadingMillis) {
+    long since = loop.now() - Elections.BUSY_PATIENCE_MILLIS - loadingMillis;
     return followers().entrySet().stream()
         .filter(each -> heardAt.getOrDefault(each.getKey(), since) > since)
         .anyMatch(

@@ -138,6 +138,10 @@ public final class RaftStateMachine implements StateMachine {
     return bytesSinceSnapshot >= snapshotBytes / 8 || scrubIsDue();
   }
 
+  long snapshotBytes() {
+    return snapshotBytes;
+  }
+
   boolean logKeepsErasedData() {
     return scrubAt > 0;
   }

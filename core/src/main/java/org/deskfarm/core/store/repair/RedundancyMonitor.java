@@ -61,6 +61,11 @@ public final class RedundancyMonitor {
   private int hour = -1;
   private double workBeforeThisHour;
   private boolean jobsDue;
+  private long suspectCopies;
+
+  /** How many more rows the sweep is to pass with the looks that suspects leave over. */
+  private int hurried;
+
   private int looks;
   private int sweepRow;
   private long sweepAt = Long.MIN_VALUE;
@@ -86,8 +91,14 @@ public final class RedundancyMonitor {
     (table.contains(id) && KINDS_OF_WORK.contains(table.kind(id)) ? work : suspects).add(id);
   }
 
+  /** A new leader suspects everyone, and going through the table in order is then far cheaper. */
   public void suspect(PeerRecord peer) {
-    suspectPeers.add(peer);
+    suspectCopies += suspectPeers.add(peer) ? table.count(peer) : 0;
+    if (suspectCopies > Math.max(table.count(), LOOKS_PER_TICK)) {
+      suspectPeers.clear();
+      suspectCopies = 0;
+      hurried = table.rows();
+    }
   }
 
   /** What is read by day is looked at before the grace is over, and before other suspects. */
@@ -128,19 +139,30 @@ public final class RedundancyMonitor {
     looks = 0;
     inspectWhatIsReadByDay(LOOKS_PER_TICK / slowdown / 2);
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
-      suspects.addAll(LongArrayList.wrap(table.objectsOf(suspectPeers.removeFirst())));
+      long[] held = table.objectsOf(suspectPeers.removeFirst());
+      suspects.addAll(LongArrayList.wrap(held));
+      suspectCopies = suspectPeers.isEmpty() ? 0 : suspectCopies - held.length;
     }
     for (; looks < LOOKS_PER_TICK / slowdown && !suspects.isEmpty(); looks++) {
       inspect(suspects.removeFirstLong());
     }
+    for (; looks < LOOKS_PER_TICK / slowdown && hurried > 0; looks++) {
+      sweepOn(now);
+    }
     for (int i = 0; i < SWEEP_ROWS_PER_TICK / slowdown && now >= sweepAt; i++) {
-      sweepRow = table.nextRow(sweepRow);
-      if (sweepRow < table.rows()) {
-        inspect(table.idAt(sweepRow++));
-      } else {
-        sweepRow = 0;
-        sweepAt = now + SWEEP_REST_MILLIS;
-      }
+      sweepOn(now);
+    }
+  }
+
+  private void sweepOn(long now) {
+    int row = table.nextRow(sweepRow);
+    hurried = Math.max(0, hurried - (Math.min(row + 1, table.rows()) - sweepRow));
+    if (row < table.rows()) {
+      inspect(table.idAt(row));
+      sweepRow = row + 1;
+    } else {
+      sweepRow = 0;
+      sweepAt = now + SWEEP_REST_MILLIS;
     }
   }
 

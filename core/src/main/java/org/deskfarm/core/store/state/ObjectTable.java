@@ -34,6 +34,8 @@ public final class ObjectTable {
 
   private static final int BLOCKS_PER_PAGE = ObjectRows.PAGE_ROWS >> RowIndex.BLOCK_BITS;
 
+  private static final int ROWS_LOADED_TOGETHER = 1 << 17;
+
   private final Peers peers;
   private final RowIndex index = new RowIndex();
   private final ObjectRows cells = new ObjectRows();
@@ -351,21 +353,14 @@ public final class ObjectTable {
   }
 
   private void countLoadedRows() {
-    for (int row = nextRow(0); row < rows(); row = nextRow(row + 1)) {
-      long hash = ObjectIds.hash(index.id(row));
-      int copy = 0;
-      for (int holder; (holder = cells.holder(row, copy)) != ObjectRows.NOBODY; copy++) {
-        objectsByPeer.count(holder, hash);
+    for (int from = 0; from < rows(); from += ROWS_LOADED_TOGETHER) {
+      int to = Math.min(rows(), from + ROWS_LOADED_TOGETHER);
+      for (int row = from; row < to; row++) {
+        count(row, 1, cells.copies(row));
+        listIfWork(row);
+        pinnedBytes += pinnedSize(row);
       }
-      count(row, 1, copy);
-      listIfWork(row);
-      pinnedBytes += pinnedSize(row);
-    }
-    objectsByPeer.makeRoom();
-    for (int row = 0, rows = rows(); row < rows; row++) {
-      for (int copy = 0, holder; (holder = cells.holder(row, copy)) != ObjectRows.NOBODY; copy++) {
-        objectsByPeer.list(holder, row);
-      }
+      objectsByPeer.addAll(cells, index, from, to, peers.all().size());
     }
   }
 

@@ -32,9 +32,9 @@ final class ObjectsByPeer {
   }
 
   void add(int peer, int row, long id) {
-    count(peer, ObjectIds.hash(id));
-    list(peer, row);
     Shelf shelf = shelf(peer);
+    count(shelf, 1, ObjectIds.hash(id));
+    shelf.rows.add(row);
     if (shelf.rows.size() > 2 * shelf.count + 16) {
       tidy(peer);
     }
@@ -42,10 +42,7 @@ final class ObjectsByPeer {
 
   /** The row stays listed until the shelf is next tidied, which saves a search. */
   void remove(int peer, long id) {
-    Shelf shelf = shelf(peer);
-    shelf.count--;
-    shelf.digest -= ObjectIds.hash(id);
-    totalDigest -= ObjectIds.hash(id);
+    count(shelf(peer), -1, -ObjectIds.hash(id));
   }
 
   long digest(int peer) {
@@ -65,20 +62,42 @@ final class ObjectsByPeer {
     return IntArrayList.wrap(shelf(peer).rows.toArray());
   }
 
-  /** To load a snapshot, count every copy, {@link #makeRoom}, and {@link #list} every copy. */
-  void count(int peer, long hash) {
-    Shelf shelf = shelf(peer);
-    shelf.count++;
-    shelf.digest += hash;
-    totalDigest += hash;
+  /**
+   * Adds every copy in a stretch of rows. They are sorted by peer first, since adding to thousands
+   * of shelves in turn would miss the cache each time.
+   */
+  void addAll(ObjectRows cells, RowIndex index, int from, int to, int peers) {
+    int[] ends = new int[peers + 1];
+    long[] digests = new long[peers];
+    for (int row = from; row < to; row++) {
+      long hash = ObjectIds.hash(index.id(row));
+      for (int copy = 0, peer; (peer = cells.holder(row, copy)) != ObjectRows.NOBODY; copy++) {
+        ends[peer + 1]++;
+        digests[peer] += hash;
+      }
+    }
+    for (int peer = 0; peer < peers; peer++) {
+      ends[peer + 1] += ends[peer];
+    }
+    int[] sorted = new int[ends[peers]];
+    for (int row = from; row < to; row++) {
+      for (int copy = 0, peer; (peer = cells.holder(row, copy)) != ObjectRows.NOBODY; copy++) {
+        sorted[ends[peer]++] = row;
+      }
+    }
+    for (int peer = 0, next = 0; peer < peers; peer++) {
+      Shelf shelf = shelf(peer);
+      count(shelf, ends[peer] - next, digests[peer]);
+      while (next < ends[peer]) {
+        shelf.rows.add(sorted[next++]);
+      }
+    }
   }
 
-  void makeRoom() {
-    objectsByPeer.forEach(shelf -> shelf.rows = new DeltaList(shelf.count));
-  }
-
-  void list(int peer, int row) {
-    shelf(peer).rows.add(row);
+  private void count(Shelf shelf, int copies, long digest) {
+    shelf.count += copies;
+    shelf.digest += digest;
+    totalDigest += digest;
   }
 
   private Shelf shelf(int peer) {
