@@ -38,13 +38,7 @@ public final class CoordinatorLoad {
   private final Operator operator;
 
   private CoordinatorLoad(
-      Path launcher,
-      Path folder,
-      Workplace workplace,
-      int hostCount,
-      int peers,
-      long objects,
-      List<String> cores)
+      Path launcher, Path folder, Workplace workplace, int hostCount, int peers, List<String> cores)
       throws IOException, InterruptedException {
     var authority = Authority.create();
     List<Contact> contacts =
@@ -80,7 +74,6 @@ public final class CoordinatorLoad {
             workplace,
             Integer.parseInt(arguments[3]),
             peers,
-            objects,
             List.of(arguments).subList(7, arguments.length));
     load.operator.keepRenaming();
     System.out.println(

@@ -24,11 +24,11 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
-import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.Gather;
 import org.deskfarm.format.wire.JobOrder;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
 

@@ -54,7 +54,7 @@ public final class MapSizer {
   private static final double USUAL_EXPANSION = 0.25;
   static final double USUAL_BYTES_PER_SECOND = 200e6;
 
-  /** Another job fills the office, so no slot would idle for want of smaller maps. */
+  /** Another job fills the office, so neither slots nor the trunk would idle. */
   public boolean crowded;
 
   private final LoggedJob job;

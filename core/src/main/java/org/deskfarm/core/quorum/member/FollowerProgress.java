@@ -207,10 +207,14 @@ final class FollowerProgress {
       seen.currentAt = now;
       seen.everReady = true;
     }
-    long allowance = directory.allowanceMillis();
-    boolean loading = consensus.acknowledged(member) < consensus.snapshotIndex();
+
+    boolean loading =
+        !seen.everReady
+            && seen.link != null
+            && consensus.acknowledged(member) < consensus.snapshotIndex();
+    long allowance = directory.allowanceMillis() + (loading ? consensus.loadingMillis() : 0);
     if (seen.unreachable
-        || !aliveWithin(seen, allowance + GONE_MILLIS + (loading ? consensus.loadingMillis() : 0))
+        || !aliveWithin(seen, allowance + GONE_MILLIS)
         || seen.standing == SeatEcho.Standing.RETIRING) {
       return Health.GONE;
     } else if (seen.standing == SeatEcho.Standing.DORMANT

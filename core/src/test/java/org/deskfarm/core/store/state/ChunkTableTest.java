@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +17,7 @@ import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.StorePart;
 import org.junit.jupiter.api.Test;
 
 class ChunkTableTest {
@@ -78,6 +80,16 @@ class ChunkTableTest {
     assertThat(loaded.longestChunk()).isEqualTo(1_006);
     assertThat(loaded.recordStartsInEveryChunk(RecordKind.LINES)).isTrue();
     assertThat(loaded.recordStartsInEveryChunk(RecordKind.CSV_ROWS)).isFalse();
+  }
+
+  @Test
+  void aBackupSpellsEveryChunkOutForItsClient() throws IOException {
+    Manifest manifest = longFile(100).build();
+    var out = new Snapshot.Writer();
+    out.isOutput = _ -> false;
+    Inode.file("ann", 0, manifest).save("long", out);
+    assertThat(StorePart.parseFrom(out.finish().getFirst()).getFacts(0).getNode().getManifest())
+        .isEqualTo(manifest.toByteString());
   }
 
   private static Manifest.Builder longFile(int chunks) {
