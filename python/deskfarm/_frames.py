@@ -48,7 +48,10 @@ def _series(pandas: Any, field: Any, column: Any) -> Any:
         # Otherwise whole numbers become floats.
         name = "boolean" if pa.types.is_boolean(kind) else str(kind).replace("u", "U").replace("i", "I")
         return column.to_pandas(types_mapper=lambda _: pandas.api.types.pandas_dtype(name))
-    if pa.types.is_nested(kind) or pa.types.is_decimal(kind) or pa.types.is_date(kind):
+    if pa.types.is_date(kind):
+        # For its refusal of dates that Python can't hold.
+        to_values(field, column.unique())
+    if pa.types.is_nested(kind) or (pa.types.is_decimal(kind) and sql_type(field) == "HUGEINT"):
         return pandas.Series(to_values(field, column), dtype=object)
     return _with_plain_times(field, column).to_pandas()
 
