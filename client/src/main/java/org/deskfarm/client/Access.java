@@ -67,12 +67,25 @@ public final class Access {
   }
 
   public Profile addUser(String name, boolean admin) throws IOException, InterruptedException {
+    return add(name, admin ? Role.ADMIN : Role.USER);
+  }
+
+  public Profile addMonitor(String name) throws IOException, InterruptedException {
+    return add(name, Role.MONITOR);
+  }
+
+  private Profile add(String name, Role role) throws IOException, InterruptedException {
+    boolean admin = role == Role.ADMIN;
     KeyPair keys = Keys.generate();
     // Whatever can fail comes before the name is taken.
     Authority signer = admin ? authority() : null;
     List<Contact> peers = peers(PEERS_IN_A_PROFILE);
     var user =
-        AddUser.newBuilder().setName(name).setPublicKey(Keys.publicPart(keys)).setAdmin(admin);
+        AddUser.newBuilder()
+            .setName(name)
+            .setPublicKey(Keys.publicPart(keys))
+            .setAdmin(admin)
+            .setMonitor(role == Role.MONITOR);
     AccessReply grant = ask(AccessRequest.newBuilder().setAddUser(user));
     return new Profile(
         signer == null

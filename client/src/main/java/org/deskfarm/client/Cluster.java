@@ -14,6 +14,7 @@ import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.net.BlockingRequests;
+import org.deskfarm.net.Credentials;
 import org.deskfarm.transfer.Transfers;
 
 /** What a user can do with a cluster, from any number of threads. */
@@ -77,6 +78,16 @@ public final class Cluster implements AutoCloseable {
 
   public ClusterStatus status() throws Unreachable, InterruptedException {
     return status(requests);
+  }
+
+  public ClusterStatus statusForMetrics() throws Unreachable, InterruptedException {
+    return requests
+        .ask(Request.newBuilder().setStatus(StatusRequest.newBuilder().setForMetrics(true)))
+        .getStatus();
+  }
+
+  public Credentials credentials() {
+    return connection.profile.credentials();
   }
 
   static ClusterStatus status(Requests requests) throws Unreachable, InterruptedException {

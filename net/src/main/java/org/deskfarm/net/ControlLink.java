@@ -42,6 +42,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   static final long MAX_BACKLOG_BYTES = 64_000_000;
 
   static final AttributeKey<Long> GENERATION = AttributeKey.valueOf("generation");
+  static final AttributeKey<Long> EXPIRY = AttributeKey.valueOf("expiry");
 
   private static final Logger log = LoggerFactory.getLogger(ControlLink.class);
   private static final int TICK_SECONDS = 5;
@@ -81,8 +82,17 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   }
 
   @Override
-  public synchronized long generation() {
-    return channel == null ? 0 : Objects.requireNonNullElse(channel.attr(GENERATION).get(), 0L);
+  public long generation() {
+    return ofCertificate(GENERATION);
+  }
+
+  @Override
+  public long expiryMillis() {
+    return ofCertificate(EXPIRY);
+  }
+
+  private synchronized long ofCertificate(AttributeKey<Long> fact) {
+    return channel == null ? 0 : Objects.requireNonNullElse(channel.attr(fact).get(), 0L);
   }
 
   @Override

@@ -35,7 +35,8 @@ public final class Credentials {
   static final String SEATLESS = ",OU=SEATLESS";
 
   private static final Pattern SUBJECT =
-      Pattern.compile("CN=(" + Identity.NAME + "),OU=(PEER|USER|ADMIN|GUEST)(?:" + SEATLESS + ")?");
+      Pattern.compile(
+          "CN=(" + Identity.NAME + "),OU=(PEER|USER|ADMIN|MONITOR|GUEST)(?:" + SEATLESS + ")?");
 
   /** A certificate lasts a year, so a PC can be off for nine months and still renew. */
   private static final Duration RENEWAL_MARGIN = Duration.ofDays(275);
@@ -91,6 +92,10 @@ public final class Credentials {
 
   public Instant expires() {
     return certificate.getNotAfter().toInstant();
+  }
+
+  public Instant authorityExpires() {
+    return authority.getNotAfter().toInstant();
   }
 
   /** Others would only hang up, so this is where the holder learns why. */

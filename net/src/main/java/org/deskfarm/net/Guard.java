@@ -83,6 +83,7 @@ final class Guard extends ChannelInboundHandlerAdapter {
         context.channel().attr(Seatless.MARK).set(true);
       }
       context.channel().attr(ControlLink.GENERATION).set(Credentials.generationOf(certificate));
+      context.channel().attr(ControlLink.EXPIRY).set(certificate.getNotAfter().getTime());
       Protocol protocol = Protocol.of(handler.applicationProtocol());
       // Set before the check, so that a revocation which comes in between finds it.
       shown = new Shown(remote, certificate);

@@ -90,6 +90,8 @@ public final class Transport implements Network, AutoCloseable {
                   case BULK -> {
                     if (remote.role() == Identity.Role.GUEST) {
                       throw new IOException("an invitation gives no access to data");
+                    } else if (remote.role() == Identity.Role.MONITOR) {
+                      throw new IOException("a monitor has no access to data");
                     }
                     yield streams.accept(remote);
                   }

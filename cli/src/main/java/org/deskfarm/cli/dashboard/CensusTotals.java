@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.format.wire.CensusPage;
 import org.deskfarm.format.wire.Margin;
@@ -16,10 +17,12 @@ record CensusTotals(
     Map<Margin, Long> chunks,
     Map<Margin, Long> bytes,
     Map<String, Long> soleHolders,
-    Map<String, Long> awaitedHolders) {
+    Map<String, Long> awaitedHolders,
+    AtomicLong unprotected) {
 
   static CensusTotals take(Requests requests) throws IOException, InterruptedException {
-    var census = new CensusTotals(zeros(), zeros(), new HashMap<>(), new HashMap<>());
+    var census =
+        new CensusTotals(zeros(), zeros(), new HashMap<>(), new HashMap<>(), new AtomicLong());
     int from = 0;
     do {
       var request = Request.newBuilder().setStore(StoreRequest.newBuilder().setCensus(from));
@@ -31,6 +34,7 @@ record CensusTotals(
   }
 
   private void add(CensusPage page) {
+    unprotected.addAndGet(page.getUnprotected());
     for (Stratum stratum : page.getStrataList()) {
       chunks.merge(stratum.getMargin(), stratum.getChunks(), Long::sum);
       bytes.merge(stratum.getMargin(), stratum.getBytes(), Long::sum);

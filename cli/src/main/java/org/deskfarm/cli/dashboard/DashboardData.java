@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.jobs.JobJson;
 import org.deskfarm.cli.jobs.JobStory;
@@ -22,6 +23,7 @@ import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Margin;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Span;
+import org.deskfarm.net.Credentials;
 
 /** What the page shows, read from a cluster with the user's own credentials. */
 final class DashboardData implements Server.Source {
@@ -31,6 +33,7 @@ final class DashboardData implements Server.Source {
   private final Cluster cluster;
   private final List<String> inputs;
   private final Rationed<ClusterStatus> status;
+  private final Rationed<ClusterStatus> figures;
   private final Rationed<List<JobStatus>> jobs;
   private final Rationed<CensusTotals> census;
   private final Rationed<JsonElement> reach = new Rationed<>(THOROUGH, this::checkInputs);
@@ -40,6 +43,7 @@ final class DashboardData implements Server.Source {
     this.cluster = cluster;
     this.inputs = inputs;
     status = new Rationed<>(QUICK, cluster::status);
+    figures = new Rationed<>(QUICK, cluster::statusForMetrics);
     jobs = new Rationed<>(QUICK, () -> cluster.jobs().list());
     census = new Rationed<>(THOROUGH, () -> CensusTotals.take(cluster.requests()));
   }
@@ -83,10 +87,12 @@ final class DashboardData implements Server.Source {
 
   @Override
   public byte[] metrics() throws IOException, InterruptedException {
+    Credentials own = cluster.credentials();
+    var expiries = Map.of("profile", own.expires(), "authority", own.authorityExpires());
     try {
-      return Metrics.of(status.get(), jobs.get(), census.get());
+      return Metrics.of(figures.get(), census.get(), expiries);
     } catch (Unreachable _) {
-      return Metrics.withoutLeader();
+      return Metrics.withoutLeader(expiries);
     }
   }
 

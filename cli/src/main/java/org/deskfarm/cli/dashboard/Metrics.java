@@ -13,9 +13,12 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -34,17 +37,28 @@ final class Metrics {
 
   private final MetricSnapshots.Builder all = MetricSnapshots.builder();
 
-  private Metrics(boolean quorum) {
+  private Metrics(boolean quorum, Map<String, Instant> expiries) {
+    gauge("metrics_timestamp_seconds", "When these were taken.", Instant.now().getEpochSecond());
+    sum(
+        "certificate_expiry_timestamp_seconds",
+        "When the first certificate of each kind ends.",
+        expiries.entrySet(),
+        kind -> Labels.of("of", kind.getKey()),
+        kind -> (double) kind.getValue().getEpochSecond());
     gauge("quorum", "1 if a leader answers.", quorum ? 1 : 0);
   }
 
-  static byte[] withoutLeader() throws IOException {
-    return new Metrics(false).text();
+  static byte[] withoutLeader(Map<String, Instant> expiries) throws IOException {
+    return new Metrics(false, expiries).text();
   }
 
-  static byte[] of(ClusterStatus status, List<JobStatus> jobs, CensusTotals census)
+  static byte[] of(ClusterStatus status, CensusTotals census, Map<String, Instant> ownExpiries)
       throws IOException {
-    var metrics = new Metrics(true);
+    Map<String, Instant> expiries = new HashMap<>(ownExpiries);
+    if (status.getPeerExpiryMillis() != 0) {
+      expiries.put("peer", Instant.ofEpochMilli(status.getPeerExpiryMillis()));
+    }
+    var metrics = new Metrics(true, expiries);
     metrics.addPeers(status.getPeersList());
     metrics.gauge("seats", "Seats of the coordinator.", status.getSeatsCount());
     metrics.gauge(
@@ -52,7 +66,19 @@ final class Metrics {
         "PCs that computed wrongly and await an administrator.",
         status.getQuarantinedCount());
     metrics.addStore(status, census);
-    metrics.addJobs(jobs);
+    metrics.gauge("seats_working", "Seats that keep up with the leader.", status.getWorkingSeats());
+    metrics.addJobs(status.getJobsList());
+    metrics.sum(
+        "deadline_job_end_timestamp_seconds",
+        "When a job with a deadline last ended so, or 0.",
+        Map.of(
+                "committed",
+                status.getDeadlineCommitMillis(),
+                "failed",
+                status.getDeadlineFailureMillis())
+            .entrySet(),
+        end -> Labels.of("state", end.getKey()),
+        end -> end.getValue() / 1e3);
     return metrics.text();
   }
 
@@ -69,6 +95,7 @@ final class Metrics {
 
   private void addStore(ClusterStatus status, CensusTotals census) {
     gauge("objects", "Objects in the catalogue.", status.getObjects());
+    gauge("unprotected_chunks", "Those that lack copies or parity.", census.unprotected().get());
     gauge("repair_backlog", "Objects that wait for repair or parity.", status.getRepairBacklog());
     all.metricSnapshot(
         CounterSnapshot.builder()
@@ -90,7 +117,14 @@ final class Metrics {
     var running = jobs.stream().filter(job -> job.getState() == JobState.RUNNING).toList();
     Function<JobStatus, Labels> named =
         job -> Labels.of("id", Long.toString(job.getJob()), "name", label(job.getName()));
-    sum("job_progress_ratio", "Of a running job.", running, named, JobStatus::getProgress);
+    var started = running.stream().filter(job -> !job.getWaiting()).toList();
+    sum("job_progress_ratio", "Of a running job.", started, named, JobStatus::getProgress);
+    sum(
+        "job_stalled",
+        "1 if it lacks input, room, slots or headway.",
+        running,
+        named,
+        job -> job.hasStall() ? 1 : 0);
     sum("job_seconds", "Since its submit.", running, named, job -> job.getElapsedMillis() / 1e3);
     var forecast = running.stream().filter(JobStatus::hasMillisLeft).toList();
     sum("job_seconds_left", "The forecast.", forecast, named, job -> job.getMillisLeft() / 1e3);

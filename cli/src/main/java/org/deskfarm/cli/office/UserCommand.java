@@ -32,16 +32,19 @@ public final class UserCommand extends AccessCommand {
       @Option(
               names = "--admin",
               description = "An administrator. Needs authority.pem beside your own profile.")
-          boolean admin)
+          boolean admin,
+      @Option(names = "--monitor", description = "One who may only run `deskfarm metrics`.")
+          boolean monitor)
       throws IOException, InterruptedException {
     require(Identity.NAME.matcher(name).matches(), "NAME is 1 to 64 letters, digits and . _ @ -");
+    require(!(admin && monitor), "give either --admin or --monitor");
     Path file = out != null ? out : Path.of(name + ".profile");
     // Made first, so that a file which exists or can't be written doesn't cost the name.
     Files.createFile(file);
     try {
       withAccess(
           access -> {
-            Profile profile = access.addUser(name, admin);
+            Profile profile = monitor ? access.addMonitor(name) : access.addUser(name, admin);
             try {
               profile.write(file);
             } catch (IOException unwritten) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.deskfarm.cli.command.JsonOption;
 import org.deskfarm.cli.jobs.JobJson;
@@ -55,7 +56,11 @@ final class BigOffice implements Server.Source {
           .build();
   private final CensusTotals census =
       new CensusTotals(
-          CensusTotals.zeros(), CensusTotals.zeros(), Map.of("pc-7", 1L), Map.of(MARKUP, 2L));
+          CensusTotals.zeros(),
+          CensusTotals.zeros(),
+          Map.of("pc-7", 1L),
+          Map.of(MARKUP, 2L),
+          new AtomicLong());
   private final ClusterStatus.Builder status =
       ClusterStatus.newBuilder().setLeader(MARKUP).addSeats(MARKUP).setRunningJobs(1);
   private final List<Span> spans = new ArrayList<>();
@@ -146,6 +151,6 @@ final class BigOffice implements Server.Source {
 
   @Override
   public byte[] metrics() throws IOException {
-    return Metrics.of(status.build(), List.of(job), census);
+    return Metrics.of(status.clone().addJobs(job).build(), census, Map.of());
   }
 }

@@ -16,10 +16,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.RetryPacer;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.Replication;
+import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.RestoreBegin;
@@ -62,7 +65,7 @@ public final class RestoreRun {
   }
 
   /**
-   * Returns once the files have their names.
+   * Returns once the files have their names and their tags.
    *
    * @param wanted the moment's name; null for the latest
    * @param allowDamaged files whose objects the backup has lost get their names too, and can't be
@@ -106,7 +109,20 @@ public final class RestoreRun {
       log(RestoreStep.newBuilder().setPart(part));
     }
     log(RestoreStep.newBuilder().setFinish(!damaged.isEmpty()));
+    awaitTags();
     return new Done(name, Moment.bytesOf(objects), sent.get(), damaged);
+  }
+
+  /** The answer's first page comes only then, as a put's last answer does. */
+  private void awaitTags() throws IOException, InterruptedException {
+    var all = OpenFiles.newBuilder().setPath(Paths.ROOT).setForPut(true);
+    try {
+      requests.ask(Request.newBuilder().setStore(StoreRequest.newBuilder().setOpen(all)));
+    } catch (Refused untagged) {
+      throw new IOException(
+          "the files are restored, but keep the backup, since PCs have yet to sync their tags",
+          untagged);
+    }
   }
 
   private List<Moment.Needed> lacking(List<Moment.Needed> objects)

@@ -1,6 +1,8 @@
 package org.deskfarm.core.coordinator;
 
+import java.util.Collections;
 import org.deskfarm.core.access.leader.Authorizer;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.jobs.leader.JobLeader;
 import org.deskfarm.core.quarantine.leader.QuarantineLeader;
@@ -8,6 +10,9 @@ import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.store.leader.StoreLeader;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
+import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.PeerStatus;
+import org.deskfarm.format.wire.QuarantinedPeer;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Seating;
 
@@ -32,5 +37,27 @@ record Departments(
     quarantine.describe(status);
     authorizer.describe(status);
     return Reply.newBuilder().setStatus(status);
+  }
+
+  /** It names no PC, user or path. */
+  Reply.Builder metrics(Identity caller) {
+    ClusterStatus whole = status().getStatus();
+    var figures =
+        ClusterStatus.newBuilder()
+            .addAllSeats(Collections.nCopies(whole.getSeatsCount(), ""))
+            .addAllQuarantined(
+                Collections.nCopies(
+                    whole.getQuarantinedCount(), QuarantinedPeer.getDefaultInstance()))
+            .setObjects(whole.getObjects())
+            .setRepairBytes(whole.getRepairBytes())
+            .setRepairBacklog(whole.getRepairBacklog());
+    for (PeerStatus peer : whole.getPeersList()) {
+      var info = PeerInfo.newBuilder().setSlots(peer.getInfo().getSlots());
+      info.getContactBuilder().setFloor(peer.getInfo().getContact().getFloor());
+      figures.addPeers(peer.toBuilder().setInfo(info));
+    }
+    jobs.describeForMetrics(figures, caller);
+    authorizer.describeForMetrics(figures);
+    return Reply.newBuilder().setStatus(figures);
   }
 }

@@ -88,7 +88,10 @@ final class PendingRequest implements Call {
       case STORE -> store(request.getStore());
       case JOB -> leader.jobs().handle(request.getJob(), this);
       case ACCESS -> access(request.getAccess());
-      case STATUS -> read(leader::status);
+      case STATUS ->
+          read(
+              () ->
+                  request.getStatus().getForMetrics() ? leader.metrics(caller()) : leader.status());
       case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of no known kind");
     }
   }

@@ -12,6 +12,8 @@ public record Identity(Role role, String name) {
     PEER,
     USER,
     ADMIN,
+    /** Sees only the metrics. */
+    MONITOR,
     /** Whoever has an invitation's token. It can only enrol a peer. */
     GUEST
   }

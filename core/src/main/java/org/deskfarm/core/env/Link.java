@@ -14,6 +14,11 @@ public interface Link {
     return 0;
   }
 
+  /** When that certificate ends; 0 if that isn't known. */
+  default long expiryMillis() {
+    return 0;
+  }
+
   /** The address of the other end, or "" if that isn't known. */
   default String host() {
     return "";

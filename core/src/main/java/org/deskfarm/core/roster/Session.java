@@ -94,6 +94,11 @@ public final class Session {
     return info;
   }
 
+  /** As {@link Link#expiryMillis}. */
+  public long expiryMillis() {
+    return link.expiryMillis();
+  }
+
   /** As of the last report. */
   public DiskState disk() {
     return disk;

@@ -113,10 +113,18 @@ public final class Authorizer {
               !request.hasAccess()
                   || request.getAccess().hasRenew()
                   || request.getAccess().hasListGroups();
+          case MONITOR ->
+              request.getStatus().getForMetrics()
+                  || request.getStore().hasCensus()
+                  || request.getAccess().hasRenew();
           case ADMIN -> !request.getAccess().hasEnrol();
         };
     if (!allowed) {
-      throw new Refused(FORBIDDEN, "only an administrator may do that");
+      throw new Refused(
+          FORBIDDEN,
+          caller.role() == Role.MONITOR
+              ? caller.name() + " is a monitor, and may only run `deskfarm metrics`"
+              : "only an administrator may do that");
     }
   }
 
@@ -207,10 +215,11 @@ public final class Authorizer {
     Stream<Identity> named =
         switch (change.getKindCase()) {
           case ENROL -> Stream.of(new Identity(Role.PEER, change.getEnrol().getName()));
-          case ADD_USER ->
-              Stream.of(new Identity(user.getAdmin() ? Role.ADMIN : Role.USER, user.getName()));
+          case ADD_USER -> Stream.of(new Identity(PrincipalRegistry.roleOf(user), user.getName()));
           case REVOKE ->
-              (revoke.getPeer() ? Stream.of(Role.PEER) : Stream.of(Role.USER, Role.ADMIN))
+              (revoke.getPeer()
+                      ? Stream.of(Role.PEER)
+                      : Stream.of(Role.USER, Role.ADMIN, Role.MONITOR))
                   .map(role -> new Identity(role, revoke.getName()));
           case REVOKE_PEERS ->
               change.getRevokePeers().getNamesList().stream()
@@ -244,6 +253,17 @@ public final class Authorizer {
         peer.getInfoBuilder().setRelease(said.getRelease());
       }
     }
+  }
+
+  public void describeForMetrics(ClusterStatus.Builder status) {
+    status
+        .setWorkingSeats(log.voters().working().size())
+        .setPeerExpiryMillis(
+            sessionManager.present().stream()
+                .mapToLong(Session::expiryMillis)
+                .filter(millis -> millis != 0)
+                .min()
+                .orElse(0));
   }
 
   private static void check(PolicyChange change) {

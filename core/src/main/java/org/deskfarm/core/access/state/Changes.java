@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.Principals;
 import org.deskfarm.format.wire.AccessImage;
@@ -154,7 +155,9 @@ public final class Changes {
       case INVITE -> "invite " + outcome.getAccess().getHolder().getName();
       case ENROL -> "enrol peer " + change.getEnrol().getName();
       case ADD_USER ->
-          (change.getAddUser().getAdmin() ? "add admin " : "add user ")
+          "add "
+              + PrincipalRegistry.roleOf(change.getAddUser()).name().toLowerCase(Locale.ROOT)
+              + " "
               + change.getAddUser().getName();
       case REVOKE ->
           (change.getRevoke().getPeer() ? "revoke peer " : "revoke ")

@@ -236,8 +236,11 @@ public final class PrincipalRegistry {
         || user.getName().equals(Principals.EVERYONE_TYPED)) {
       throw new Refused(EXISTS, "the name " + user.getName() + " is taken");
     }
-    Role role = user.getAdmin() ? Role.ADMIN : Role.USER;
-    return put(admit(role, user.getName(), user.getPublicKey(), when).build());
+    return put(admit(roleOf(user), user.getName(), user.getPublicKey(), when).build());
+  }
+
+  public static Role roleOf(AddUser user) {
+    return user.getAdmin() ? Role.ADMIN : user.getMonitor() ? Role.MONITOR : Role.USER;
   }
 
   private void grant(PriorityGrant grant) {
@@ -272,6 +275,7 @@ public final class PrincipalRegistry {
     } else if (target == null || bothRoles) {
       bar(new Identity(Role.USER, name), when);
       bar(new Identity(Role.ADMIN, name), when);
+      bar(new Identity(Role.MONITOR, name), when);
     } else {
       bar(target, when);
     }
@@ -348,7 +352,7 @@ public final class PrincipalRegistry {
   }
 
   private @Nullable Identity person(String name) {
-    return Stream.of(Role.USER, Role.ADMIN, Role.GUEST)
+    return Stream.of(Role.USER, Role.ADMIN, Role.MONITOR, Role.GUEST)
         .map(role -> new Identity(role, name))
         .filter(holders::containsKey)
         .findFirst()

@@ -155,6 +155,10 @@ public final class JobLeader implements SessionManager.Listener {
     scheduler.close();
   }
 
+  public void describeForMetrics(ClusterStatus.Builder status, Identity caller) {
+    queries.addFigures(status, caller);
+  }
+
   public void describe(ClusterStatus.Builder status) {
     status
         .setRunningJobs(jobs.unfinished().size() - jobs.waiting().size())

@@ -10,6 +10,7 @@ import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobList;
 import org.deskfarm.format.wire.JobRecipe;
 import org.deskfarm.format.wire.JobState;
@@ -77,6 +78,44 @@ final class JobQueries {
       page.addJobs(status).setNext(found.hasNext() ? job.id() : 0);
     }
     return page;
+  }
+
+  void addFigures(ClusterStatus.Builder figures, Identity caller) {
+    for (JobHistory job : jobs.histories().recent()) {
+      JobStatus whole = current.apply(job);
+      JobStatus.Builder few =
+          figures
+              .addJobsBuilder()
+              .setJob(job.id())
+              .setName(
+                  job.belongsTo(caller) && caller.role() != Identity.Role.MONITOR
+                      ? whole.getName()
+                      : "")
+              .setState(whole.getState())
+              .setWaiting(whole.getWaiting())
+              .setProgress(whole.getProgress())
+              .setElapsedMillis(whole.getElapsedMillis())
+              .setLate(whole.getLate());
+      few.getFiguresBuilder().setQueuedMillis(whole.getFigures().getQueuedMillis());
+      if (whole.hasMillisLeft()) {
+        few.setMillisLeft(whole.getMillisLeft());
+      }
+      if (whole.hasStall()) {
+        few.getStallBuilder().setChunks(whole.getStall().getChunks());
+      }
+    }
+    figures
+        .setDeadlineCommitMillis(lastWithDeadline(JobState.COMMITTED))
+        .setDeadlineFailureMillis(lastWithDeadline(JobState.FAILED));
+  }
+
+  private long lastWithDeadline(JobState state) {
+    return jobs.histories()
+        .all()
+        .filter(job -> job.state() == state && job.view().getDeadlineMillis() != 0)
+        .mapToLong(JobHistory::endedAt)
+        .max()
+        .orElse(0);
   }
 
   private boolean passes(JobHistory job, ListJobs filter, Identity caller) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.placement.Balance;
 import org.deskfarm.core.store.placement.Locator;
@@ -62,14 +63,20 @@ final class FileChecker {
     return check;
   }
 
-  private final class Check extends FilePages {
-    private final FsckReport.Builder report = FsckReport.newBuilder();
-    private final List<String> lesserProblems = new ArrayList<>();
-    private final Map<ParityGroup, Boolean> parityBuilt = new HashMap<>();
-    private final List<Member> takers =
+  /** Tells the chunks that await extra copies or parity, as of now. */
+  LongPredicate unprotected() {
+    Map<ParityGroup, Boolean> parityBuilt = new HashMap<>();
+    List<Member> takers =
         members.everyReconciled().stream()
             .filter(member -> member.stores() && !member.failing())
             .toList();
+    return id -> lacksProtection(id, parityBuilt, takers);
+  }
+
+  private final class Check extends FilePages {
+    private final FsckReport.Builder report = FsckReport.newBuilder();
+    private final List<String> lesserProblems = new ArrayList<>();
+    private final LongPredicate unprotected = unprotected();
     private final Set<String> silent;
     private final String noCopyLeft = noCopyLeft();
 
@@ -104,7 +111,7 @@ final class FileChecker {
     private void check(String path, Chunk chunk) {
       long id = chunk.getObject().getId();
       report.setObjects(report.getObjects() + 1);
-      if (unprotected(id, parityBuilt, takers)) {
+      if (unprotected.test(id)) {
         report.setUnprotected(report.getUnprotected() + 1);
       }
       if (members.inOneOfSeveralSites(table.holders(id))) {
@@ -152,7 +159,8 @@ final class FileChecker {
     }
   }
 
-  private boolean unprotected(long id, Map<ParityGroup, Boolean> parityBuilt, List<Member> takers) {
+  private boolean lacksProtection(
+      long id, Map<ParityGroup, Boolean> parityBuilt, List<Member> takers) {
     ParityGroup group = table.group(id);
     if (group != null
         && !parityBuilt.computeIfAbsent(

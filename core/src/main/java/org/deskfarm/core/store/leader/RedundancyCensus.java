@@ -3,6 +3,7 @@ package org.deskfarm.core.store.leader;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.state.ObjectPurpose;
@@ -21,7 +22,8 @@ final class RedundancyCensus {
 
   private RedundancyCensus() {}
 
-  static CensusPage page(int from, ObjectTable table, Locator locator) {
+  static CensusPage.Builder page(
+      int from, ObjectTable table, Locator locator, LongPredicate unprotected) {
     int start = Math.clamp(from, 0, table.rows());
     int end = Math.min(start + ROWS_PER_PAGE, table.rows());
     var page = CensusPage.newBuilder().setNext(end == table.rows() ? 0 : end);
@@ -31,6 +33,7 @@ final class RedundancyCensus {
       if (!ofStoredFile(id, table)) {
         continue;
       }
+      page.setUnprotected(page.getUnprotected() + (unprotected.test(id) ? 1 : 0));
       List<Member> present = locator.present(id);
       Margin margin = margin(present.size(), present.size() < 2 && locator.rebuildable(id));
       var stratum = strata.computeIfAbsent(margin, _ -> Stratum.newBuilder().setMargin(margin));
@@ -45,7 +48,7 @@ final class RedundancyCensus {
       }
     }
     strata.values().forEach(page::addStrata);
-    return page.build();
+    return page;
   }
 
   private static boolean ofStoredFile(long id, ObjectTable table) {

@@ -5,6 +5,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
@@ -21,6 +22,7 @@ import org.deskfarm.core.store.state.PagedAnswers;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Reads;
 import org.deskfarm.core.store.state.Rights;
+import org.deskfarm.format.wire.CensusPage;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.ListArrived;
 import org.deskfarm.format.wire.ListFiles;
@@ -210,10 +212,15 @@ final class StoreQueries {
     // Under a new leader, chunks would seem lost whose holders have yet to find it.
     boolean informed = last || sessionManager.settled();
     if (informed) {
-      call.answer(
-          reply(
-              StoreReply.newBuilder()
-                  .setCensus(RedundancyCensus.page(from, catalogue.objects, locator))));
+      LongPredicate shortOfCopies =
+          id -> catalogue.objects.copies(id) < catalogue.holdings.fewestCopies(id);
+      CensusPage.Builder page =
+          RedundancyCensus.page(
+              from, catalogue.objects, locator, shortOfCopies.or(checker.unprotected()));
+      if (call.caller().role() == Identity.Role.MONITOR) {
+        page.clearSoleHolders().clearAwaitedHolders();
+      }
+      call.answer(reply(StoreReply.newBuilder().setCensus(page)));
     }
     return informed;
   }

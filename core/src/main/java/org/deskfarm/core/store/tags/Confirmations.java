@@ -125,11 +125,16 @@ public final class Confirmations {
     return wait;
   }
 
-  /** For files that a put found unchanged, whose tagged holders may have been replaced. */
+  /**
+   * For restored files, and those that a put found unchanged, whose tagged holders may have been
+   * replaced.
+   */
   public Wait confirm(String path, Consumer<Wait> then) {
     List<Inode> files = catalogue.names.get(path).files().toList();
     var objects = new LongOpenHashSet();
     files.forEach(file -> file.packed().forEachObject(objects::add));
+    // A restore may name a file that has lost a chunk.
+    objects.removeIf((long id) -> catalogue.objects.copies(id) == 0);
     var wait = new Wait(then);
     deliver(
         wait,
