@@ -86,7 +86,7 @@ tests:
       - alertname: DeskfarmDeadlineJobFailed
         eval_time: 20m
         exp_alerts:
-          - exp_labels: {severity: critical, state: "failed"}
+          - exp_labels: {severity: critical}
             exp_annotations: {summary: "The last job with a deadline failed. See `deskfarm job list`."}
   - interval: 1m
     input_series:

@@ -49,6 +49,7 @@ final class BackupIT {
       Files.copy(old.profile().resolveSibling("authority.pem"), authority);
       old.ok("user", "add", "ann");
       old.ok("user", "add", "bob");
+      old.ok("user", "quota", "ann", "5MB");
       old.ok("group", "add", "reserving", "bob");
       old.ok("gen", "claims", "claims", "--size=3MB");
       old.ok("--profile=ann.profile", "put", "claims", "/claims", "--chunk-size=100KB");
@@ -104,6 +105,10 @@ final class BackupIT {
         assertThat(next.ok((Object[]) view.split(" ")).out()).as(view).isEqualTo(before.get(view));
       }
       assertThat(next.refused(restore)).contains("empty cluster");
+      next.ok("user", "add", "ann");
+      Path more = Samples.random(folder.resolve("more"), 2_500_000);
+      assertThat(next.refused("--profile=ann.profile", "put", more, "/more"))
+          .contains("quota of 5.0 MB", "3.0 MB in files");
       next.ok("user", "add", "bob");
       next.ok("--profile=bob.profile", "head", "/claims@q4");
       next.refused("--profile=bob.profile", "cat", "/noted");

@@ -26,6 +26,7 @@ import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revoke;
 import org.deskfarm.format.wire.RevokePeers;
+import org.deskfarm.format.wire.UserQuota;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.Keys;
@@ -109,6 +110,10 @@ public final class Access {
   public void grantPriority(String user, int priority) throws IOException, InterruptedException {
     var grant = PriorityGrant.newBuilder().setUser(user).setPriority(priority);
     ask(AccessRequest.newBuilder().setGrantPriority(grant));
+  }
+
+  public void setQuota(UserQuota quota) throws IOException, InterruptedException {
+    ask(AccessRequest.newBuilder().setSetQuota(quota));
   }
 
   public void revokePeer(String name, boolean force) throws IOException, InterruptedException {

@@ -24,6 +24,7 @@ import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.format.wire.UserUsage;
 
 /** The store's names. Each call sees them at one moment, and the coordinator may refuse it. */
 public final class Names {
@@ -85,6 +86,11 @@ public final class Names {
   /** Those of this path, and of all below it. */
   public List<FolderSnapshot> snapshots(String path) throws Unreachable, InterruptedException {
     return ask(StoreRequest.newBuilder().setListSnapshots(path)).getSnapshots().getSnapshotsList();
+  }
+
+  /** Everyone's for an administrator, and otherwise the user's own. */
+  public List<UserUsage> usage() throws Unreachable, InterruptedException {
+    return ask(StoreRequest.newBuilder().setListUsage(true)).getUsage().getUsersList();
   }
 
   public List<Entry> trash() throws Unreachable, InterruptedException {

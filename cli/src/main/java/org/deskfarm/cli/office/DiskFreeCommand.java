@@ -19,12 +19,20 @@ import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;
+import org.deskfarm.format.wire.UserUsage;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code deskfarm df}. */
 @Command(name = "df", description = "Show the room used and left on each floor's present peers.")
 public final class DiskFreeCommand extends Subcommand implements Callable<Integer> {
+  @Option(
+      names = "--by-user",
+      description =
+          "Show what each user has stored, and their quotas. Only administrators see others'.")
+  private boolean byUser;
+
   @Mixin private JsonOption format = new JsonOption();
 
   private record Room(String floor, long present, long away, long used, long free) {
@@ -50,6 +58,14 @@ public final class DiskFreeCommand extends Subcommand implements Callable<Intege
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Cluster cluster = connect()) {
+      if (byUser) {
+        List<UserUsage> users = cluster.names().usage();
+        format.print(
+            terminal(),
+            () -> JsonOption.array(users, UsageReport::json),
+            () -> UsageReport.table(users));
+        return ExitStatus.DONE;
+      }
       ClusterStatus status = cluster.status();
       long kept = status.getKeptStateBytes();
       List<PeerStatus> peers = status.getPeersList();

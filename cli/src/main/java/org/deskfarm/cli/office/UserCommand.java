@@ -13,7 +13,9 @@ import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
+import org.deskfarm.core.store.state.Quotas;
 import org.deskfarm.format.wire.Holder;
+import org.deskfarm.format.wire.UserQuota;
 import org.deskfarm.net.Profile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code deskfarm user}. */
-@Command(name = "user", description = "Add, list or revoke people, or grant them priority.")
+@Command(name = "user", description = "Add, list or revoke people, or set their priority or quota.")
 public final class UserCommand extends AccessCommand {
   @Command(name = "add", description = "Write a profile, to be handed to that person alone.")
   void add(
@@ -86,6 +88,21 @@ public final class UserCommand extends AccessCommand {
       @Parameters(paramLabel = "P", converter = Priority.class) int priority)
       throws IOException, InterruptedException {
     withAccess(access -> access.grantPriority(name, priority));
+  }
+
+  @Command(name = "quota", description = "Set how much a user may store, as `ls` counts it.")
+  void quota(
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(
+              paramLabel = "SIZE",
+              description = "Or none; or default, which is as much as is left for all others.")
+          String size)
+      throws IOException, InterruptedException {
+    var quota = UserQuota.newBuilder().setUser(name);
+    if (!size.equals("default")) {
+      quota.setBytes(size.equals("none") ? Quotas.NO_LIMIT : checked(() -> Units.parseBytes(size)));
+    }
+    withAccess(access -> access.setQuota(quota.build()));
   }
 
   @Command(name = "list", description = "List users, administrators and invitations.")

@@ -9,13 +9,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.deskfarm.format.ByteSizes;
 
 /** Sizes and times, as people type and read them. MB and GB are decimal. */
 public final class Units {
   private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([a-z]*)");
   private static final Pattern BIT_RATE =
       Pattern.compile("(\\d+(?:\\.\\d+)? ?[kKmMgGtT])(?:b/s|bps|bit|bit/s)");
-  private static final String PREFIXES = "kMGTPE";
   private static final Map<String, Long> BYTES =
       Map.ofEntries(
           Map.entry("", 1L),
@@ -97,15 +97,7 @@ public final class Units {
   }
 
   public static String bytes(long bytes) {
-    if (bytes < 1_000) {
-      return bytes + " B";
-    }
-    double value = bytes / 1e3;
-    int prefix = 0;
-    for (; value >= 999.95; prefix++) {
-      value /= 1e3;
-    }
-    return String.format(Locale.ROOT, "%.1f %cB", value, PREFIXES.charAt(prefix));
+    return ByteSizes.spell(bytes);
   }
 
   public static String duration(long millis) {

@@ -130,6 +130,7 @@ public final class PutSource {
     emptyFolders.forEach(folder -> names.add(folder, 0));
     return names
         .expectation()
+        .setBytes(bytes())
         .setChunks(files.stream().mapToLong(file -> Math.ceilDiv(file.size(), chunkSize)).sum());
   }
 

@@ -248,6 +248,9 @@ public final class Coordinator implements Replica {
     } else if (change.hasChangeGroup()) {
       new Rights(catalogue.names).apply(change.getChangeGroup());
       return Reply.newBuilder();
+    } else if (change.hasSetQuota()) {
+      catalogue.names.quotas.set(change.getSetQuota());
+      return Reply.newBuilder();
     } else if (change.hasChangePolicy()) {
       policy.apply(change.getChangePolicy(), record.getTimeMillis());
       followPolicy();

@@ -49,6 +49,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     this.loop = loop;
     sessionManager = new SessionManager(loop, log, this);
     store = new StoreLeader(loop, books.catalogue(), sessionManager, log);
+    store.quotas().consult(books.register(), jobTable);
     jobs = new JobLeader(loop, jobTable, books.register(), sessionManager, store, log);
     authorizer = new Authorizer(loop, log, sessionManager, notary, books);
     quarantine =

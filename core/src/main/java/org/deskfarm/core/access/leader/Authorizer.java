@@ -164,6 +164,12 @@ public final class Authorizer {
                 grantees.check(request.getChangeGroup(), call.caller());
                 logged.accept(reply -> call.answer(reply.toBuilder()));
               });
+      case SET_QUOTA ->
+          call.decide(
+              () -> {
+                grantees.requirePerson(request.getSetQuota().getUser(), call.caller());
+                logged.accept(reply -> call.answer(reply.toBuilder()));
+              });
       case ENROL -> call.decide(() -> enrol(request.getEnrol(), call, logged));
       case CHANGE_POLICY -> {
         check(request.getChangePolicy());

@@ -51,10 +51,12 @@ public record Grantees(PrincipalRegistry register, UserGroups groups, Replica.Lo
         || (!groups.has(group) && register.isPerson(group, true))) {
       throw new Refused(EXISTS, "the name " + group + " is taken");
     }
-    for (String member : change.getGroup().getMembersList()) {
-      if (groups.has(member) || !mayBePerson(member, caller, false)) {
-        throw new Refused(NOT_FOUND, "there is no user named " + member);
-      }
+    change.getGroup().getMembersList().forEach(member -> requirePerson(member, caller));
+  }
+
+  void requirePerson(String name, Identity caller) {
+    if (groups.has(name) || !mayBePerson(name, caller, false)) {
+      throw new Refused(NOT_FOUND, "there is no user named " + name);
     }
   }
 

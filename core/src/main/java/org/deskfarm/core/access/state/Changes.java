@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.Principals;
+import org.deskfarm.core.store.state.Quotas;
 import org.deskfarm.format.wire.AccessImage;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.GroupChange;
@@ -20,6 +21,7 @@ import org.deskfarm.format.wire.RightsChange;
 import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.UserQuota;
 
 /** The latest changes that were asked for, with who asked. */
 public final class Changes {
@@ -116,6 +118,11 @@ public final class Changes {
         + change.getName();
   }
 
+  private static String describe(UserQuota quota) {
+    String limit = quota.getBytes() == Quotas.NO_LIMIT ? "none" : quota.getBytes() + " bytes";
+    return "set the quota of " + quota.getUser() + ": " + (quota.hasBytes() ? limit : "default");
+  }
+
   private static String describe(GroupChange change) {
     String group = change.getGroup().getName();
     String users = String.join(", ", change.getGroup().getMembersList());
@@ -172,6 +179,7 @@ public final class Changes {
       case REVOKE_PEERS ->
           "revoke peer " + String.join(", ", change.getRevokePeers().getNamesList());
       case SWITCH_RELEASE -> "switch to release " + change.getSwitchRelease().getRelease();
+      case SET_QUOTA -> describe(change.getSetQuota());
       case CHANGE_GROUP -> describe(change.getChangeGroup());
       case CHANGE_POLICY -> describe(change.getChangePolicy());
       case DRAIN -> "drain peer " + change.getDrain();

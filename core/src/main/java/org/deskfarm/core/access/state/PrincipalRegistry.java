@@ -135,6 +135,12 @@ public final class PrincipalRegistry {
     return List.copyOf(revocations.values());
   }
 
+  /** Whether the name is that of a user who has been granted nothing. */
+  public boolean isOrdinaryUser(String name) {
+    Holder holder = holders.get(new Identity(Role.USER, name));
+    return holder != null && holder.getHighestPriority() == 0;
+  }
+
   /** Refuses a priority above normal that no administrator has granted. */
   public void checkPriority(Identity user, int priority) {
     Holder holder = holders.get(user);

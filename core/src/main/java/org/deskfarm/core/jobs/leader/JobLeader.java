@@ -15,6 +15,7 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.schedule.Forecasts;
 import org.deskfarm.core.jobs.schedule.JobExecution;
+import org.deskfarm.core.jobs.schedule.JobQuotas;
 import org.deskfarm.core.jobs.schedule.JobStatusView;
 import org.deskfarm.core.jobs.schedule.Scheduler;
 import org.deskfarm.core.jobs.state.JobHistory;
@@ -27,6 +28,7 @@ import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.ObjectLocations;
+import org.deskfarm.core.store.state.Usage;
 import org.deskfarm.format.wire.Cancellation;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobLogs;
@@ -60,6 +62,7 @@ public final class JobLeader implements SessionManager.Listener {
   private final PrincipalRegistry principals;
   private final Chains chains;
   private final Retries retries;
+  private final JobQuotas quotas;
   private final Forecasts forecasts;
   private final JobQueries queries;
   private final QueryDriver driver;
@@ -81,6 +84,7 @@ public final class JobLeader implements SessionManager.Listener {
     retries = new Retries(jobs, principals, context, this::follow);
     chains = new Chains(jobs, admission, principals, retries, context, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
+    quotas = new JobQuotas(jobs, context, this::follow);
     queries = new JobQueries(jobs, this::status);
     waker = new Waker(loop, sessionManager, store, this::appetites);
     driver = new QueryDriver(jobs, scheduler, context, this::follow);
@@ -146,6 +150,7 @@ public final class JobLeader implements SessionManager.Listener {
     driver.tick();
     chains.startDue();
     retries.review(scheduler.memory.review() || scheduler.heldUpBySuspended());
+    quotas.review();
     forecasts.tick();
     waker.tick();
     answerHeld();
@@ -207,6 +212,13 @@ public final class JobLeader implements SessionManager.Listener {
   private Submission.Builder decide(SubmitJob job, Identity user) {
     try {
       principals.checkPriority(user, job.getPriority());
+      String overQuota =
+          job.getOutput().isEmpty()
+              ? null
+              : context.store.quotas().objection(user.name(), Usage.NONE);
+      if (overQuota != null) {
+        throw new Refused(Reason.FORBIDDEN, overQuota);
+      }
       return admission
           .decide(Admission.dated(job, context.loop.wallClock()), user, context.slotsToSizeBy())
           .setLeader(context.mark);

@@ -49,8 +49,10 @@ final class JobCommit {
         || !job.ready()
         || job.history.state() != JobState.RUNNING) {
       return;
-    } else if (tags == null && job.flaw() != null) {
-      append(JobRecord.newBuilder().setStop(job.flaw()));
+    }
+    String objection = tags == null ? objection() : null;
+    if (objection != null) {
+      append(JobRecord.newBuilder().setStop(objection));
     } else if (!job.publishes()) {
       if (job.outputObjects().allMatch(this::hasHolderThatAnswers)) {
         append(JobRecord.newBuilder().setCommit(Preparation.getDefaultInstance()));
@@ -82,6 +84,11 @@ final class JobCommit {
     if (tags != null) {
       tags.close();
     }
+  }
+
+  private @Nullable String objection() {
+    String flaw = job.flaw();
+    return flaw != null ? flaw : JobQuotas.objection(job, context);
   }
 
   private boolean hasHolderThatAnswers(long object) {

@@ -355,6 +355,7 @@ public final class KeptWork {
           .states()
           .publish(
               plan().getPath(),
+              job.history.user(),
               image.getImpure() ? null : StateWriter.write(job, image().build(), storage));
     }
   }

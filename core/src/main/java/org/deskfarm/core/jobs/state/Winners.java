@@ -18,6 +18,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.store.state.Usage;
 import org.deskfarm.format.GroupSummaries;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.wire.Band;
@@ -60,6 +61,7 @@ public final class Winners {
 
   private @Nullable Listener listener;
   private long weight;
+  private Usage usage = Usage.NONE;
 
   Winners(int splits, Shuffle shuffle, ByteString splitHashes) {
     this.splits = splits;
@@ -80,6 +82,11 @@ public final class Winners {
   /** About how much of a seat's memory they take. */
   long weight() {
     return weight;
+  }
+
+  /** The room that they take. */
+  public Usage usage() {
+    return usage;
   }
 
   public Collection<Winner> maps() {
@@ -273,6 +280,7 @@ public final class Winners {
       ousted.addAll(voidStaleReduces());
     }
     weight += JobWeight.of(winner);
+    usage = usage.plus(JobUsage.of(winner));
     if (listener != null) {
       listener.entered(winner);
     }
@@ -337,6 +345,7 @@ public final class Winners {
       count(winner, -1);
     }
     weight -= JobWeight.of(winner);
+    usage = usage.minus(JobUsage.of(winner));
     if (listener != null) {
       listener.ousted(winner);
     }

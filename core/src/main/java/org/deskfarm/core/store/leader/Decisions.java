@@ -44,8 +44,11 @@ final class Decisions {
   private final Members members;
   private final Locator locator;
   private final MemoryLimit memory;
+  private final PutQuotas quotas;
 
-  Decisions(Catalogue catalogue, Members members, Locator locator, MemoryLimit memory) {
+  Decisions(
+      Catalogue catalogue, Members members, Locator locator, MemoryLimit memory, PutQuotas quotas) {
+    this.quotas = quotas;
     this.members = members;
     this.catalogue = catalogue;
     this.locator = locator;
@@ -81,8 +84,11 @@ final class Decisions {
     try {
       switch (asked.getKindCase()) {
         case BEGIN_PUT -> checkBegin(asked.getBeginPutBuilder(), user);
-        case ADD_CHUNKS -> memory.check("this put", weigh(asked.getAddChunks()));
-        case COMMIT_PUT -> checkCommit(asked.getCommitPut());
+        case ADD_CHUNKS -> {
+          memory.check("this put", weigh(asked.getAddChunks()));
+          quotas.check(asked.getAddChunks(), user);
+        }
+        case COMMIT_PUT -> checkCommit(asked.getCommitPut(), user);
         case SALVAGE ->
             memory.check("bringing these files back", Salvages.weigh(asked.getSalvage()));
         case KEEP_SCHEMAS ->
@@ -152,6 +158,7 @@ final class Decisions {
             + Footprint.ofName(put.getCommitBytes())
             + Footprint.ofLog(put.getCommitBytes());
     put.clearCommitBytes();
+    quotas.check(put.build(), user);
     memory.check("this put", whole - arrived * Footprint.ARRIVED_CHUNK);
   }
 
@@ -162,12 +169,13 @@ final class Decisions {
     }
   }
 
-  private void checkCommit(CommitPut commit) {
+  private void checkCommit(CommitPut commit, Identity user) {
     Put put = catalogue.puts.find(commit.getLease());
     if (put == null) {
       return;
     }
     memory.check("this put", weigh(put, commit));
+    quotas.checkCommit(put, user);
     if (commit.getPart()) {
       return;
     }

@@ -76,7 +76,7 @@ final class FileChecker {
   private final class Check extends FilePages {
     private final FsckReport.Builder report = FsckReport.newBuilder();
     private final List<String> lesserProblems = new ArrayList<>();
-    private final LongPredicate unprotected = unprotected();
+    private LongPredicate unprotected = unprotected();
     private final Set<String> silent;
     private final String noCopyLeft = noCopyLeft();
 
@@ -130,7 +130,7 @@ final class FileChecker {
 
     @Override
     protected StoreReply.Builder page() {
-      parityBuilt.clear();
+      unprotected = unprotected();
       FsckReport.Builder soFar = report.clone();
       lesserProblems.stream()
           .limit(PROBLEMS_SHOWN - report.getProblemsCount())

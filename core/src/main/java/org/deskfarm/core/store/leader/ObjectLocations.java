@@ -98,6 +98,8 @@ public interface ObjectLocations {
 
   JobMemoryLimit jobMemoryLimit();
 
+  QuotaKeeper quotas();
+
   /** What the smallest seat has left for the {@linkplain Footprint#ofWork work of jobs}. */
   long memoryForJobs();
 

@@ -60,7 +60,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   public static final long CLOCK_STEP_MILLIS = 10_000;
 
   /** A running client renews its put every 10 s. */
-  private static final long SILENT_PUT_MILLIS = 30_000;
+  static final long SILENT_PUT_MILLIS = 30_000;
 
   /** The leader's machine only leads, if that costs no more than one peer in this many. */
   private static final int SPARED_AT_MOST_ONE_IN = 64;
@@ -78,6 +78,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   private final DepartureLog departureLog;
   private final Decisions decisions;
   private final MemoryLimit memory;
+  private final QuotaKeeper quotas;
   private final Demands demands;
   private final WaitingPuts waitingPuts;
   private long tickedAt;
@@ -108,7 +109,14 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
             demands,
             () -> loop.execute(queries::retryHeld));
     memory = new MemoryLimit(catalogue, log);
-    decisions = new Decisions(catalogue, members, locator, memory);
+    quotas = new QuotaKeeper(loop, catalogue, members);
+    decisions =
+        new Decisions(
+            catalogue,
+            members,
+            locator,
+            memory,
+            new PutQuotas(catalogue.puts, quotas, this::abortPut));
     waitingPuts = new WaitingPuts(catalogue.puts, confirmations());
     departureLog = new DepartureLog(catalogue, recorder, replicaReports::logIfChanged);
     sessionManager.recall(catalogue.peers);
@@ -162,6 +170,7 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
       case LIST -> queries.list(request.getList(), call);
       case OPEN -> queries.open(request.getOpen(), call);
       case LIST_STAMPS -> queries.stamps(request.getListStamps(), call);
+      case LIST_USAGE -> queries.usage(quotas, call);
       case SHOW_RIGHTS -> queries.showRights(request.getShowRights(), call);
       case LIST_SNAPSHOTS -> queries.snapshots(request.getListSnapshots(), call);
       case BACKUP -> queries.backUp(call, memory);
@@ -494,6 +503,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
+  public QuotaKeeper quotas() {
+    return quotas;
+  }
+
+  @Override
   public long memoryForJobs() {
     return memory.forJobs();
   }
@@ -526,11 +540,13 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   /** The chance to resume a put gives way to writes that need its room now. */
   private void abortSilentPutsIfFull() {
     if (outOfRoom()) {
-      for (int lease : catalogue.puts.silentFor(SILENT_PUT_MILLIS)) {
-        recorder.append(
-            StoreRecord.newBuilder().setAbortPut(AbortPut.newBuilder().setLease(lease)), () -> {});
-      }
+      catalogue.puts.silentFor(SILENT_PUT_MILLIS).forEach(this::abortPut);
     }
+  }
+
+  private void abortPut(int lease) {
+    recorder.append(
+        StoreRecord.newBuilder().setAbortPut(AbortPut.newBuilder().setLease(lease)), () -> {});
   }
 
   private void logTime() {

@@ -88,6 +88,10 @@ final class StoreQueries {
     call.read(() -> pages.first(Reads.stamps(typed, catalogue, call.caller()), call.caller()));
   }
 
+  void usage(QuotaKeeper quotas, Call call) {
+    call.read(() -> reply(StoreReply.newBuilder().setUsage(quotas.report(call.caller()))));
+  }
+
   void showRights(String typed, Call call) {
     call.read(
         () ->

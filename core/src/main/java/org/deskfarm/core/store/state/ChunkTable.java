@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
@@ -139,6 +140,12 @@ final class ChunkTable {
     for (int row = 0; row < rows; row++) {
       each.accept(onLine(place, row) + (width == 0 ? 0 : read(firstBit(row) + before, width)));
     }
+  }
+
+  long sum(Field field) {
+    var given = new LongSummaryStatistics();
+    values(field, given);
+    return given.getSum() * (count / given.getCount());
   }
 
   Chunk chunk(int index) {

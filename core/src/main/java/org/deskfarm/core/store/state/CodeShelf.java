@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Checksummed;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class CodeShelf {
   static final String FOLDER = "/.code";
   static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
+
+  final UsageLedger usage = new UsageLedger();
 
   private final StoreClock clock;
   private final ObjectTable table;
@@ -80,8 +83,9 @@ public final class CodeShelf {
         usedBy(put, old == null ? CodeFact.getDefaultInstance() : old)
             .setManifest(manifest)
             .build());
+    count(put.getPath(), manifest, Usage::plus);
     if (old != null) {
-      holdings.release(old.getManifest());
+      release(old);
     }
   }
 
@@ -109,7 +113,7 @@ public final class CodeShelf {
     for (CodeFact file : all()) {
       if (unwanted.test(file)) {
         files.remove(file.getPath());
-        holdings.release(file.getManifest());
+        release(file);
       }
     }
   }
@@ -120,7 +124,9 @@ public final class CodeShelf {
 
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.CODE)) {
-      keep(in.next().getCode());
+      CodeFact file = in.next().getCode();
+      keep(file);
+      count(file.getPath(), file.getManifest(), Usage::plus);
     }
   }
 
@@ -134,6 +140,16 @@ public final class CodeShelf {
         .setSourcesKnown(true)
         .clearCopiedFrom()
         .addAllCopiedFrom(sources);
+  }
+
+  private void release(CodeFact file) {
+    holdings.release(file.getManifest());
+    count(file.getPath(), file.getManifest(), Usage::minus);
+  }
+
+  private void count(String path, Manifest file, BinaryOperator<Usage> sign) {
+    String user = Paths.names(path).get(1);
+    usage.set(user, sign.apply(usage.of(user), Usage.of(file.getChunksList())));
   }
 
   private void keep(CodeFact file) {

@@ -59,6 +59,9 @@ public final class FolderSnapshots {
     }
   }
 
+  /** Of the files that only they have. */
+  final UsageLedger usage = new UsageLedger();
+
   private final StoreClock clock;
   private final Namespace names;
 
@@ -217,6 +220,7 @@ public final class FolderSnapshots {
       file.onlyInSnapshots = true;
       file.setSharing(Sharing.newBuilder());
       footprint += file.footprint();
+      usage.add(file);
     }
     return file.snapshots > 0;
   }
@@ -332,6 +336,7 @@ public final class FolderSnapshots {
           if (!node.isFolder() && --node.snapshots == 0 && node.onlyInSnapshots) {
             footprint -= node.footprint();
             unkept.add(node);
+            usage.remove(node);
           }
         });
     names.trash.inOneSweep(unkept, names.trash::destroy);

@@ -35,6 +35,9 @@ public final class Inode {
 
   public String owner;
 
+  /** Whose quota a file counts against: whoever wrote it, since anyone can give one away. */
+  String payer;
+
   /** When it was made or, for a folder, last moved. */
   public long createdMillis;
 
@@ -81,6 +84,7 @@ public final class Inode {
 
   private Inode(String owner, long createdMillis, @Nullable PackedManifest manifest) {
     this.owner = owner;
+    payer = owner;
     this.createdMillis = createdMillis;
     this.manifest = manifest;
     size = manifest == null ? 0 : manifest.size();
@@ -289,6 +293,12 @@ public final class Inode {
     return this;
   }
 
+  /** For a node that is in no {@link UsageLedger}, or while one recounts it. */
+  Inode paidBy(String user) {
+    forEachNode(node -> node.payer = user);
+    return this;
+  }
+
   /** This one and all under it, far more quickly than a stream would. */
   void forEachNode(Consumer<Inode> action) {
     action.accept(this);
@@ -481,6 +491,7 @@ public final class Inode {
     out.addNode(
         fact(name, out)
             .clearOwner()
+            .clearPayer()
             .clearSharing()
             .clearCreatedMillis()
             .clearBirth()
@@ -496,6 +507,9 @@ public final class Inode {
     if (manifest != null) {
       fact.setSize(size);
       out.number(name, this);
+      if (!payer.equals(owner)) {
+        fact.setPayer(payer);
+      }
       out.addColumns(this, fact);
       fact.setOutput(out.isOutput != null && out.isOutput.test(this));
     }
@@ -534,6 +548,7 @@ public final class Inode {
     node.countColumns(fact.hasColumns()).birth = fact.getBirth();
     node.preparation = fact.getPreparation();
     node.stamp = fact.getStamp();
+    node.payer = fact.getPayer().isEmpty() ? node.owner : fact.getPayer().intern();
     if (fact.hasSharing()) {
       node.setSharing(fact.getSharing().toBuilder());
     }

@@ -111,7 +111,7 @@ public final class KeptStates {
    * Ends a reservation, and swaps the state in; or leaves none, if it is null. The old one does not
    * go to the trash, where it would take room for days.
    */
-  public void publish(String path, @Nullable KeptState state) {
+  public void publish(String path, String payer, @Nullable KeptState state) {
     String owner = names.reservations.remove(path).getOwner();
     if (state != null) {
       StateRuns.objects(state).forEach(run -> holdings.hold(run.getId()));
@@ -121,7 +121,7 @@ public final class KeptStates {
       // They are dropped at different times, so they share no parity.
       protect(StateRuns.objects(state.getBase()));
       protect(StateRuns.objects(state.getMapsList()));
-      Inode node = Inode.file(owner, clock.date, Manifest.getDefaultInstance());
+      Inode node = Inode.file(owner, clock.date, Manifest.getDefaultInstance()).paidBy(payer);
       node.setKeptState(state.toByteString(), manifest(state));
       names.attach(path, node, owner, false);
       enter(node, state);

@@ -39,6 +39,8 @@ public final class Namespace {
   public final Trash trash;
   public final FolderSnapshots snapshots;
   public final UserGroups groups = new UserGroups();
+  public final Quotas quotas = new Quotas();
+  final UsageLedger usage = new UsageLedger();
   final Reservations reservations = new Reservations();
   private Inode root = Inode.folder(Inode.SHARED, 0);
   private Namings namings = new Namings(null);
@@ -170,6 +172,7 @@ public final class Namespace {
       trash.add(path, detach(path), output, new Rights(this).closuresAbove(path));
     }
     Naming naming = namings.give(clock.date);
+    usage.add(node);
     root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
   }
 
@@ -179,6 +182,7 @@ public final class Namespace {
       get(path).birth = folderId(path);
     }
     namings.takeAway();
+    usage.remove(get(path));
     return root.detach(Paths.names(path));
   }
 
@@ -206,7 +210,7 @@ public final class Namespace {
 
   /** Of the tree and the trash. */
   void rewriteStates(Consumer<Inode> change) {
-    root.rewriteStates(change);
+    root.rewriteStates(state -> usage.recount(state, change));
     trash.rewriteStates(change);
   }
 
@@ -323,6 +327,7 @@ public final class Namespace {
     reservations.save(out);
     trash.save(out);
     groups.save(out);
+    quotas.save(out);
     snapshots.save(out);
   }
 
@@ -330,6 +335,7 @@ public final class Namespace {
   void backUp(Snapshot.Writer out) {
     root.save("", namings.state(), out);
     groups.save(out);
+    quotas.save(out);
     snapshots.save(out);
   }
 
@@ -343,9 +349,11 @@ public final class Namespace {
     root = Inode.load(in);
     namings = new Namings(root.naming());
     root.named(null);
+    usage.add(root);
     reservations.load(in);
     trash.load(in);
     groups.load(in);
+    quotas.load(in);
     snapshots.enter(FolderSnapshots.read(in));
     if (!in.hasRights()) {
       new Rights(this).openToEveryone();

@@ -95,6 +95,7 @@ final class Outputs {
     Sharing kept =
         folder
             .draftedAs(owner, date, preparation.getNumber())
+            .paidBy(submitter)
             .sharedLike(names.find(path))
             .sharing();
     List<PrincipalSet> readers = reservation.getInputReadersList();

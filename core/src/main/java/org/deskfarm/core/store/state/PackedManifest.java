@@ -47,6 +47,7 @@ public final class PackedManifest {
   private final int[] checksums;
 
   private final long size;
+  private final long packedBytes;
   private final long start;
   private final int longestChunk;
   private final boolean indivisible;
@@ -88,6 +89,9 @@ public final class PackedManifest {
         fileStart != null ? fileStart : table == null ? startOf(manifest) : startOf(table.chunk(0));
     unpacked =
         manifest.hasUnpacked() ? new PackedManifest(manifest.getUnpacked(), start, tables) : null;
+    packedBytes =
+        (table == null ? Usage.of(manifest.getChunksList()).packed() : table.sum(Field.SIZE))
+            + (unpacked == null ? 0 : unpacked.packedBytes);
     indivisible = manifest.getIndivisible();
     hasTail = manifest.getTailOffset() > 0;
     longestChunk = (int) range(manifest, Field.LENGTH).getMax();
@@ -139,6 +143,10 @@ public final class PackedManifest {
 
   public long size() {
     return size;
+  }
+
+  public Usage usage() {
+    return new Usage(size, packedBytes);
   }
 
   /** A hash of where the file starts: its first object, and its place among small files there. */

@@ -21,7 +21,7 @@ public final class Put {
           .thenComparing(PutChunk::getUnpacked)
           .thenComparingLong(chunk -> chunk.getChunk().getOffset());
 
-  final String owner;
+  public final String owner;
 
   /** With its path tidied. */
   public final BeginPut request;
@@ -43,6 +43,10 @@ public final class Put {
   private @Nullable CommitPut lastInTree;
 
   int lease;
+
+  /** Of its chunks. */
+  private Usage usage = Usage.NONE;
+
   long heard;
 
   /** Another put committed to the same name first. */
@@ -109,8 +113,26 @@ public final class Put {
     return whole;
   }
 
-  void chunksChanged() {
+  public Usage usage() {
+    return usage;
+  }
+
+  void add(PutChunk chunk) {
+    chunks.add(chunk);
+    usage = usage.plus(usageOf(chunk));
     tree = null;
+  }
+
+  void remove(PutChunk chunk) {
+    chunks.remove(chunk);
+    usage = usage.minus(usageOf(chunk));
+    tree = null;
+  }
+
+  /** The text of a compressed file takes room, but adds nothing to its size. */
+  public static Usage usageOf(PutChunk chunk) {
+    Usage own = Usage.of(chunk.getChunk());
+    return chunk.getUnpacked() ? new Usage(0, own.packed()) : own;
   }
 
   void forgetParts() {

@@ -16,8 +16,10 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -81,11 +83,7 @@ public final class Puts {
       throw new Refused(INVALID, "a put's key must have " + KEY_BYTES + " bytes");
     }
     checkVacant(request, user);
-    Put put =
-        byLease.descendingMap().values().stream()
-            .filter(earlier -> resumes(request, user, earlier))
-            .findFirst()
-            .orElseGet(() -> new Put(user.name(), request));
+    Put put = resumedBy(request, user).orElseGet(() -> new Put(user.name(), request));
     // A new lease fences the earlier client, if there was one and it still runs.
     byLease.remove(put.lease);
     leases.close(put.lease);
@@ -141,8 +139,7 @@ public final class Puts {
       if (earlier != null) {
         drop(put, earlier);
       }
-      put.chunks.add(chunk.toBuilder().clearCopies().build());
-      put.chunksChanged();
+      put.add(chunk.toBuilder().clearCopies().build());
     }
   }
 
@@ -164,7 +161,7 @@ public final class Puts {
   private Assembly assemble(Put put, CommitPut last, Identity user, Preparation preparation) {
     PutTree whole = put.request.getMerge() ? put.takeTree(last) : put.finish(last);
     checkVacant(put.request, user);
-    Inode node = whole.top();
+    Inode node = whole.top().paidBy(put.owner);
     Inode old = names.find(put.path());
     requireSameKind(put.path(), old, node);
     if (put.request.getCode() && node.isFolder()) {
@@ -238,6 +235,26 @@ public final class Puts {
     return byLease.get(lease);
   }
 
+  /** Of a request whose path is tidy. */
+  public Optional<Put> resumedBy(BeginPut request, Identity user) {
+    return byLease.descendingMap().values().stream()
+        .filter(earlier -> resumes(request, user, earlier))
+        .findFirst();
+  }
+
+  /** Of the user's unfinished puts and job code. */
+  Usage usageOf(String user) {
+    return byLease.values().stream()
+        .filter(put -> put.owner.equals(user))
+        .map(Put::usage)
+        .reduce(code.usage.of(user), Usage::plus);
+  }
+
+  Stream<String> payers() {
+    return Stream.concat(
+        byLease.values().stream().map(put -> put.owner), code.usage.payers().stream());
+  }
+
   /** The most chunks that an unfinished put of this path has. */
   public int arrivedAt(String path) {
     return byLease.values().stream()
@@ -298,7 +315,7 @@ public final class Puts {
       put.heard = fact.getHeard();
       put.beaten = fact.getBeaten();
       while (in.at(StoreFact.KindCase.PUT_CHUNK)) {
-        put.chunks.add(in.next().getPutChunk());
+        put.add(in.next().getPutChunk());
       }
       while (in.at(StoreFact.KindCase.PUT_PART)) {
         put.loadPart(in.next().getPutPart());
@@ -395,15 +412,13 @@ public final class Puts {
   }
 
   private void drop(Put put, PutChunk chunk) {
-    put.chunks.remove(chunk);
-    put.chunksChanged();
+    put.remove(chunk);
     holdings.release(Put.id(chunk));
   }
 
   private void empty(Put put) {
     leases.close(put.lease);
-    put.chunks.forEach(chunk -> holdings.release(Put.id(chunk)));
-    put.chunks.clear();
+    List.copyOf(put.chunks).forEach(chunk -> drop(put, chunk));
     put.forgetParts();
   }
 

@@ -186,12 +186,14 @@ public final class Restoration {
   private void finish(boolean mayLack, Identity admin) {
     var in = new Snapshot.Reader(parts);
     var groups = new UserGroups();
+    var quotas = new Quotas();
     List<ByteString> reports = new ArrayList<>();
     Inode top;
     Map<SnapshotFact, Inode> snapshots;
     try {
       top = Inode.load(in);
       groups.load(in);
+      quotas.load(in);
       snapshots = FolderSnapshots.read(in);
       while (in.at(StoreFact.KindCase.ENDED_JOB)) {
         reports.add(in.next().getEndedJob());
@@ -218,6 +220,7 @@ public final class Restoration {
         .forEach(commit -> commit(commit, in.outputs.containsAll(commit)));
     Arrays.stream(arrived).forEach(catalogue.holdings::release);
     catalogue.names.attachAll(top);
+    quotas.all().forEach(catalogue.names.quotas::set);
     groups.all().forEach(catalogue.names.groups::bringBack);
     catalogue.names.snapshots.enter(snapshots);
     catalogue.leases.endRestore();

@@ -66,6 +66,14 @@ public final class Rights {
           case UNSHARE -> unshare(path, name, clearance);
           case CHOWN -> {
             chown(path, node.owner, name.intern());
+            if (clearance.user.role() == Identity.Role.ADMIN) {
+              names.usage.recount(
+                  node,
+                  tree ->
+                      tree.files()
+                          .filter(file -> file.owner.equals(name))
+                          .forEach(file -> file.payer = file.owner));
+            }
             yield "";
           }
           case UNRECOGNIZED -> throw new Refused(INVALID, "this version doesn't know that change");

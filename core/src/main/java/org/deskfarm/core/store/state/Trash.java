@@ -28,6 +28,8 @@ public final class Trash {
 
   public record Item(String path, Inode node, long expires, boolean replaced, Sharing closures) {}
 
+  final UsageLedger usage = new UsageLedger();
+
   private final StoreClock clock;
   private final ObjectLifecycle holdings;
   private final FrozenInputs inputs;
@@ -72,6 +74,7 @@ public final class Trash {
   /** Takes an item out with its holds. */
   void take(Item item) {
     items.remove(item);
+    usage.remove(item.node);
     changes++;
     footprint -= Footprint.ofName(item.path.length()) + item.node.footprint();
   }
@@ -135,7 +138,7 @@ public final class Trash {
 
   void rewriteStates(Consumer<Inode> change) {
     rewrites++;
-    rewrite(item -> item.node.rewriteStates(change));
+    rewrite(item -> item.node.rewriteStates(state -> usage.recount(state, change)));
   }
 
   /** For a change that may alter how much memory an item takes. */
@@ -217,6 +220,7 @@ public final class Trash {
 
   private void enter(Item item) {
     items.add(item);
+    usage.add(item.node);
     changes++;
     footprint += Footprint.ofName(item.path.length()) + item.node.footprint();
   }

@@ -44,7 +44,7 @@ class KeptStatesTest {
     }
     KeptStates states = office.catalogue.states();
     states.reserve("/state", 1, ANN.name());
-    states.publish("/state", state.build());
+    states.publish("/state", "ann", state.build());
 
     var remove = Remove.newBuilder().setPath("/in/old-*").setPurge(how.equals("purge"));
     office.ask(StoreRequest.newBuilder().setRemove(remove));
@@ -72,7 +72,7 @@ class KeptStatesTest {
     state.addMapsBuilder().getTaskBuilder().addSplits(0);
     KeptStates states = office.catalogue.states();
     states.reserve("/state", 1, ANN.name());
-    states.publish("/state", state.build());
+    states.publish("/state", "ann", state.build());
 
     office.purge(purged);
 
@@ -123,7 +123,7 @@ class KeptStatesTest {
       map.getOutputBuilder().addRunsBuilder().setObject(run.getObject());
     }
     office.catalogue.states().reserve("/state", 1, ANN.name());
-    office.catalogue.states().publish("/state", state.build());
+    office.catalogue.states().publish("/state", "ann", state.build());
     runs.forEach(office.catalogue::release);
     return first;
   }

@@ -36,6 +36,7 @@ final class Ledger {
   final JobLedger jobs;
   final QueryLedger queries;
   final RightsModel rights;
+  final MergeModel merges;
   private final Office office;
   private final TrialLog trace;
   private final Contents contents;
@@ -51,6 +52,7 @@ final class Ledger {
     names = new NamespaceModel(office.history);
     states = new StateChecks(office, names);
     rights = new RightsModel(office, names);
+    merges = new MergeModel(office);
     jobs = new JobLedger(office, names, this::commit);
     queries = new QueryLedger(office, names, this::publish);
   }
@@ -83,6 +85,9 @@ final class Ledger {
 
   void committed(LogRecord record, Reply reply) {
     Reply first = record.hasRequest() ? answers.putIfAbsent(record.getRequest(), reply) : null;
+    if (first == null) {
+      merges.follow(record, reply);
+    }
     if (first != null) {
       trace.require(first.equals(reply), "a repeated request got", reply, "after", first);
     } else if (record.hasStore()) {
@@ -193,13 +198,17 @@ final class Ledger {
     } else if (record.hasCommitPut()) {
       Put put = requireNonNull(puts.remove(record.getCommitPut().getLease()));
       String name = put.request.getPath();
+      if (put.request.getMerge()) {
+        put.chunks.retainAll(merges.chunks());
+        names.remove(name, true);
+      }
       trace.require(vacant(name), "a put took the name", name, "which was not free");
       requireSafe("promise 1: the put of " + name, put.chunks);
       if (put.request.getCode()) {
         code.addAll(put.chunks);
       } else {
         requireTagged(name, put.chunks);
-        names.create(name, put.chunks);
+        names.create(name, put.request.getMerge() ? merges.chunks() : put.chunks);
       }
     } else {
       puts.remove(record.getAbortPut().getLease());

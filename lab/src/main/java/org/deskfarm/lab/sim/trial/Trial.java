@@ -37,6 +37,9 @@ public final class Trial {
   /** From this seed on, offices have several sites. Every other one has {@link Blackouts}. */
   static final long FIRST_IN_SITES = 7_000_000;
 
+  /** From this seed on, the users make {@link SyncTraffic}. */
+  static final long FIRST_SYNCING = 50_000_000;
+
   /** From this seed on, all the seeds below it come again on PCs that share their cores. */
   static final long FIRST_SHARING_CORES = 100_000_000;
 
@@ -76,7 +79,7 @@ public final class Trial {
       if (name >= FIRST_WAKING) {
         allowWaking(office);
       }
-      if (seed >= FIRST_IN_SITES) {
+      if (seed >= FIRST_IN_SITES && seed < FIRST_SYNCING) {
         playInSites(office, seed);
       } else if (seed >= FIRST_QUERYING) {
         play(office, seed);
@@ -99,7 +102,9 @@ public final class Trial {
 
   private static Office.Plan plan(long seed) {
     var random = new SplittableRandom(~seed);
-    if (seed >= FIRST_IN_SITES) {
+    if (seed >= FIRST_SYNCING) {
+      return plan(seed % FIRST_CROWD);
+    } else if (seed >= FIRST_IN_SITES) {
       return planInSites(random, seed % 2 == 0);
     } else if (seed >= FIRST_RESTLESS && seed < FIRST_QUERYING) {
       int pcs = RESTLESS_SIZES[random.nextInt(RESTLESS_SIZES.length)];
@@ -140,7 +145,7 @@ public final class Trial {
   }
 
   private static boolean banded(long seed) {
-    if (seed >= FIRST_QUERYING) {
+    if (seed >= FIRST_QUERYING && seed < FIRST_SYNCING) {
       return seed >= FIRST_IN_SITES || seed % 3 == 0;
     }
 
@@ -150,7 +155,9 @@ public final class Trial {
   }
 
   private static Users users(Office office, long seed, User first) {
-    if (seed >= FIRST_QUERYING) {
+    if (seed >= FIRST_SYNCING) {
+      return new SyncTraffic(office);
+    } else if (seed >= FIRST_QUERYING) {
       return new Traffic(office, 2, false).withQueries();
     }
     return seed >= FIRST_NIGHTLY

@@ -90,6 +90,23 @@ final class User {
     put(BeginPut.newBuilder().setPath(name), files.size(), files, objects, done);
   }
 
+  /** Likewise, into a folder that may exist. Now and then a file is left out after it was sent. */
+  void merge(String folder, List<String> files, CommitPut others, Consumer<Reply> done) {
+    var begin = BeginPut.newBuilder().setPath(folder).setMerge(true).setKey(KEY);
+    change(
+        StoreRequest.newBuilder().setBeginPut(begin),
+        unlessRefused(
+            done,
+            begun -> {
+              var upload =
+                  new Upload(
+                      begun.getStore().getPutBegun(), files.size(), files, new ArrayList<>(), done);
+              upload.commit.mergeFrom(others);
+              upload.leavesOut = true;
+              upload.next();
+            }));
+  }
+
   /** Reads everything at a name, waiting for absent holders for as long as the data is promised. */
   void read(String name, Consumer<Reply> done) {
     open(name, reply -> fetch(chunksIn(reply), () -> done.accept(reply)));
@@ -238,6 +255,7 @@ final class User {
     private final CommitPut.Builder commit = CommitPut.newBuilder();
     private final List<Long> objects;
     private final Consumer<Reply> done;
+    private boolean leavesOut;
     private int written;
     private long size;
 
@@ -275,7 +293,11 @@ final class User {
       if (files.isEmpty()) {
         size += chunk.getLength();
       } else {
-        commit.addFilesBuilder().setName(files.get(written)).setSize(chunk.getLength());
+        commit
+            .addFilesBuilder()
+            .setName(files.get(written))
+            .setSize(chunk.getLength())
+            .setLeftOut(leavesOut && random.nextInt(8) == 0);
       }
       written++;
       store(chunk.build(), new ModelWrite(station, chunk.getObject(), Place.getDefaultInstance()));

@@ -92,6 +92,15 @@ class SeedsTest {
   }
 
   @Test
+  @Tag("slow")
+  void mergesAreWholeAndStayWithinTheQuota() {
+    List<Trial.Outcome> outcomes =
+        Seeds.run(Trial.FIRST_SYNCING, Trial.FIRST_SYNCING + 19, THREADS);
+
+    assertThat(outcomes).hasSize(20).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();

@@ -1,0 +1,99 @@
+package org.deskfarm.lab.sim.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.format.wire.Chunk;
+import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.LogRecord;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.StampedFile;
+import org.deskfarm.format.wire.StoreRecord;
+
+/** Follows the merges into one folder, and the quota of the user who makes them. */
+final class MergeModel {
+  static final String FOLDER = "/synced";
+
+  /** {@code loosestQuota} is the largest that has been in force since it began. */
+  private record Merge(List<Chunk> chunks, long loosestQuota) {}
+
+  private final Office office;
+  private final Map<Integer, Merge> open = new TreeMap<>();
+
+  /** Each file has one chunk. */
+  private final NavigableMap<String, Chunk> files = new TreeMap<>();
+
+  private long trashBytes;
+  private long quota = Long.MAX_VALUE;
+
+  MergeModel(Office office) {
+    this.office = office;
+  }
+
+  /** Of its files and its trash. */
+  long bytes() {
+    return trashBytes + files.values().stream().mapToLong(Chunk::getLength).sum();
+  }
+
+  List<Long> chunks() {
+    return Books.objects(files.values().stream());
+  }
+
+  void follow(LogRecord logged, Reply reply) {
+    StoreRecord record = logged.getStore();
+    if (reply.hasRefusal()) {
+      return;
+    } else if (logged.getAccess().hasSetQuota()) {
+      quota = logged.getAccess().getSetQuota().getBytes();
+      open.replaceAll((_, merge) -> new Merge(merge.chunks, Math.max(merge.loosestQuota, quota)));
+    } else if (record.getBeginPut().getMerge()) {
+      open.put(reply.getStore().getPutBegun().getLease(), new Merge(new ArrayList<>(), quota));
+    } else if (open.get(record.getAddChunks().getLease()) instanceof Merge merge) {
+      record.getAddChunks().getChunksList().forEach(chunk -> merge.chunks.add(chunk.getChunk()));
+    } else if (open.remove(record.getCommitPut().getLease()) instanceof Merge merge) {
+      commit(merge, record.getCommitPut());
+    } else if (record.hasEmptyTrash()) {
+      trashBytes = 0;
+    }
+  }
+
+  private void commit(Merge merge, CommitPut commit) {
+    office.trace.require(keepsWhatIsThere(commit), "a merge left a part of a day:", commit);
+    commit.getRemovedList().stream().filter(this::isThere).forEach(file -> discard(file.getName()));
+    for (int number = 0; number < commit.getFilesCount(); number++) {
+      if (!commit.getFiles(number).getLeftOut()) {
+        discard(commit.getFiles(number).getName());
+        files.put(commit.getFiles(number).getName(), merge.chunks.get(number));
+      }
+    }
+    office.trace.require(
+        merge.chunks.isEmpty() || bytes() <= merge.loosestQuota,
+        "a merge passed the quota, with bytes:",
+        bytes());
+    List<Long> stored =
+        office.history.books().files.getOrDefault(FOLDER, List.of()).stream()
+            .flatMap(List::stream)
+            .toList();
+    office.trace.require(stored.equals(chunks()), "a merge left", stored, "and not", chunks());
+  }
+
+  private void discard(String name) {
+    trashBytes +=
+        Objects.requireNonNullElse(files.remove(name), Chunk.getDefaultInstance()).getLength();
+  }
+
+  private boolean keepsWhatIsThere(CommitPut commit) {
+    return commit.getKeptList().stream().allMatch(this::isThere);
+  }
+
+  private boolean isThere(StampedFile file) {
+    return files.get(file.getName()) instanceof Chunk chunk
+        && PackedManifest.startOf(Manifest.newBuilder().addChunks(chunk).build())
+            == file.getStart();
+  }
+}
