@@ -17,7 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 class QuotasIT {
-  private static final String NOISE = "cat >/dev/null; head -c 3000000 /dev/urandom | base64";
+  private static final String NOISE =
+      "sh -c 'cat >/dev/null; head -c 3000000 /dev/urandom | base64'";
 
   private Path folder;
   private Farm farm;

@@ -83,7 +83,10 @@ final class Guard extends ChannelInboundHandlerAdapter {
         context.channel().attr(Seatless.MARK).set(true);
       }
       context.channel().attr(ControlLink.GENERATION).set(Credentials.generationOf(certificate));
-      context.channel().attr(ControlLink.EXPIRY).set(certificate.getNotAfter().getTime());
+      context
+          .channel()
+          .attr(ControlLink.EXPIRY)
+          .set(certificate.getNotAfter().toInstant().toEpochMilli());
       Protocol protocol = Protocol.of(handler.applicationProtocol());
       // Set before the check, so that a revocation which comes in between finds it.
       shown = new Shown(remote, certificate);

@@ -4,7 +4,6 @@ import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -87,7 +86,7 @@ public final class QuotaKeeper {
 
   UserUsages.Builder report(Identity caller) {
     Map<String, Usage> jobs = work.apply(_ -> true);
-    SortedSet<String> users = new TreeSet<>(Set.of(caller.name()));
+    Set<String> users = new TreeSet<>(Set.of(caller.name()));
     if (caller.role() == Identity.Role.ADMIN) {
       users.addAll(jobs.keySet());
       UserAccount.users(catalogue).forEach(users::add);

@@ -1,5 +1,7 @@
 package org.deskfarm.lab.sim.trial;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +55,11 @@ final class MergeModel {
       open.replaceAll((_, merge) -> new Merge(merge.chunks, Math.max(merge.loosestQuota, quota)));
     } else if (record.getBeginPut().getMerge()) {
       open.put(reply.getStore().getPutBegun().getLease(), new Merge(new ArrayList<>(), quota));
-    } else if (open.get(record.getAddChunks().getLease()) instanceof Merge merge) {
+    } else if (open.containsKey(record.getAddChunks().getLease())) {
+      Merge merge = open.get(record.getAddChunks().getLease());
       record.getAddChunks().getChunksList().forEach(chunk -> merge.chunks.add(chunk.getChunk()));
-    } else if (open.remove(record.getCommitPut().getLease()) instanceof Merge merge) {
-      commit(merge, record.getCommitPut());
+    } else if (open.containsKey(record.getCommitPut().getLease())) {
+      commit(requireNonNull(open.remove(record.getCommitPut().getLease())), record.getCommitPut());
     } else if (record.hasEmptyTrash()) {
       trashBytes = 0;
     }
@@ -92,7 +95,8 @@ final class MergeModel {
   }
 
   private boolean isThere(StampedFile file) {
-    return files.get(file.getName()) instanceof Chunk chunk
+    Chunk chunk = files.get(file.getName());
+    return chunk != null
         && PackedManifest.startOf(Manifest.newBuilder().addChunks(chunk).build())
             == file.getStart();
   }
