@@ -1,5 +1,6 @@
 package org.deskfarm.cli;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ final class WakeIT {
   @AutoClose private Rollout office;
 
   @Test
-  void aJobHasThePcsThatItLacksWoken() throws Exception {
+  void aJobOrAPutHasThePcsThatItLacksWoken() throws Exception {
     office = new Rollout(Deskfarm.LAUNCHER, folder);
     office.found("a");
     office.kill("a");
@@ -36,19 +37,27 @@ final class WakeIT {
     Files.writeString(folder.resolve("claims"), "one\n");
     office.ok("put", "claims", "/claims");
     office.ok("admin", "policy", "wake=true");
+
+    withSleepers(Duration.ZERO, "stream", "--mapper=cat", "--reducer=cat", "--input=/claims", "--output=/copy");
+    assertThat(office.ok("cat", "/copy").out().strip()).isEqualTo("one");
+
+    // Longer than a client waits for PCs that nobody wakes.
+    withSleepers(Duration.ofSeconds(8), "put", "claims", "/more");
+  }
+
+  private void withSleepers(Duration rising, Object... command) throws Exception {
     for (String name : SLEEPERS) {
+      Files.deleteIfExists(folder.resolve("called-" + name));
       office.kill(name);
     }
-
-    Deskfarm job =
-        office.begin(
-            "stream", "--mapper=cat", "--reducer=cat", "--input=/claims", "--output=/copy");
+    Deskfarm running = office.begin(command);
     for (String name : SLEEPERS) {
       Farm.eventually(name + " is called", () -> Files.exists(folder.resolve("called-" + name)));
+    }
+    Thread.sleep(rising);
+    for (String name : SLEEPERS) {
       office.start(name);
     }
-
-    job.await().expect(0);
-    assertThat(office.ok("cat", "/copy").out().strip()).isEqualTo("one");
+    running.await().expect(0);
   }
 }

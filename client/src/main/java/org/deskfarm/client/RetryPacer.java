@@ -13,6 +13,10 @@ public final class RetryPacer {
   private static final Duration LIMIT = Duration.ofSeconds(6);
   private static final Duration PAUSE = Duration.ofMillis(250);
 
+  /** Long enough for a second PC to be called and to start, if the first stays off. */
+  private static final Duration WAKING_LIMIT = Duration.ofSeconds(200);
+
+  private Duration limit = LIMIT;
   private boolean waiting;
   private long since;
 
@@ -31,11 +35,18 @@ public final class RetryPacer {
         boolean mayPass =
             refused.reason() == Refusal.Reason.UNAVAILABLE
                 || refused.reason() == Refusal.Reason.FULL;
+        if (refused.toMessage().getWaking()) {
+          patience.allowForWaking();
+        }
         if (!mayPass || !patience.pause()) {
           throw refused;
         }
       }
     }
+  }
+
+  public void allowForWaking() {
+    limit = WAKING_LIMIT;
   }
 
   /** Called after each failure: pauses and returns true, or returns false if time is up. */
@@ -44,7 +55,7 @@ public final class RetryPacer {
       waiting = true;
       since = System.nanoTime();
     }
-    if (System.nanoTime() - since >= LIMIT.toNanos()) {
+    if (System.nanoTime() - since >= limit.toNanos()) {
       return false;
     }
     Thread.sleep(PAUSE);

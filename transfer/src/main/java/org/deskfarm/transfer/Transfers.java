@@ -182,7 +182,7 @@ public final class Transfers {
   /** Adds one answer about locations to others. */
   public static void append(Locations.Builder merged, Locations answer) {
     int shift = merged.getPeersCount();
-    merged.addAllPeers(answer.getPeersList());
+    merged.addAllPeers(answer.getPeersList()).setWaking(merged.getWaking() || answer.getWaking());
     for (Location location : answer.getLocationsList()) {
       Location.Builder shifted = location.toBuilder().clearPresent().clearAway();
       location.getPresentList().forEach(peer -> shifted.addPresent(peer + shift));

@@ -108,7 +108,13 @@ final class ChunkBatch {
       }
       if (!patience.pause()) {
         Part first = missing.getFirst();
-        throw whyMissing(first, transfers.locate(List.of(first.id())));
+        Locations known = transfers.locate(List.of(first.id()));
+        if (known.getWaking()) {
+          patience.allowForWaking();
+        }
+        if (!patience.pause()) {
+          throw whyMissing(first, known);
+        }
       }
     }
   }

@@ -130,7 +130,7 @@ public final class WritePlan {
   public synchronized Refused explained(Refused refusal) {
     var text = new StringBuilder(String.valueOf(refusal.getMessage()));
     failures.forEach((peer, why) -> text.append("; peer ").append(peer).append(": ").append(why));
-    return new Refused(refusal.reason(), text.toString());
+    return new Refused(refusal.toMessage().toBuilder().setMessage(text.toString()).build());
   }
 
   private void note(WriteOutcome outcome, boolean failureIsFinal) {

@@ -86,6 +86,10 @@ public record OfficePolicy(Policy policy) {
     return value(PolicyKey.WAKE).equals("true");
   }
 
+  public boolean wakesNow() {
+    return wakes() && !paused();
+  }
+
   public boolean paused() {
     return value(PolicyKey.PAUSED).equals("true");
   }

@@ -179,6 +179,7 @@ public final class JobLeader implements SessionManager.Listener {
   public void joined(Session peer) {
     context.trunk.joined(peer.info());
     context.join(peer);
+    waker.joined(peer.name());
   }
 
   @Override

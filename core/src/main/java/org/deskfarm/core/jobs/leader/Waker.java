@@ -79,11 +79,16 @@ public final class Waker {
     this.jobs = jobs;
   }
 
+  /** It has answered, so it may be called at once if it sleeps again. */
+  void joined(String peer) {
+    calls.remove(peer);
+  }
+
   public void tick() {
     if (loop.now() >= roundAt) {
       roundAt = loop.now() + ROUND_MILLIS;
       var policy = new OfficePolicy(sessionManager.policy());
-      boolean wakes = policy.wakes() && !policy.paused() && sessionManager.settled();
+      boolean wakes = policy.wakesNow() && sessionManager.settled();
       List<Appetite> running = wakes ? jobs.get() : List.of();
       List<Long> awaited = wakes ? store.awaitedObjects() : List.of();
       if (!wakes || (running.isEmpty() && awaited.isEmpty() && store.writeRefusal().isEmpty())) {

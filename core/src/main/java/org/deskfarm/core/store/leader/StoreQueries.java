@@ -1,5 +1,8 @@
 package org.deskfarm.core.store.leader;
 
+import org.deskfarm.format.policy.OfficePolicy;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.Location;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -184,7 +187,8 @@ final class StoreQueries {
       if (!last && refused.reason() == UNAVAILABLE) {
         return false;
       }
-      call.answer(Reply.newBuilder().setRefusal(refused.toMessage()));
+      boolean waking = refused.reason() == UNAVAILABLE && !everyoneCounts() && wakes();
+      call.answer(Reply.newBuilder().setRefusal(refused.toMessage().toBuilder().setWaking(waking)));
     }
     return true;
   }
@@ -197,11 +201,20 @@ final class StoreQueries {
     }
     String name = call.caller().role() == Identity.Role.PEER ? call.caller().name() : "";
     var reader = new Locator.Reader(name, floorOf(call), new HashSet<>(request.getAvoidList()));
-    call.answer(
-        reply(
-            StoreReply.newBuilder()
-                .setLocations(locator.locate(request.getObjectsList(), reader))));
+    Locations found = locator.locate(request.getObjectsList(), reader);
+    if (found.getLocationsList().stream().anyMatch(StoreQueries::awaitsHolders) && wakes()) {
+      found = found.toBuilder().setWaking(true).build();
+    }
+    call.answer(reply(StoreReply.newBuilder().setLocations(found)));
     return true;
+  }
+
+  private static boolean awaitsHolders(Location location) {
+    return location.getPresentCount() == 0 && !location.hasRecipe() && location.getAwayCount() > 0;
+  }
+
+  private boolean wakes() {
+    return new OfficePolicy(sessionManager.policy()).wakesNow();
   }
 
   private boolean tryFsck(Fsck request, Call call, boolean last) {
