@@ -68,13 +68,15 @@ final class DiskLimit {
   }
 
   boolean allowsCopy(long id, Need need, Demand demand) {
-    // A lower limit thins the layout instead of leaving it half built, and a move adds nothing for
-    // long. Nor does it hold back the few results that are read by day.
+    // A lower limit thins the layout instead of leaving it half built. Nor does it hold back the few results that are read by day.
     boolean forMorning = need == Need.THIN_COVER && demand == Demand.RESULT;
     double limit =
         need.repair() && !forMorning ? catalogue.holdings.diskLimit() : RedundancyPolicy.DISK_LIMIT;
     if (need == Need.COVERED_LAST_COPY && copiesWithOneMore(id) > limit - RESERVE) {
       // The room that map output leaves unused would be gone when its job ends.
+      return false;
+    }
+    if (need == Need.MOVE && lowered(catalogue) && !groupMayMove(id)) {
       return false;
     }
     // A full list of holders drops the one that has been away longest, or one that is draining.
@@ -100,6 +102,17 @@ final class DiskLimit {
     double forResults = (double) RESCUES_PER_RESULT * demands.resultBytes();
     return room >= growth
         && (first || room > Math.clamp(forResults, LEAST_RESERVE * data, RESERVE * data));
+  }
+
+  /** The old copy's PC is seldom there to trim it, so a group moves only as many as it has room for. */
+  private boolean groupMayMove(long id) {
+    ParityGroup group = table.group(id);
+    if (group == null) {
+      return true;
+    }
+    boolean noneMoving =
+        group.all().allMatch(each -> !underway.busy(each) && table.copies(each) <= catalogue.holdings.wantedCopies(each));
+    return noneMoving || copiesWithOneMore(id) <= catalogue.holdings.diskLimit();
   }
 
   /** A copy that only evens out the floors makes another one surplus, if that one is here. */
