@@ -1,11 +1,11 @@
 package org.deskfarm.cli;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import org.deskfarm.net.PeerConfig;
 import org.junit.jupiter.api.AutoClose;
@@ -38,7 +38,13 @@ final class WakeIT {
     office.ok("put", "claims", "/claims");
     office.ok("admin", "policy", "wake=true");
 
-    withSleepers(Duration.ZERO, "stream", "--mapper=cat", "--reducer=cat", "--input=/claims", "--output=/copy");
+    withSleepers(
+        Duration.ZERO,
+        "stream",
+        "--mapper=cat",
+        "--reducer=cat",
+        "--input=/claims",
+        "--output=/copy");
     assertThat(office.ok("cat", "/copy").out().strip()).isEqualTo("one");
 
     // Longer than a client waits for PCs that nobody wakes.

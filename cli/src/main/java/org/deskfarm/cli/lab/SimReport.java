@@ -38,6 +38,7 @@ final class SimReport {
     json.addProperty("job_hours_p95", forecast.jobHours(95));
     json.addProperty("bottleneck", forecast.bottleneck().name().toLowerCase(Locale.ROOT));
     json.addProperty("copies", forecast.copies());
+    json.addProperty("history_copies", days.getLast().historyCopies());
     json.addProperty("fullest_disk", days.getLast().fullestDisk());
     json.addProperty("background_tb_per_day", forecast.perDay(Day::backgroundBytes) / TERABYTE);
     json.addProperty("copying_tb_per_day", forecast.perDay(Day::copyBytes) / TERABYTE);
@@ -117,6 +118,9 @@ final class SimReport {
     table.row("Job time, p95", hours(forecast.jobHours(95)));
     table.row("The slowest night waited for", forecast.bottleneck().words);
     table.row("Copies on disk, at most", String.format(Locale.ROOT, "%.2f", forecast.copies()));
+    table.row(
+        "  of the history, at the end",
+        String.format(Locale.ROOT, "%.2f", days.getLast().historyCopies()));
     table.row("Fullest disk, at the end", Units.percent(days.getLast().fullestDisk()));
     table.row("Background traffic a day", bytes(forecast.perDay(Day::backgroundBytes)));
     table.row("  repairing and moving copies", bytes(forecast.perDay(Day::copyBytes)));

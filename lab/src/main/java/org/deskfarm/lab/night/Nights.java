@@ -65,6 +65,7 @@ public final class Nights {
         day.rebuildBytes(),
         day.morningBytes(),
         day.noon(),
-        day.strandedGroups());
+        day.strandedGroups(),
+        day.historyCopies());
   }
 }

@@ -17,6 +17,7 @@ public record OfficeForecast(List<Day> days, long violations) {
    * @param jobHours the whole night, if the job was not on time
    * @param bottleneck what the job waited for longest
    * @param copies the most bytes on disk at any hour, over one compressed copy
+   * @param historyCopies the same for the history alone, at the day's end
    * @param fullestDisk the share of the fullest disk that is in use at the day's end
    * @param morningBytes the part of the traffic from 08:00 on, when owners sit down
    * @param noon the one that ends the day
@@ -34,7 +35,8 @@ public record OfficeForecast(List<Day> days, long violations) {
       long rebuildBytes,
       long morningBytes,
       Noon noon,
-      double strandedGroups) {
+      double strandedGroups,
+      double historyCopies) {
     public long backgroundBytes() {
       return copyBytes + parityBytes + rebuildBytes;
     }
@@ -56,7 +58,8 @@ public record OfficeForecast(List<Day> days, long violations) {
               (int) Math.round(scale * noon.present()),
               noon.output(),
               noon.history()),
-          scale * strandedGroups);
+          scale * strandedGroups,
+          historyCopies);
     }
   }
 

@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.lab.sim.Timeline;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +125,20 @@ public final class OfficeModel {
         office.backgroundBytes() - beforeMorning,
         new Noon(
             office.desks.size(), office.present, store.readableOutput(), store.readableClaims()),
-        strandedGroups);
+        strandedGroups,
+        historyCopies());
+  }
+
+  private double historyCopies() {
+    ObjectTable table = office.coordinator.catalogue.objects;
+    double onDisk = 0;
+    for (ObjectRef chunk : store.claims()) {
+      ParityGroup group = table.contains(chunk.getId()) ? table.group(chunk.getId()) : null;
+      double parity =
+          group == null ? 0 : (double) group.parity().map(office.copies::get).sum() / group.width();
+      onDisk += chunk.getSize() * (office.copies.get(chunk.getId()) + parity);
+    }
+    return onDisk / store.claims().stream().mapToLong(ObjectRef::getSize).sum();
   }
 
   private void weighOdds(List<ObjectRef> input, long until) {

@@ -1,8 +1,5 @@
 package org.deskfarm.core.store.leader;
 
-import org.deskfarm.format.policy.OfficePolicy;
-import org.deskfarm.format.wire.Locations;
-import org.deskfarm.format.wire.Location;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -25,11 +22,14 @@ import org.deskfarm.core.store.state.PagedAnswers;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Reads;
 import org.deskfarm.core.store.state.Rights;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.CensusPage;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.ListArrived;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.Location;
+import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.NextPage;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Place;

@@ -68,7 +68,8 @@ final class DiskLimit {
   }
 
   boolean allowsCopy(long id, Need need, Demand demand) {
-    // A lower limit thins the layout instead of leaving it half built. Nor does it hold back the few results that are read by day.
+    // A lower limit thins the layout instead of leaving it half built. Nor does it hold back the
+    // few results that are read by day.
     boolean forMorning = need == Need.THIN_COVER && demand == Demand.RESULT;
     double limit =
         need.repair() && !forMorning ? catalogue.holdings.diskLimit() : RedundancyPolicy.DISK_LIMIT;
@@ -104,14 +105,21 @@ final class DiskLimit {
         && (first || room > Math.clamp(forResults, LEAST_RESERVE * data, RESERVE * data));
   }
 
-  /** The old copy's PC is seldom there to trim it, so a group moves only as many as it has room for. */
+  /**
+   * The old copy's PC is seldom there to trim it, so a group moves only as many as it has room for.
+   */
   private boolean groupMayMove(long id) {
     ParityGroup group = table.group(id);
     if (group == null) {
       return true;
     }
     boolean noneMoving =
-        group.all().allMatch(each -> !underway.busy(each) && table.copies(each) <= catalogue.holdings.wantedCopies(each));
+        group
+            .all()
+            .allMatch(
+                each ->
+                    !underway.busy(each)
+                        && table.copies(each) <= catalogue.holdings.wantedCopies(each));
     return noneMoving || copiesWithOneMore(id) <= catalogue.holdings.diskLimit();
   }
 
