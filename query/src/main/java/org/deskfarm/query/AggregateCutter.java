@@ -66,8 +66,7 @@ final class AggregateCutter {
         Stream.concat(
                 aggregate.getCallsList().stream().map(ExpressionPrinter::print), groupingCalls())
             .toList();
-    return chain
-        .group(rows, together)
+    return (rows.isRepeatable() ? chain.groupFew(rows, together) : chain.group(rows, together))
         .select(keys, PlanColumns.both(totals, groupings), values, groupBySets());
   }
 
@@ -95,7 +94,7 @@ final class AggregateCutter {
             .mapToObj(
                 at -> ExpressionPrinter.cast(parts.get(at).finish(), totals.get(at).getType()))
             .toList();
-    return chain.group(partial, keys).select(by, totals, finishes, groupBy(by));
+    return chain.groupFew(partial, keys).select(by, totals, finishes, groupBy(by));
   }
 
   private Stream<String> groupingCalls() {

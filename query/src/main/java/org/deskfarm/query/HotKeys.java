@@ -24,6 +24,11 @@ record HotKeys(Relation lanes) {
   /** With fewer tasks' worth of rows, a job to look for hot keys costs more than it can save. */
   private static final int LEAST_TASKS = 16;
 
+  // The sample is drawn from stretches of each chunk, which hold so many rows in all.
+  private static final long LEAST_SAMPLED_ROWS = 1_000_000;
+  private static final long SAMPLED_ROWS_PER_TASK = 10_000;
+  private static final int THINNEST = 64;
+
   static Optional<HotKeys> find(StageChain chain, Relation rows, List<PlanColumn> keys)
       throws UncommittedException {
     int tasks = LeafRelations.partitions(rows.mostBytes(), chain.limits());
@@ -34,8 +39,11 @@ record HotKeys(Relation lanes) {
         IntStream.range(0, keys.size())
             .mapToObj(at -> keys.get(at).toBuilder().setId(LANES.getId() - 1 - at).build())
             .toList();
+    long sampled = Math.max(LEAST_SAMPLED_ROWS, SAMPLED_ROWS_PER_TASK * tasks);
+    Relation some =
+        rows.thinned(Math.clamp(requireNonNull(rows.ceiling()).rows() / sampled, 1, THINNEST));
     var sample =
-        RowSample.of(rows.project(own, keys.stream().map(ExpressionPrinter::name).toList()), tasks);
+        RowSample.of(some.project(own, keys.stream().map(ExpressionPrinter::name).toList()), tasks);
     Relation lanes =
         chain.store(
             chain

@@ -121,10 +121,27 @@ final class JoinCutter {
         (dealLeft ? maySendRight(join) : maySendLeft(join))
             ? HotKeys.find(chain, dealLeft ? left : right, side(keys, dealLeft))
             : Optional.empty();
-    if (found.isEmpty()) {
-      return shuffled(left, right, keys);
-    }
-    HotKeys hot = found.get();
+    Optional<KeyFilter> filter =
+        (dealLeft ? !preservesLeft() : maySendRight(join))
+            ? KeyFilter.of(
+                chain, dealLeft ? right : left, side(keys, !dealLeft), dealLeft ? left : right)
+            : Optional.empty();
+    Relation fewerLeft =
+        dealLeft ? filter.map(each -> each.apply(left, side(keys, true))).orElse(left) : left;
+    Relation fewerRight =
+        dealLeft ? right : filter.map(each -> each.apply(right, side(keys, false))).orElse(right);
+    return found.isEmpty()
+        ? shuffled(fewerLeft, fewerRight, keys)
+        : inLanes(fewerLeft, fewerRight, found.get());
+  }
+
+  /** Whether a left row that has no match still gives a row. */
+  private boolean preservesLeft() {
+    return join.getType() != Join.Type.INNER && join.getType() != Join.Type.SEMI;
+  }
+
+  private Relation inLanes(Relation left, Relation right, HotKeys hot) throws UncommittedException {
+    boolean dealLeft = !join.getBuildLeft();
     var lane =
         Comparison.newBuilder()
             .setLeft(dealLeft ? HotKeys.DEALT : HotKeys.COPIED)

@@ -51,11 +51,10 @@ final class LeafRelations {
       source.addColumns(
           Collections.min(table.getColumnsList(), Comparator.comparing(LeafRelations::isText)));
     }
-    double read = Math.max(0, 1 - (double) table.getSkippedBytes() / Math.max(1, table.getBytes()));
     var ceiling =
         new Relation.Ceiling(
-            (long) (read * table.getRows()),
-            (long) (read * bytes(table, source.getColumnsList())),
+            (long) (unskipped(table) * table.getRows()),
+            readBytes(table, source.getColumnsList()),
             small,
             false);
     Relation rows = stored(source.build(), columns, ceiling);
@@ -123,6 +122,15 @@ final class LeafRelations {
   /** How many tasks should share so many bytes. */
   static int partitions(long bytes, CutLimits limits) {
     return Math.clamp(Math.ceilDiv(bytes, limits.getTaskBytes()), 1, MOST_PARTITIONS);
+  }
+
+  /** Of these columns, in the chunks that are not skipped. */
+  static long readBytes(QueryTable table, List<SqlColumn> columns) {
+    return (long) (unskipped(table) * bytes(table, columns));
+  }
+
+  private static double unskipped(QueryTable table) {
+    return Math.max(0, 1 - (double) table.getSkippedBytes() / Math.max(1, table.getBytes()));
   }
 
   /** A guess, which takes the texts to fill the table's files. */

@@ -1,7 +1,10 @@
 package org.deskfarm.query;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.SqlSource;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +56,17 @@ record Relation(
   }
 
   boolean readsTable() {
+    return storedSources().anyMatch(SqlSource::hasTable);
+  }
+
+  Stream<SqlSource> storedSources() {
     return branches.stream()
         .flatMap(branch -> branch.inputs().stream())
-        .anyMatch(
-            input -> input instanceof FragmentInput.Stored(SqlSource source) && source.hasTable());
+        .flatMap(
+            input ->
+                input instanceof FragmentInput.Stored(SqlSource source)
+                    ? Stream.of(source)
+                    : Stream.empty());
   }
 
   /** Has each run select from its own rows. */
@@ -110,6 +120,18 @@ record Relation(
         columns,
         partitioning,
         null);
+  }
+
+  /** About one in so many rows of a relation with a ceiling, for that part of the cost. */
+  Relation thinned(int part) {
+    Ceiling whole = requireNonNull(ceiling);
+    return new Relation(
+        branches.stream()
+            .map(each -> each.withSources(source -> source.setThinning(part)))
+            .toList(),
+        columns,
+        partitioning,
+        new Ceiling(whole.rows / part, whole.bytes / part, false, whole.filtered));
   }
 
   Relation lying(Partitioning how) {

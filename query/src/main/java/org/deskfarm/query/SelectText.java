@@ -2,6 +2,7 @@ package org.deskfarm.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.SqlSource;
@@ -20,6 +21,11 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
   static SelectText reading(FragmentInput input, List<PlanColumn> columns) {
     String names = columns.isEmpty() ? "" : " t(" + ExpressionPrinter.names(columns) + ")";
     return new SelectText(List.of("SELECT * FROM ", names), List.of(input));
+  }
+
+  /** A condition that holds if the input has this hash, and seldom otherwise. */
+  static SelectText mayBeIn(String hash, FragmentInput hashes) {
+    return new SelectText(List.of("(" + hash + ").maybe_in_", ""), List.of(hashes));
   }
 
   /** Puts each in brackets, with the word between them. */
@@ -41,13 +47,17 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
 
   /** With every stored source read whole. */
   SelectText broadcast() {
+    return withSources(source -> source.setBroadcast(true));
+  }
+
+  SelectText withSources(UnaryOperator<SqlSource.Builder> change) {
     return new SelectText(
         texts,
         inputs.stream()
             .map(
                 input ->
                     input instanceof FragmentInput.Stored(SqlSource source)
-                        ? new FragmentInput.Stored(source.toBuilder().setBroadcast(true).build())
+                        ? new FragmentInput.Stored(change.apply(source.toBuilder()).build())
                         : input)
             .toList());
   }

@@ -1,5 +1,7 @@
 package org.deskfarm.query;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,11 @@ final class StageChain {
 
   /** What a join's hash table adds to a row. Every task builds a broadcast's anew. */
   private static final int JOINED_ROW_BYTES = 24;
+
+  /**
+   * Up to so many tasks' worth, storing rows once more costs less than a needless shuffle would.
+   */
+  private static final int FEW_TASKS = 32;
 
   private final QueryPlan plan;
   private final Map<Integer, StageSize> committed;
@@ -61,6 +68,31 @@ final class StageChain {
       return mapped;
     }
     return keys.isEmpty() ? route(mapped, mapped.columns(), "0", 1) : shuffle(mapped, keys);
+  }
+
+  /**
+   * As {@link #group}, for rows that may prove far fewer than their source. They are then left to
+   * one task, which also does all that follows.
+   */
+  Relation groupFew(Relation rows, List<PlanColumn> keys) throws UncommittedException {
+    boolean worthMeasuring =
+        !keys.isEmpty()
+            && !rows.partitioning().groups(keys)
+            && sharedBytes(rows) / FEW_TASKS < limits().getTaskBytes();
+    return group(worthMeasuring ? measure(rows) : rows, keys);
+  }
+
+  /** About how much its maps read between them, broadcasts aside. */
+  long sharedBytes(Relation rows) {
+    return rows.storedSources()
+        .filter(source -> !source.getBroadcast())
+        .mapToLong(
+            source ->
+                source.hasTable()
+                    ? LeafRelations.readBytes(
+                        plan.getTables(source.getTable()), source.getColumnsList())
+                    : requireNonNull(committed.get(source.getStage())).getBytes())
+        .sum();
   }
 
   Relation gather(Relation rows) throws UncommittedException {

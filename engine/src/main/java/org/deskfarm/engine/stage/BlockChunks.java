@@ -22,7 +22,6 @@ final class BlockChunks implements BlockSink {
   private final BlockCodec codec = new BlockCodec();
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final TaskOutput.Builder output = TaskOutput.newBuilder();
-  private boolean hasText;
 
   BlockChunks(Workload workload) {
     this.workload = workload;
@@ -31,7 +30,7 @@ final class BlockChunks implements BlockSink {
   @Override
   public void add(int map, RowBlock block) throws IOException {
     codec.write(block, body);
-    hasText |= block.hasText();
+
     output.setUnpackedBytes(output.getUnpackedBytes() + block.unpackedBytes());
     if (body.size() >= CHUNK_BYTES) {
       seal();
@@ -52,7 +51,8 @@ final class BlockChunks implements BlockSink {
     body.reset();
     try (var file = FileChannel.open(BlockSink.fileOf(workload, id), CREATE_NEW, WRITE)) {
       var object =
-          new ObjectWriter(id, workload.getTask().getKey().toByteArray(), file).compress(hasText);
+          new ObjectWriter(id, workload.getTask().getKey().toByteArray(), file)
+              .compress(codec.wroteProse());
       object.endSection();
       object.write(bytes, 0, bytes.length);
       object.endSection();

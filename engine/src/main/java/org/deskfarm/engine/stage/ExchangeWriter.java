@@ -7,7 +7,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.Band;
@@ -18,7 +17,6 @@ import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.deskfarm.sql.block.BlockCodec;
-import org.deskfarm.sql.block.BlockColumn;
 import org.deskfarm.sql.block.RowBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +35,7 @@ final class ExchangeWriter implements BlockSink {
   private final TaskOutput.Builder output = TaskOutput.newBuilder();
   private @Nullable RoutedBatch batch;
   private long heldBytes;
+  private boolean hasProse;
 
   /** Rows of one map fragment, with their routes last. */
   private record RoutedBatch(int map, RowBlock rows, RowBlock block, BlockCodec codec) {}
@@ -65,7 +64,8 @@ final class ExchangeWriter implements BlockSink {
               new BlockCodec());
       batch = open;
     }
-    open.rows.append(block, IntStream.range(0, block.rows()).toArray());
+    // Sorted while the block is in the cache, a reduce's rows later lie in stretches.
+    open.rows.append(block, byRange(block, new int[pieces.length + 1]));
     if (open.rows.rows() >= pieces.length * (RowBlock.MOST_ROWS * 7 / 8)
         || open.rows.heapBytes() >= heldLimit / 2) {
       deal();
@@ -87,17 +87,13 @@ final class ExchangeWriter implements BlockSink {
     if (open == null) {
       return;
     }
-    int[] ranges = takeRanges(open.rows.columns().getLast());
     int[] ends = new int[pieces.length + 1];
-    for (int range : ranges) {
-      ends[range + 1]++;
-    }
-    for (int range = 1; range < ends.length; range++) {
-      ends[range] += ends[range - 1];
-    }
-    int[] byRange = new int[ranges.length];
-    for (int row = 0; row < ranges.length; row++) {
-      byRange[ends[ranges[row]]++] = row;
+    int[] byRange = byRange(open.rows, ends);
+    // A row's bucket takes the place of its route.
+    long[] routes = open.rows.columns().getLast().low;
+    int buckets = ExchangeLayout.buckets(program);
+    for (int row = 0; row < byRange.length; row++) {
+      routes[row] = ObjectIds.hash(routes[row]) & (buckets - 1);
     }
     for (int range = 0, from = 0; range < pieces.length; from = ends[range++]) {
       for (int at = from; at < ends[range]; at += RowBlock.MOST_ROWS) {
@@ -110,22 +106,25 @@ final class ExchangeWriter implements BlockSink {
     open.rows.clear();
   }
 
-  /** Gives each row's reduce, and leaves its bucket in place of its route. */
-  private int[] takeRanges(BlockColumn routes) {
-    int[] ranges = new int[routes.count];
-    int buckets = ExchangeLayout.buckets(program);
+  /** Gives the rows' places in the order of their reduces, and sets where each one's end. */
+  private int[] byRange(RowBlock routed, int[] ends) {
+    long[] routes = routed.columns().getLast().low;
+    int[] ranges = new int[routed.rows()];
     boolean numbered = program.getPartitions() > 0;
     for (int row = 0; row < ranges.length; row++) {
       // DuckDB's tables go by the same hash, so a reduce's rows mustn't share any of its bits.
-      long mixed = ObjectIds.hash(routes.low[row]);
-      ranges[row] =
-          (int)
-              (numbered
-                  ? routes.low[row]
-                  : ((mixed >>> Integer.SIZE) * pieces.length) >>> Integer.SIZE);
-      routes.low[row] = mixed & (buckets - 1);
+      long mixed = ObjectIds.hash(routes[row]) >>> Integer.SIZE;
+      ranges[row] = (int) (numbered ? routes[row] : (mixed * pieces.length) >>> Integer.SIZE);
+      ends[ranges[row] + 1]++;
     }
-    return ranges;
+    for (int range = 1; range < ends.length; range++) {
+      ends[range] += ends[range - 1];
+    }
+    int[] places = new int[ranges.length];
+    for (int row = 0; row < ranges.length; row++) {
+      places[ends[ranges[row]]++] = row;
+    }
+    return places;
   }
 
   private void pack(RoutedBatch open, int[] places, int range) throws IOException {
@@ -137,19 +136,18 @@ final class ExchangeWriter implements BlockSink {
     piece.write(open.map >>> Byte.SIZE);
     digests[range] += open.codec.write(open.block, piece);
     rows[range] += places.length;
+    hasProse |= open.codec.wroteProse();
     heldBytes += piece.size();
   }
 
   private void writeRuns() throws IOException {
     Task task = workload.getTask();
-    // Packed numbers leave a compressor next to nothing to find.
-    boolean hasText =
-        program.getMapsList().stream().anyMatch(map -> ExchangeLayout.newBlock(map).hasText());
+
     for (Band band : task.getMap().getBandsList()) {
       long id = BlockSink.nextId(workload, output.getRunsCount());
       MapOutput.Builder run = output.addRunsBuilder().setBand(band.getNumber());
       try (var file = FileChannel.open(BlockSink.fileOf(workload, id), CREATE_NEW, WRITE)) {
-        var object = new ObjectWriter(id, task.getKey().toByteArray(), file).compress(hasText);
+        var object = new ObjectWriter(id, task.getKey().toByteArray(), file).compress(hasProse);
         for (int range = band.getFirstRange();
             range < band.getFirstRange() + band.getRanges();
             range++) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.TableFeed;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.text.Splits;
@@ -52,7 +53,7 @@ final class StoredSources {
         to,
         place -> {
           context.progress((double) place / splits.size());
-          return open(source, splits.get(place));
+          return open(source, thinned(splits.get(place), source.getThinning()));
         });
   }
 
@@ -72,6 +73,18 @@ final class StoredSources {
       }
     }
     return new SplitChain(0, splits.size(), place -> open(source, splits.get(place)));
+  }
+
+  /** One of so many parts of a split, and the same each time. */
+  private static Split thinned(Split split, int parts) {
+    if (parts <= 1 || split.getChunksCount() == 0) {
+      return split;
+    }
+    int part = Math.floorMod(ObjectIds.hash(split.getChunks(0).getObject().getId()), parts);
+    return split.toBuilder()
+        .setSlice(split.getSlice() * parts + part)
+        .setSlices(split.getSlices() * parts)
+        .build();
   }
 
   private BlockSource open(SqlSource source, Split split) {

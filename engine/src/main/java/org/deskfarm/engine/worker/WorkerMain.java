@@ -137,7 +137,9 @@ public final class WorkerMain {
     long attempt = order.getAttempt();
     long start = System.nanoTime();
     TaskResult unchecked = task.run(runner);
-    TaskResult result = selfCheck.vouchFor(unchecked, order.getJob(), System.nanoTime() - start);
+    long job =
+        order.getProgram().hasStage() ? order.getProgram().getStage().getQuery() : order.getJob();
+    TaskResult result = selfCheck.vouchFor(unchecked, job, System.nanoTime() - start);
     try {
       outsideHeap.ended(order, result.hasOutput());
     } catch (RuntimeException | OutOfMemoryError e) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.format.column.ColumnCodec;
 import org.deskfarm.format.column.MalformedException;
+import org.deskfarm.format.column.Sums;
 import org.deskfarm.sql.block.BlockColumn.Layout;
 
 /** Packs blocks as in docs/formats/blocks.md. One writer serves blocks that have the same types. */
@@ -25,6 +26,14 @@ public final class BlockCodec {
   private final Map<String, ColumnCodec> codecs = new HashMap<>();
 
   private ByteBuffer out = ByteBuffer.allocate(0);
+  private boolean wroteProse;
+
+  /**
+   * Whether it has written long texts. All else is packed, and leaves a compressor little to find.
+   */
+  public boolean wroteProse() {
+    return wroteProse;
+  }
 
   /** The bytes hold until the next call. */
   public ByteBuffer write(RowBlock block) {
@@ -73,7 +82,9 @@ public final class BlockCodec {
       if (column.layout == Layout.WIDE) {
         pack(column.high, column.count, name + " high");
       }
-      out.put(column.text, 0, column.textBytes);
+      if (column.layout == Layout.TEXT) {
+        writeTexts(column, name);
+      }
       write(column.members, name);
     }
   }
@@ -117,8 +128,14 @@ public final class BlockCodec {
       }
     }
     if (column.layout == Layout.TEXT) {
-      int bytes = layOut(column, in.remaining());
-      in.get(column.text, 0, bytes);
+      long longest = Sums.largest(column.low, count);
+      int bytes =
+          layOut(column, longest > ShortTexts.LONGEST ? in.remaining() : RowBlock.MOST_BYTES);
+      if (longest > ShortTexts.LONGEST) {
+        in.get(column.text, 0, bytes);
+      } else {
+        ShortTexts.read(in, column, longest);
+      }
     }
     int ofMembers =
         column.layout == Layout.LIST ? layOut(column, RowBlock.MOST_BYTES / Long.BYTES) : count;
@@ -139,7 +156,23 @@ public final class BlockCodec {
   }
 
   private void pack(long[] values, int count, String run) {
-    codecs.computeIfAbsent(run, _ -> new ColumnCodec()).write(values, count, out);
+    codec(run).write(values, count, out);
+  }
+
+  private ColumnCodec codec(String run) {
+    return codecs.computeIfAbsent(run, _ -> new ColumnCodec());
+  }
+
+  private void writeTexts(BlockColumn column, String name) {
+    long longest = Sums.largest(column.low, column.count);
+    if (longest > ShortTexts.LONGEST) {
+      out.put(column.text, 0, column.textBytes);
+      wroteProse = true;
+      return;
+    }
+    for (int offset = 0; offset < longest; offset += Long.BYTES) {
+      ShortTexts.write(column, offset, codec(name + " word " + offset), out);
+    }
   }
 
   private static long mostBytes(List<BlockColumn> columns) {
@@ -147,7 +180,7 @@ public final class BlockCodec {
         .mapToLong(
             each ->
                 1
-                    + 3L * ColumnCodec.maxBytes(each.count)
+                    + 5L * ColumnCodec.maxBytes(each.count)
                     + each.textBytes
                     + mostBytes(each.members))
         .sum();

@@ -108,10 +108,6 @@ public final class BlockColumn {
     members.forEach(BlockColumn::clear);
   }
 
-  boolean hasText() {
-    return layout == Layout.TEXT || members.stream().anyMatch(BlockColumn::hasText);
-  }
-
   long heapBytes() {
     return 3L * Long.BYTES * count
         + textBytes
@@ -195,9 +191,16 @@ public final class BlockColumn {
       case TEXT -> {
         var checksum = new CRC32C();
         for (int at = 0; at < count; at++) {
-          checksum.reset();
-          checksum.update(text, (int) high[at], (int) low[at]);
-          hashes[at] = mix(hashes[at], checksum.getValue());
+          if (low[at] <= ShortTexts.LONGEST) {
+            hashes[at] =
+                mix(
+                    mix(hashes[at], ShortTexts.word(this, at, 0)),
+                    ShortTexts.word(this, at, Long.BYTES));
+          } else {
+            checksum.reset();
+            checksum.update(text, (int) high[at], (int) low[at]);
+            hashes[at] = mix(hashes[at], checksum.getValue());
+          }
         }
       }
       case LIST -> {

@@ -32,11 +32,6 @@ public record RowBlock(List<BlockColumn> columns) {
     columns.forEach(BlockColumn::clear);
   }
 
-  /** Whether its types allow for any. */
-  public boolean hasText() {
-    return columns.stream().anyMatch(BlockColumn::hasText);
-  }
-
   /** About what its rows take in their arrays. */
   public long heapBytes() {
     return columns.stream().mapToLong(BlockColumn::heapBytes).sum();

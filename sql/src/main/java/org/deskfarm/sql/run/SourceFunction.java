@@ -1,24 +1,35 @@
 package org.deskfarm.sql.run;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.deskfarm.sql.run.DuckDbLibrary.MEMORY;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.sql.block.RowBlock;
 import org.jspecify.annotations.Nullable;
 
-/** The table function {@code source(N)}, through which DuckDB pulls a fragment's rows. */
+/**
+ * The table function {@code source(N)}, through which DuckDB pulls a fragment's rows; and {@code
+ * maybe_in_source(hash, N)}, which reads a source into a {@link HashFilter}.
+ */
 final class SourceFunction implements AutoCloseable {
-  /** A {@code duckdb_type}. */
+  // Each is a duckdb_type.
+  private static final int BOOLEAN = 1;
   private static final int INTEGER = 4;
+  private static final int UINTEGER = 8;
 
   private record Input(DuckDbStatement model, RowBlock block, BlockSource rows) {}
 
@@ -32,6 +43,9 @@ final class SourceFunction implements AutoCloseable {
   private final Arena stubs = Arena.ofShared();
   private final List<Input> inputs = new ArrayList<>();
   private final Set<Long> started = new HashSet<>();
+  private final Map<Integer, HashFilter> filters = new HashMap<>();
+  private final int[] hashes = new int[RowBlock.MOST_ROWS];
+  private final byte[] verdicts = new byte[RowBlock.MOST_ROWS];
   private @Nullable Throwable failure;
 
   SourceFunction(DuckDbLibrary library, DuckDbDatabase database) {
@@ -39,9 +53,9 @@ final class SourceFunction implements AutoCloseable {
     this.database = database;
     vectors = new DuckDbVectors(library);
     long function = library.call("create_table_function");
-    long parameter = library.call("create_logical_type", INTEGER);
+
     library.call("table_function_set_name", function, stubs.allocateFrom("source").address());
-    library.call("table_function_add_parameter", function, parameter);
+    withType("table_function_add_parameter", function, INTEGER);
     library.call(
         "table_function_set_bind", function, stub("bind", FunctionDescriptor.ofVoid(JAVA_LONG)));
     library.call(
@@ -51,8 +65,30 @@ final class SourceFunction implements AutoCloseable {
         function,
         stub("fill", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG)));
     library.call("register_table_function", database.connection, function);
-    library.release("destroy_logical_type", parameter);
+
     library.release("destroy_table_function", function);
+    registerFilter();
+  }
+
+  private void registerFilter() {
+    long function = library.call("create_scalar_function");
+    library.call(
+        "scalar_function_set_name", function, stubs.allocateFrom("maybe_in_source").address());
+    withType("scalar_function_add_parameter", function, UINTEGER);
+    withType("scalar_function_add_parameter", function, INTEGER);
+    withType("scalar_function_set_return_type", function, BOOLEAN);
+    library.call(
+        "scalar_function_set_function",
+        function,
+        stub("sift", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG)));
+    library.call("register_scalar_function", database.connection, function);
+    library.release("destroy_scalar_function", function);
+  }
+
+  private void withType(String setter, long function, int kind) {
+    long type = library.call("create_logical_type", kind);
+    library.call(setter, function, type);
+    library.release("destroy_logical_type", type);
   }
 
   /** Gives the next N. */
@@ -74,6 +110,7 @@ final class SourceFunction implements AutoCloseable {
     inputs.forEach(each -> each.model.close());
     inputs.clear();
     started.clear();
+    filters.clear();
     failure = null;
   }
 
@@ -140,6 +177,34 @@ final class SourceFunction implements AutoCloseable {
             vectors.write(input.block, chunk);
           }
         });
+  }
+
+  void sift(long info, long chunk, long result) {
+    guarded(
+        "scalar_function_set_error",
+        info,
+        () -> {
+          int rows = (int) library.call("data_chunk_get_size", chunk);
+          if (rows > 0) {
+            MemorySegment.copy(MEMORY, JAVA_INT, values(chunk, 0), hashes, 0, rows);
+            filter(MEMORY.get(JAVA_INT, values(chunk, 1))).test(hashes, rows, verdicts);
+            MemorySegment.copy(
+                verdicts, 0, MEMORY, JAVA_BYTE, library.call("vector_get_data", result), rows);
+          }
+        });
+  }
+
+  private HashFilter filter(int source) throws IOException {
+    HashFilter filter = filters.get(source);
+    if (filter == null) {
+      filter = new HashFilter(inputs.get(source).rows, inputs.get(source).block);
+      filters.put(source, filter);
+    }
+    return filter;
+  }
+
+  private long values(long chunk, int place) {
+    return library.call("vector_get_data", library.call("data_chunk_get_vector", chunk, place));
   }
 
   /** Anything that is thrown into native code ends the process. */

@@ -35,7 +35,10 @@ public final class StageSpecs {
     SubmitJob whole = query.spec();
     SqlProgram program = start.getStage().getProgram();
     var stage =
-        StageProgram.newBuilder().setSql(program).addAllTables(tables(query.plan(), program));
+        StageProgram.newBuilder()
+            .setQuery(query.id())
+            .setSql(program)
+            .addAllTables(tables(query.plan(), program));
     int files = 0;
     for (SqlFragment map : program.getMapsList()) {
       stage.addFirstFiles(files);
