@@ -1,13 +1,17 @@
 package org.deskfarm.query;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanNode;
 import org.deskfarm.format.wire.PlanNode.Aggregate;
 import org.deskfarm.format.wire.PlanNode.KeySet;
@@ -34,6 +38,21 @@ final class AggregateCutter {
     groupings = node.getMadeList().subList(callsEnd, node.getMadeCount());
   }
 
+  /** For the cutter's own use. It gives the keys and the calls' columns. */
+  static Relation totals(
+      StageChain chain, Relation rows, List<PlanColumn> keys, List<NamedCall> calls)
+      throws UncommittedException {
+    List<PlanColumn> own = keys.stream().map(key -> chain.column(key.getType())).toList();
+    var node = PlanNode.newBuilder().addAllMade(own).addAllMade(NamedCall.columns(calls));
+    node.getAggregateBuilder()
+        .addAllKeys(keys)
+        .addAllCalls(calls.stream().map(NamedCall::call).toList());
+    return new AggregateCutter(chain, node.build())
+        .cut(rows, List.of())
+        .select(
+            NamedCall.columns(calls), keys, own.stream().map(ExpressionPrinter::name).toList(), "");
+  }
+
   /** {@code nextKeys} are those by which a node above will group the result, if one will. */
   Relation cut(Relation input, List<PlanColumn> nextKeys) throws UncommittedException {
     Relation rows =
@@ -51,6 +70,18 @@ final class AggregateCutter {
             .toList();
     boolean repeatsASet =
         aggregate.getSetsList().stream().distinct().count() < aggregate.getSetsCount();
+    List<NamedCall> calls = NamedCall.of(totals, aggregate.getCallsList());
+    if (!rows.partitioning().groups(keys)
+        && aggregate.getSetsCount() == 0
+        && groupings.isEmpty()
+        && parts.size() < totals.size()
+        && parts.size() + calls.stream().filter(each -> Percentiles.canShare(each.call())).count()
+            == totals.size()) {
+      rows = chain.sized(rows);
+      if (HotKeys.anyOverflows(chain, rows, keys)) {
+        return withPercentiles(rows, calls);
+      }
+    }
     List<PlanColumn> together = common;
     if (!rows.partitioning().groups(common) && parts.size() == totals.size() && !repeatsASet) {
       List<PlanColumn> coarse = keys.stream().filter(nextKeys::contains).toList();
@@ -68,6 +99,24 @@ final class AggregateCutter {
             .toList();
     return (rows.isRepeatable() ? chain.groupFew(rows, together) : chain.group(rows, together))
         .select(keys, PlanColumns.both(totals, groupings), values, groupBySets());
+  }
+
+  private Relation withPercentiles(Relation rows, List<NamedCall> calls)
+      throws UncommittedException {
+    Map<PlanExpression, List<NamedCall>> byValues = new LinkedHashMap<>();
+    List<NamedCall> others = new ArrayList<>();
+    for (NamedCall each : calls) {
+      (Percentiles.canShare(each.call())
+              ? byValues.computeIfAbsent(Percentiles.counted(each.call()), _ -> new ArrayList<>())
+              : others)
+          .add(each);
+    }
+    Relation result = others.isEmpty() ? null : totals(chain, rows, keys, others);
+    for (var each : byValues.entrySet()) {
+      Relation more = new Percentiles(chain, keys, each.getKey()).cut(rows, each.getValue());
+      result = result == null ? more : JoinCutter.lookUp(chain, more, keys, result);
+    }
+    return requireNonNull(result);
   }
 
   private Relation inTwoSteps(Relation rows, List<PartialTotal> parts) throws UncommittedException {
@@ -117,7 +166,7 @@ final class AggregateCutter {
     return "CAST(GROUPING(" + ExpressionPrinter.names(columns) + ") AS BIGINT)";
   }
 
-  private static String groupBy(List<PlanColumn> columns) {
+  static String groupBy(List<PlanColumn> columns) {
     return " GROUP BY " + (columns.isEmpty() ? "()" : ExpressionPrinter.names(columns));
   }
 }

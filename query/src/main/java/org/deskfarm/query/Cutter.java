@@ -77,6 +77,7 @@ public final class Cutter {
     chain.enter(node);
     try {
       Relation rows = cut(node, needed.above(node)).keep(needed.above(node));
+      rows = rows.lying(rows.partitioning().withoutTemporaries());
       // A second run might break ties or round sums otherwise, and two readers must agree.
       boolean shared = needed.readers(node) > 1 && !rows.isRepeatable() && !steps.repeats(node);
       relations.put(node, shared ? chain.store(rows) : rows);
@@ -99,13 +100,14 @@ public final class Cutter {
           compute(input(place, 0), node, node.getReuse(), wanted)
               .keep(node.getMadeList()::contains);
       case FILTER -> input(place, 0).filter(String.join(" AND ", print(node.getFilter())));
-      case UNNEST -> extend(input(place, 0), node, node.getUnnest());
+      case UNNEST ->
+          NamedCall.extend(
+              input(place, 0), NamedCall.of(node.getMadeList(), node.getUnnest().getItemsList()));
       case WINDOW ->
-          extend(
-              chain.group(
-                  input(place, 0), node.getWindow().getItems(0).getOver().getPartitionList()),
-              node,
-              node.getWindow());
+          new WindowCutter(chain, node.getWindow().getItems(0).getOver().getPartitionList())
+              .cut(
+                  input(place, 0),
+                  NamedCall.of(node.getMadeList(), node.getWindow().getItemsList()));
       case AGGREGATE -> new AggregateCutter(chain, node).cut(input(place, 0), nextKeys(place));
       case DISTINCT -> distinct(node.getDistinct(), input(place, 0));
       case JOIN ->
@@ -195,10 +197,6 @@ public final class Cutter {
 
   private Relation rowsOf(int place) throws UncommittedException {
     return Optional.ofNullable(relations.get(place)).orElseThrow(UncommittedException::new);
-  }
-
-  private static Relation extend(Relation rows, PlanNode node, Expressions values) {
-    return rows.select(rows.columns(), node.getMadeList(), print(values), "");
   }
 
   private static List<String> print(Expressions expressions) {

@@ -22,7 +22,10 @@ record HotKeys(Relation lanes) {
   private static final PlanColumn LANES = PlanColumns.temporary(3, Kind.BIGINT);
 
   /** With fewer tasks' worth of rows, a job to look for hot keys costs more than it can save. */
-  private static final int LEAST_TASKS = 16;
+  static final int LEAST_TASKS = 16;
+
+  /** A task can sort so many tasks' worth, with room to spare. */
+  private static final int TASKS_THAT_FIT = 8;
 
   // The sample is drawn from stretches of each chunk, which hold so many rows in all.
   private static final long LEAST_SAMPLED_ROWS = 1_000_000;
@@ -31,19 +34,39 @@ record HotKeys(Relation lanes) {
 
   static Optional<HotKeys> find(StageChain chain, Relation rows, List<PlanColumn> keys)
       throws UncommittedException {
+    return find(chain, rows, keys, 1);
+  }
+
+  /** Whether the rows of some key, or all rows if there are no keys, may not fit in one task. */
+  static boolean anyOverflows(StageChain chain, Relation rows, List<PlanColumn> keys)
+      throws UncommittedException {
+    return find(chain, rows, keys, TASKS_THAT_FIT).isPresent();
+  }
+
+  /** Of some columns of a relation with a ceiling, under other names. */
+  static RowSample sample(
+      StageChain chain, Relation rows, List<PlanColumn> columns, List<PlanColumn> names) {
     int tasks = LeafRelations.partitions(rows.mostBytes(), chain.limits());
-    if (!rows.isRepeatable() || tasks < LEAST_TASKS) {
+    long sampled = Math.max(LEAST_SAMPLED_ROWS, SAMPLED_ROWS_PER_TASK * tasks);
+    Relation some =
+        rows.thinned(Math.clamp(requireNonNull(rows.ceiling()).rows() / sampled, 1, THINNEST));
+    return RowSample.of(
+        some.project(names, columns.stream().map(ExpressionPrinter::name).toList()), tasks);
+  }
+
+  /** Those with at least so many tasks' worth of rows. */
+  private static Optional<HotKeys> find(
+      StageChain chain, Relation rows, List<PlanColumn> keys, int tasks)
+      throws UncommittedException {
+    if (!rows.isRepeatable()
+        || LeafRelations.partitions(rows.mostBytes(), chain.limits()) < LEAST_TASKS) {
       return Optional.empty();
     }
     List<PlanColumn> own =
         IntStream.range(0, keys.size())
             .mapToObj(at -> keys.get(at).toBuilder().setId(LANES.getId() - 1 - at).build())
             .toList();
-    long sampled = Math.max(LEAST_SAMPLED_ROWS, SAMPLED_ROWS_PER_TASK * tasks);
-    Relation some =
-        rows.thinned(Math.clamp(requireNonNull(rows.ceiling()).rows() / sampled, 1, THINNEST));
-    var sample =
-        RowSample.of(some.project(own, keys.stream().map(ExpressionPrinter::name).toList()), tasks);
+    RowSample sample = sample(chain, rows, keys, own);
     Relation lanes =
         chain.store(
             chain
@@ -52,7 +75,7 @@ record HotKeys(Relation lanes) {
                     own,
                     List.of(LANES),
                     List.of("count(*) // " + sample.perTask() + " + 1"),
-                    " GROUP BY " + ExpressionPrinter.names(own) + " HAVING x3 > 1"));
+                    AggregateCutter.groupBy(own) + " HAVING x3 > " + tasks));
     return requireNonNull(lanes.ceiling()).rows() == 0
         ? Optional.empty()
         : Optional.of(new HotKeys(lanes));
@@ -74,14 +97,7 @@ record HotKeys(Relation lanes) {
   }
 
   private Relation withLane(Relation rows, List<PlanColumn> keys, PlanColumn lane, String value) {
-    var lookup = Join.newBuilder().setType(Join.Type.LEFT);
-    for (int at = 0; at < keys.size(); at++) {
-      lookup
-          .addComparisonsBuilder()
-          .setLeft(keys.get(at))
-          .setOperator(PlanExpressions.NOT_DISTINCT)
-          .setRight(lanes.columns().get(at));
-    }
+    Join.Builder lookup = JoinCutter.onEqual(keys, lanes.columns());
     List<PlanColumn> passed = PlanColumns.both(rows.columns(), List.of(LANES));
     List<SelectText> branches =
         rows.branches().stream()

@@ -36,6 +36,31 @@ final class JoinCutter {
             .toList();
   }
 
+  /** A left join on some columns and the first of some others, in which NULL equals NULL. */
+  static Join.Builder onEqual(List<PlanColumn> left, List<PlanColumn> right) {
+    var join = Join.newBuilder().setType(Join.Type.LEFT);
+    for (int at = 0; at < left.size(); at++) {
+      join.addComparisonsBuilder()
+          .setLeft(left.get(at))
+          .setOperator(PlanExpressions.NOT_DISTINCT)
+          .setRight(right.get(at));
+    }
+    return join;
+  }
+
+  /** Adds the other columns of a relation that has at most one row for each value of the keys. */
+  static Relation lookUp(StageChain chain, Relation rows, List<PlanColumn> keys, Relation found)
+      throws UncommittedException {
+    List<PlanColumn> own = keys.stream().map(key -> chain.column(key.getType())).toList();
+    Relation right =
+        found
+            .compute(own, keys.stream().map(ExpressionPrinter::name).toList())
+            .keep(each -> !keys.contains(each));
+    return new JoinCutter(chain, onEqual(keys, own).build(), List.of())
+        .cut(Optional.of(rows), Optional.of(right))
+        .keep(each -> !own.contains(each));
+  }
+
   /**
    * A side is empty if it waits for a stage. The other may start meanwhile, so that all the small
    * tables of a star are filtered at once.
@@ -212,7 +237,7 @@ final class JoinCutter {
     return joined(join, left, left.branches(), right, right.branches(), lying);
   }
 
-  private Relation sendingRight(Relation left, Relation right) {
+  Relation sendingRight(Relation left, Relation right) {
     return joined(
         join.toBuilder().setBuildLeft(false).build(),
         left,

@@ -42,6 +42,15 @@ record Partitioning(boolean single, List<Set<PlanColumn>> keys) {
     return places.size() == keys.size() ? places : List.of();
   }
 
+  /** The next node may give their ids to other columns. */
+  Partitioning withoutTemporaries() {
+    return new Partitioning(
+        single,
+        keys.stream()
+            .map(key -> key.stream().filter(each -> each.getId() >= 0).collect(toSet()))
+            .toList());
+  }
+
   /** Given that two columns of one type are equal in every row. */
   Partitioning equating(PlanColumn one, PlanColumn other) {
     return new Partitioning(

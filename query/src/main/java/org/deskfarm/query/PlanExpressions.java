@@ -33,6 +33,14 @@ public final class PlanExpressions {
         .build();
   }
 
+  static PlanExpression call(String function, SqlType type, PlanColumn... arguments) {
+    return PlanExpression.newBuilder()
+        .setType(type)
+        .setFunction(function)
+        .addAllArguments(Stream.of(arguments).map(PlanExpressions::of).toList())
+        .build();
+  }
+
   public static PlanExpression infix(String operator, List<PlanExpression> arguments) {
     return PlanExpression.newBuilder()
         .setType(SqlTypes.of(Kind.BOOLEAN))

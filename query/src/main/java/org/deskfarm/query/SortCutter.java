@@ -71,8 +71,10 @@ final class SortCutter {
         .select(boundary, partition, List.of("max(x3)"), " GROUP BY x2");
   }
 
-  /** Bytes that sort as the rows do. They end with the row's hash, which spreads a hot key. */
-  private static String sortKey(List<SortKey> order, List<PlanColumn> columns) {
+  /**
+   * Bytes that sort as the rows do. They end with the hash of any columns, which spreads a hot key.
+   */
+  static String sortKey(List<SortKey> order, List<PlanColumn> columns) {
     return order.stream()
         .map(
             key ->
@@ -84,6 +86,8 @@ final class SortCutter {
             joining(
                 "",
                 "create_sort_key(",
-                "hash(" + ExpressionPrinter.names(columns) + "), 'ASC NULLS LAST')"));
+                "hash("
+                    + (columns.isEmpty() ? "0" : ExpressionPrinter.names(columns))
+                    + "), 'ASC NULLS LAST')"));
   }
 }

@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.Optional;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryStage;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.StageSize;
 
 /** Moves rows between fragments: by an exchange within a job, or by ending the job. */
@@ -27,6 +29,9 @@ final class StageChain {
 
   private static final int HASHED = 0;
 
+  /** Past any {@link PlanColumns#temporary}. */
+  private static final int FIRST_COLUMN = 100_000;
+
   /** What a join's hash table adds to a row. Every task builds a broadcast's anew. */
   private static final int JOINED_ROW_BYTES = 24;
 
@@ -39,6 +44,7 @@ final class StageChain {
   private final Map<Integer, StageSize> committed;
   private final List<QueryStage> ready = new ArrayList<>();
   private int nextNumber;
+  private int nextColumn;
 
   StageChain(QueryPlan plan, Map<Integer, StageSize> committed) {
     this.plan = plan;
@@ -56,6 +62,20 @@ final class StageChain {
   /** Each node numbers its own stages, so no number depends on how far other nodes have come. */
   void enter(int node) {
     nextNumber = node;
+    nextColumn = FIRST_COLUMN;
+  }
+
+  /** A new one, which lasts until the next node. */
+  PlanColumn column(SqlType type) {
+    return PlanColumn.newBuilder().setId(-nextColumn++).setType(type).build();
+  }
+
+  PlanColumn column(SqlType.Kind kind) {
+    return column(SqlTypes.of(kind));
+  }
+
+  NamedCall named(PlanExpression call) {
+    return new NamedCall(column(call.getType()), call);
   }
 
   /** Brings rows together that agree in the keys, unless they are so already. */
@@ -80,6 +100,15 @@ final class StageChain {
             && !rows.partitioning().groups(keys)
             && sharedBytes(rows) / FEW_TASKS < limits().getTaskBytes();
     return group(worthMeasuring ? measure(rows) : rows, keys);
+  }
+
+  /** The rows in maps, in which they can be sampled if they may be many. */
+  Relation sized(Relation rows) throws UncommittedException {
+    Relation mapped = inMaps(List.of(rows)).getFirst();
+    long tasks = sharedBytes(mapped) / limits().getTaskBytes();
+    return tasks >= HotKeys.LEAST_TASKS && (!mapped.isRepeatable() || tasks < FEW_TASKS)
+        ? measure(mapped)
+        : mapped;
   }
 
   /** About how much its maps read between them, broadcasts aside. */

@@ -108,6 +108,39 @@ class CutRulesTest {
     assertThat(Collections.max(shares)).isLessThan(2 * Collections.min(shares));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, row_number() OVER (ORDER BY k, id), ntile(7) OVER (ORDER BY k, id), ntile(9999)"
+            + " OVER (ORDER BY id) FROM '/hot'",
+        "SELECT id, rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w"
+            + " FROM '/hot' WINDOW w AS (PARTITION BY k ORDER BY nullif(id % 300, 5) DESC)",
+        "SELECT id, sum(id) FILTER (id > 999) OVER w, avg(id * 0.01) OVER w, min(k) OVER w,"
+            + " max(k::TEXT) OVER w, count(k) OVER w FROM '/hot' WINDOW w AS (ORDER BY id // 3)",
+        "SELECT id, id / sum(id) OVER (PARTITION BY k), median(id) OVER (PARTITION BY k) FROM"
+            + " '/hot'",
+        "SELECT k, count(*), median(id * id % 1009), quantile_cont((id * id * -0.37)::DECIMAL(18,"
+            + " 2), [0.001, 0.995, 1]), quantile_disc('x' || id, 0.7) FILTER (id < 3000 AND k < 99)"
+            + " FROM '/hot' GROUP BY k",
+        "SELECT quantile_disc(id, [0, 0.9]), quantile_cont((id * 99999999999937)::DECIMAL(18, 0),"
+            + " 0.77) FROM '/hot'"
+      })
+  void noTaskHasAllOfALargePartition(String statement) {
+    assertThat(TWINS.assertEqual(statement, Twins.Limits.SHUFFLED).mostRowsOfOneRoute)
+        .isLessThan(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "RIGHT JOIN", "SEMI JOIN"})
+  void aSideThatIsTooLargeToBroadcastStillFiltersTheOther(String join) {
+    LocalChain chain =
+        TWINS.assertEqual(
+            "FROM '/hot' h " + join + " (FROM '/b' WHERE id % 2 = 0) b ON h.id = b.j",
+            Twins.Limits.MIXED);
+
+    assertThat(chain.reduceRows.stream().mapToLong(Long::longValue).sum()).isBetween(300L, 700L);
+  }
+
   @Test
   void aSumOfDoublesThatIsReadTwiceIsAddedUpOnce() {
     String statement =

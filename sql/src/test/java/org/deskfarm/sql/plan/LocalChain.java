@@ -47,6 +47,9 @@ final class LocalChain {
   /** The rows that each run of a reduce was sent. */
   final List<Long> reduceRows = new ArrayList<>();
 
+  /** The most that had to be in one task, samples aside. */
+  long mostRowsOfOneRoute;
+
   LocalChain(FragmentRunner runner, QueryPlan plan, Map<String, DealtRows> tables) {
     this.runner = runner;
     this.plan = plan;
@@ -97,14 +100,22 @@ final class LocalChain {
                     program.getMapsList().stream()
                         .map(map -> new PackedRows(map.getColumnsList()))
                         .toList());
+    Map<Long, Long> rowsByRoute = new HashMap<>();
     for (int place = 0; place < program.getMapsCount(); place++) {
       int map = place;
       map(
           program.getMaps(map),
           program.hasReduce(),
           program.hasReduce()
-              ? block -> route(program, block, run -> inbox.apply(run).get(map))
+              ? block -> {
+                Arrays.stream(block.columns().getLast().low, 0, block.rows())
+                    .forEach(route -> rowsByRoute.merge(route, 1L, Long::sum));
+                route(program, block, run -> inbox.apply(run).get(map));
+              }
               : output);
+    }
+    if (!program.getMaps(0).getSelect().contains("QUALIFY hash(")) {
+      rowsByRoute.values().forEach(rows -> mostRowsOfOneRoute = Math.max(mostRowsOfOneRoute, rows));
     }
     for (long run = 0; run < program.getPartitions(); run++) {
       var _ = inbox.apply(run);
