@@ -97,6 +97,7 @@ final class AggregateCutter {
         Stream.concat(
                 aggregate.getCallsList().stream().map(ExpressionPrinter::print), groupingCalls())
             .toList();
+    rows = rows.keep(NeededColumns.by(aggregate.getCallsList()).or(keys::contains));
     return (rows.isRepeatable() ? chain.groupFew(rows, together) : chain.group(rows, together))
         .select(keys, PlanColumns.both(totals, groupings), values, groupBySets());
   }

@@ -45,6 +45,17 @@ public final class NeededColumns {
     return column -> column.getId() >= 0 && needed.get(node).get(column.getId());
   }
 
+  /** Also for the cutter's own columns. */
+  static Predicate<PlanColumn> by(List<PlanExpression> values) {
+    return column ->
+        values.stream()
+            .anyMatch(
+                each ->
+                    each.hasColumn()
+                        ? each.getColumn() == column.getId()
+                        : by(PlanExpressions.parts(each)).test(column));
+  }
+
   private static Stream<PlanExpression> uses(PlanNode node, BitSet wanted) {
     return switch (node.getKindCase()) {
       case SCAN, VALUES, SERIES, WORKING_TABLE, KIND_NOT_SET -> Stream.empty();
