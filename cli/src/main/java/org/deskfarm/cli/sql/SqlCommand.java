@@ -170,7 +170,16 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
       }
       // The plan depends on the columns that those jobs write.
       for (long earlier : job.getAfterList()) {
-        var _ = cluster.jobs().await(cluster.jobs().status(earlier), watch);
+        JobStatus followed = cluster.jobs().status(earlier);
+        if (followed.getState() == JobState.RUNNING) {
+          terminal()
+              .message(
+                  "waiting for job "
+                      + earlier
+                      + "; the query is submitted only when that has committed, so keep this"
+                      + " command running");
+        }
+        var _ = cluster.jobs().await(followed, watch);
       }
       if (output.isEmpty()) {
         return new Printing(watch).ask(cluster, planner.get(), statement, job);

@@ -25,6 +25,8 @@ final class FedColumn {
   /** DuckDB is given a text's first words whole. */
   private static final int TEXT_SLACK = 2 * Long.BYTES;
 
+  private static final byte[] NO_TEXT = {};
+
   final TypedColumn type;
 
   /** Among the columns of the file at hand. */
@@ -138,12 +140,17 @@ final class FedColumn {
 
   /** Throws {@link BadRecordException} if the column is text and the bytes aren't. */
   void addBytes(byte[] bytes, int start, int length, boolean knownAscii) {
-    if (!knownAscii
-        && type.getType() == ColumnType.VARCHAR
+    if (!knownAscii) {
+      requireText(bytes, start, length);
+    }
+    add(length, keep(bytes, start, length));
+  }
+
+  private void requireText(byte[] bytes, int start, int length) {
+    if (type.getType() == ColumnType.VARCHAR
         && !UnsafeByteOperations.unsafeWrap(bytes, start, length).isValidUtf8()) {
       throw new BadRecordException("the text isn't UTF-8; put the file with its --encoding");
     }
-    add(length, keep(bytes, start, length));
   }
 
   /**
@@ -197,20 +204,19 @@ final class FedColumn {
 
   /** Adds a Parquet batch's strings, and checks them as {@link #addBytes} does. */
   void addStrings(ParquetBatch batch, int from, int count) {
-    int firstRow = values.count;
+    int first = values.count;
     int firstByte = values.textBytes;
-    for (boolean assumesAscii : new boolean[] {true, false}) {
-      values.count = firstRow;
-      values.textBytes = firstByte;
-      for (int at = from; at < from + count; at++) {
-        if (batch.isNull(at)) {
-          addNulls(1);
-        } else {
-          addBytes(batch.bytes(at), 0, batch.bytes(at).length, assumesAscii);
-        }
-      }
-      if (Words.areAscii(values.text, firstByte, values.textBytes)) {
-        break;
+    for (int at = 0; at < count; at++) {
+      boolean isNull = batch.isNull(from + at);
+      byte[] text = isNull ? NO_TEXT : batch.bytes(from + at);
+      values.nulls[first + at] = isNull ? 1 : 0;
+      values.low[first + at] = text.length;
+      values.high[first + at] = keep(text, 0, text.length);
+    }
+    values.count += count;
+    if (!Words.areAscii(values.text, firstByte, values.textBytes)) {
+      for (int at = first; at < values.count; at++) {
+        requireText(values.text, (int) values.high[at], (int) values.low[at]);
       }
     }
   }

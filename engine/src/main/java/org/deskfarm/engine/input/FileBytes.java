@@ -14,6 +14,11 @@ public interface FileBytes {
   /** Exactly so many bytes, which must lie within the file. */
   byte[] read(long position, int length) throws IOException;
 
+  /** Whether both are known to be of one stored file, though they may have other parts of it. */
+  default boolean isSameFile(FileBytes other) {
+    return false;
+  }
+
   /** What is read from now on comes from the disk, and not from what was kept in memory. */
   default void forget() {}
 

@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import dev.hardwood.internal.reader.Page;
 import dev.hardwood.metadata.PhysicalType;
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.zip.CRC32C;
 
@@ -103,12 +104,15 @@ final class ParquetBatch {
       case Page.BooleanPage booleans -> take(count, each -> booleans.get(from + each) ? 1 : 0);
     }
     int[] levels = page.definitionLevels();
-    boolean any = size > 0 && hasNulls;
-    for (int each = 0; each < count; each++) {
-      nulls[size + each] = levels != null && levels[from + each] == 0;
-      any |= nulls[size + each];
+    int least = 1;
+    for (int each = from; levels != null && each < from + count; each++) {
+      least = Math.min(least, levels[each]);
     }
-    hasNulls = any;
+    Arrays.fill(nulls, size, size + count, false);
+    for (int each = 0; levels != null && least == 0 && each < count; each++) {
+      nulls[size + each] = levels[from + each] == 0;
+    }
+    hasNulls = (size > 0 && hasNulls) || least == 0;
     size += count;
     return count;
   }

@@ -61,11 +61,20 @@ final class ParquetFile implements Closeable {
 
   /** The file must start as Parquet does. */
   ParquetFile(String path, FileBytes bytes) {
+    this(path, bytes, null);
+  }
+
+  /**
+   * Takes the footer from an earlier one of the same file. A large file's costs more than a split.
+   */
+  ParquetFile(String path, FileBytes bytes, @Nullable ParquetFile earlier) {
     this.path = path;
     this.bytes = bytes;
     ParquetCodecs.installIn(context);
     try {
-      reader = call(this::readFooter);
+      ParquetFileReader known =
+          earlier != null && bytes.isSameFile(earlier.bytes) ? earlier.reader : null;
+      reader = known != null ? known : call(this::readFooter);
       leaves =
           reader.getFileMetaData().schema().stream().filter(SchemaElement::isPrimitive).toList();
       groups =
@@ -73,7 +82,7 @@ final class ParquetFile implements Closeable {
               .filter(group -> group.numRows() > 0)
               .toList();
       frameTypes = call(() -> new FrameTypes(reader.getFileMetaData().keyValueMetadata()));
-      if (call(this::holdsAnotherFile)) {
+      if (known == null && call(this::holdsAnotherFile)) {
         throw refusal(
             "it is several Parquet files joined end to end; keep them as files in a folder");
       }
@@ -198,6 +207,7 @@ final class ParquetFile implements Closeable {
 
   @Override
   public void close() {
+    forget();
     context.close();
   }
 

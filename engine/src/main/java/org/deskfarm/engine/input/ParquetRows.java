@@ -50,7 +50,8 @@ final class ParquetRows implements RowInput {
 
   ParquetRows(Source source, Source.Parquet part, Readers readers) {
     path = source.path();
-    file = new ParquetFile(path, part.bytes());
+    file = new ParquetFile(path, part.bytes(), readers.lastParquet);
+    readers.lastParquet = file;
     indexes = file.indexes();
     storedColumns = file.names().size();
     names = Stream.concat(file.names().stream(), indexes.stream().map(RangeIndex::name)).toList();

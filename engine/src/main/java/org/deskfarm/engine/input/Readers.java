@@ -19,6 +19,7 @@ import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /** Opens one task's sources, each with its own options, and sees that they fit together. */
 public final class Readers {
@@ -31,6 +32,7 @@ public final class Readers {
   private final InputAgreement wholeFilesOfLines = new InputAgreement(RecordKind.LINES);
 
   private final Map<String, Dates> dates = new HashMap<>();
+  @Nullable ParquetFile lastParquet;
 
   /** For reading outside a task. */
   public Readers(RecordKind records, TextOptions jobOptions) {

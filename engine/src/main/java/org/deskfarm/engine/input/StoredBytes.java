@@ -67,6 +67,13 @@ final class StoredBytes implements FileBytes {
   }
 
   @Override
+  public boolean isSameFile(FileBytes other) {
+    return other instanceof StoredBytes stored
+        && !chunks.isEmpty()
+        && chunks.lastEntry().equals(stored.chunks.lastEntry());
+  }
+
+  @Override
   public synchronized void forget() {
     bodies.clear();
   }

@@ -40,6 +40,7 @@ public final class TableFeed implements BlockSource, Closeable {
 
   private @Nullable RowInput input;
   private @Nullable FileFeed file;
+  private String lastPath = "";
 
   public TableFeed(
       QueryTable table,
@@ -52,17 +53,38 @@ public final class TableFeed implements BlockSource, Closeable {
 
   public TableFeed(
       QueryTable table, List<SqlColumn> columns, List<Source> sources, TaskContext context) {
-    this.table = table;
-    this.columns = columns;
-    this.sources = sources.iterator();
-    this.context = context;
-    readers =
+    this(
+        table,
+        columns,
+        sources,
+        context,
         new Readers(
             Program.newBuilder()
                 .setRecords(RecordKind.CSV_ROWS)
                 .setMemoryBytes(context.memoryBytes())
-                .build());
+                .build()));
+  }
+
+  private TableFeed(
+      QueryTable table,
+      List<SqlColumn> columns,
+      List<Source> sources,
+      TaskContext context,
+      Readers shared) {
+    this.table = table;
+    this.columns = columns;
+    this.sources = sources.iterator();
+    this.context = context;
+    readers = shared;
     targets = columns.stream().map(FedColumn::new).toList();
+  }
+
+  /** The same columns of a further split, with what has been learnt if it is of the same file. */
+  public TableFeed then(Split split, Map<Long, Extent> extents) {
+    List<Source> next = Source.ofSplits(List.of(split), extents);
+    return split.getPath().equals(lastPath)
+        ? new TableFeed(table, columns, next, context, readers)
+        : new TableFeed(table, columns, next, context);
   }
 
   @Override
@@ -98,6 +120,7 @@ public final class TableFeed implements BlockSource, Closeable {
     // The header was judged when the table was described.
     RowInput rows = readers.open(source, _ -> {});
     input = rows;
+    lastPath = source.path();
     List<String> names =
         table.getHeadersList().stream()
             .filter(header -> header.getWrittenList().equals(rows.columnNames()))

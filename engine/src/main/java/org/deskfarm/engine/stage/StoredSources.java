@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
@@ -34,6 +35,7 @@ final class StoredSources {
   private final ExtentFiles files;
   private final TaskContext context;
   private final Map<Long, Extent> extents = new HashMap<>();
+  private final IdentityHashMap<SqlSource, TableFeed> feeds = new IdentityHashMap<>();
 
   StoredSources(Workload workload, ExtentFiles files, TaskContext context) {
     this.files = files;
@@ -94,7 +96,12 @@ final class StoredSources {
       return new StoredBlocks(split);
     }
     QueryTable table = task.getProgram().getStage().getTables(source.getTable());
-    return new TableFeed(table, source.getColumnsList(), List.of(split), extents, context);
+    return feeds.compute(
+        source,
+        (_, last) ->
+            last == null
+                ? new TableFeed(table, source.getColumnsList(), List.of(split), extents, context)
+                : last.then(split, extents));
   }
 
   /** A chunk of an intermediate. Its slices take its blocks in turn. */
