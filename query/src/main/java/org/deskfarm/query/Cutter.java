@@ -156,9 +156,7 @@ public final class Cutter {
     String on = "DISTINCT ON (" + ExpressionPrinter.names(keys) + ") ";
     String order = ExpressionPrinter.orderBy(distinct.getOrderList());
     Relation first = input.choose(on, order);
-    return input.partitioning().groups(keys)
-        ? first
-        : chain.groupFew(first, keys).choose(on, order);
+    return input.partitioning().groups(keys) ? first : chain.group(first, keys).choose(on, order);
   }
 
   private void answer(Relation root) throws UncommittedException {

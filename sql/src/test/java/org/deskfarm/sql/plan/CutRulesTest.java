@@ -69,9 +69,9 @@ class CutRulesTest {
           """
           SELECT id FROM '/a' WHERE k > 3                                        | 1 | 0
           SELECT sum(m), avg(m), stddev(m), corr(k, j), arg_max(s, id) FROM '/a' | 1 | 3
-          SELECT c.s, count(*) FROM '/a' JOIN '/c' c USING (k) GROUP BY 1        | 1 | 75
+          SELECT c.s, count(*) FROM '/a' JOIN '/c' c USING (k) GROUP BY 1        | 2 | 0
           SELECT count(*) FROM (FROM '/a' UNION ALL FROM '/b')                   | 1 | 6
-          SELECT year(d) y, sum(m) FROM '/a' GROUP BY ROLLUP (y)                 | 1 | 13
+          SELECT year(d) y, sum(m) FROM '/a' GROUP BY ROLLUP (y)                 | 2 | 0
           FROM '/a' ORDER BY id LIMIT 5                                          | 1 | 15
           FROM '/a' a JOIN '/b' b ON a.k = b.k WHERE b.id < 9                    | 2 | 0
           FROM '/c' c LEFT JOIN '/a' a ON c.id = a.id                            | 1 | 80

@@ -189,12 +189,13 @@ class QueryPlannerTest {
             Job 1
               Maps
                 source(0): a share of /c (k, j, s)
-            Job 2, the answer
+            Job 2
               Maps
                 source(0): a share of /a (k, m)
                 source(1): all of job 1's output
-              Reduces, by key
-                source(0): what the job's map fragment 1 sent
+            Job 3, the answer
+              One map
+                source(0): all of job 2's output
             """);
   }
 
