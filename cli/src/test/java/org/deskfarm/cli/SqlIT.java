@@ -158,10 +158,30 @@ final class SqlIT extends OnOneFarm {
   }
 
   @Test
+  void aPercentileOrARankNeedNotFitInOneTask() throws SQLException {
+    twins.assertEqual(
+        "SELECT median(i % 99999) FROM range(4000000) t(i) GROUP BY if(i % 9 = 0, i % 10, 424242)",
+        false, List.of("--memory=32MB", "--one-task=3MB"));
+    twins.assertEqual(
+        "SELECT sum(i * r) FROM (SELECT i, rank() OVER (ORDER BY hash(i) % 999999) r FROM"
+            + " range(1000000) t(i))",
+        false, List.of("--memory=32MB"));
+  }
+
+  @Test
+  void aChunkWhoseRowsDoNotFitIsTakenInParts() throws SQLException {
+    twins.assertEqual(
+        "SELECT count(*), sum(k), sum(n) FROM (SELECT k, count(*) n FROM (SELECT c_custkey * 1000 +"
+            + " unnest(range(1000)) k FROM '/customer') GROUP BY k)",
+        false,
+        List.of("--memory=32MB", "--maps=1"));
+  }
+
+  @Test
   void aKeyThatCannotFitIsNamed() {
     assertThat(
             twins.refused(
-                "SELECT median(i) FROM range(8000000) t(i) GROUP BY if(i % 9 = 0, i % 1000,"
+                "SELECT mad(i) FROM range(8000000) t(i) GROUP BY if(i % 9 = 0, i % 1000,"
                     + " 424242)",
                 "--memory=48MB"))
         .contains("the key 424242", "--memory");

@@ -18,6 +18,12 @@ record KeyFilter(Relation hashes) {
    */
   private static final int LEAST_RATIO = 4;
 
+  /**
+   * Every map builds the filter. A side that has been joined may have too few rows left to repay a
+   * large one.
+   */
+  private static final int JOINED_PART = 8;
+
   /** An unfiltered table is likely to have every key, so only an intermediate is worth it. */
   static Optional<KeyFilter> of(
       StageChain chain, Relation rows, List<PlanColumn> keys, Relation other)
@@ -26,7 +32,10 @@ record KeyFilter(Relation hashes) {
     if (size == null
         || rows.readsTable()
         || other.isReduce()
-        || size.rows() > chain.limits().getBroadcastBytes() / Integer.BYTES
+        || size.rows()
+            > chain.limits().getBroadcastBytes()
+                / Integer.BYTES
+                / (other.isRepeatable() ? 1 : JOINED_PART)
         || chain.sharedBytes(other) / LEAST_RATIO < size.bytes()) {
       return Optional.empty();
     }

@@ -41,6 +41,10 @@ public final class TableFeed implements BlockSource, Closeable {
   private @Nullable RowInput input;
   private @Nullable FileFeed file;
   private String lastPath = "";
+  private int thinning = 1;
+
+  /** That are still wanted of the split at hand. */
+  private long rowsLeft;
 
   public TableFeed(
       QueryTable table,
@@ -87,6 +91,12 @@ public final class TableFeed implements BlockSource, Closeable {
         : new TableFeed(table, columns, next, context);
   }
 
+  /** Makes it give only about so small a part of each split. */
+  public TableFeed thinned(int part) {
+    thinning = part;
+    return this;
+  }
+
   @Override
   public boolean next(RowBlock into) throws IOException {
     for (int column = 0; column < targets.size(); column++) {
@@ -98,7 +108,8 @@ public final class TableFeed implements BlockSource, Closeable {
         && (file != null || sources.hasNext())) {
       context.alive();
       FileFeed open = file != null ? file : open(sources.next());
-      int added = open.add(RowBlock.MOST_ROWS - rows);
+      int added = rowsLeft == 0 ? 0 : open.add(Math.clamp(rowsLeft, 1, RowBlock.MOST_ROWS - rows));
+      rowsLeft -= added;
       absent.forEach(column -> column.addNulls(added));
       rows += added;
       if (added == 0) {
@@ -121,6 +132,10 @@ public final class TableFeed implements BlockSource, Closeable {
     RowInput rows = readers.open(source, _ -> {});
     input = rows;
     lastPath = source.path();
+    rowsLeft =
+        thinning == 1
+            ? Long.MAX_VALUE
+            : Math.round((double) table.getRows() * source.size() / table.getBytes() / thinning);
     List<String> names =
         table.getHeadersList().stream()
             .filter(header -> header.getWrittenList().equals(rows.columnNames()))

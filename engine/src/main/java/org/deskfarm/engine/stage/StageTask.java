@@ -24,6 +24,7 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
 import org.deskfarm.query.Fragments;
+import org.deskfarm.query.StageSources;
 import org.deskfarm.sql.block.RowBlock;
 import org.deskfarm.sql.run.BlockSource;
 import org.deskfarm.sql.run.DuckDbException;
@@ -35,8 +36,26 @@ import org.jspecify.annotations.Nullable;
  * them if DuckDB then runs out of memory: a map's by their splits, and a reduce's by their buckets.
  */
 final class StageTask {
-  /** One run of a fragment, on the splits or the buckets from one number up to another. */
-  private record Pass(int from, int to) {}
+  /**
+   * One run of a fragment, on the splits or the buckets from one number up to another. A single
+   * split may be taken in parts.
+   */
+  private record Pass(int from, int to, int part, int parts) {
+    Pass(int from, int to) {
+      this(from, to, 0, 1);
+    }
+
+    List<Pass> halves() {
+      int middle = (from + to) / 2;
+      return middle > from
+          ? List.of(new Pass(from, middle), new Pass(middle, to))
+          : List.of(
+              new Pass(from, to, 2 * part, 2 * parts), new Pass(from, to, 2 * part + 1, 2 * parts));
+    }
+  }
+
+  /** If a split's rows don't fit in so many parts, the fault is not with their number. */
+  private static final int MOST_PARTS = 32;
 
   private final Workload workload;
   private final FragmentRunner runner;
@@ -80,12 +99,10 @@ final class StageTask {
       } catch (DuckDbException e) {
         if (!e.isOutOfMemory()) {
           throw new TaskException(Blame.INPUT, e.withoutStatement());
-        } else if (pass.to - pass.from == 1) {
+        } else if (!canHalve(pass)) {
           throw new TaskException(Blame.INPUT, tooLarge(pass));
         }
-        int middle = (pass.from + pass.to) / 2;
-        passes.set(next, new Pass(pass.from, middle));
-        passes.add(next + 1, new Pass(middle, pass.to));
+        passes.addAll(next, passes.remove(next).halves());
         if (rowsOut > before) {
           startAgain();
           next = 0;
@@ -96,6 +113,14 @@ final class StageTask {
     }
     TaskOutput.Builder output = sink.finish().setOutputRecords(rowsOut);
     return (exchange == null ? output : exchange.report(output)).build();
+  }
+
+  private boolean canHalve(Pass pass) {
+    return pass.to - pass.from > 1
+        || (exchange == null
+            && pass.parts < MOST_PARTS
+            && StageSources.shared(program.getMaps(splits.get(pass.from).getFragment()))
+                .isPresent());
   }
 
   private List<Pass> firstPasses() {
@@ -125,7 +150,9 @@ final class StageTask {
         continue;
       }
       SplitChain rows =
-          source.getBroadcast() ? stored.whole(source) : stored.share(source, pass.from, pass.to);
+          source.getBroadcast()
+              ? stored.whole(source)
+              : stored.share(source, pass.from, pass.to, pass.part, pass.parts);
       sources.add(rows);
       chains.add(rows);
     }

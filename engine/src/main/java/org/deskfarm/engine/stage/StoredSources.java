@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.TableFeed;
-import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.text.Splits;
@@ -47,15 +46,16 @@ final class StoredSources {
     }
   }
 
-  /** The map's splits from one place up to another. */
-  SplitChain share(SqlSource source, int from, int to) {
+  /** One of so many parts of each of the map's splits, from one place up to another. */
+  SplitChain share(SqlSource source, int from, int to, int part, int parts) {
     List<Split> splits = task.getMap().getSplitsList();
     return new SplitChain(
         from,
         to,
         place -> {
           context.progress((double) place / splits.size());
-          return open(source, thinned(splits.get(place), source.getThinning()));
+          Split split = sliced(source, splits.get(place), part, parts);
+          return source.getThinning() > 1 ? thinned(source, split) : open(source, split);
         });
   }
 
@@ -77,16 +77,23 @@ final class StoredSources {
     return new SplitChain(0, splits.size(), place -> open(source, splits.get(place)));
   }
 
-  /** One of so many parts of a split, and the same each time. */
-  private static Split thinned(Split split, int parts) {
-    if (parts <= 1 || split.getChunksCount() == 0) {
-      return split;
-    }
-    int part = Math.floorMod(ObjectIds.hash(split.getChunks(0).getObject().getId()), parts);
+  /** A table's slices follow each other, and an intermediate's take turns. */
+  private static Split sliced(SqlSource source, Split split, int part, int parts) {
+    int slices = Math.max(1, split.getSlices());
     return split.toBuilder()
-        .setSlice(split.getSlice() * parts + part)
-        .setSlices(split.getSlices() * parts)
+        .setSlice(
+            source.hasStage() ? split.getSlice() + part * slices : split.getSlice() * parts + part)
+        .setSlices(slices * parts)
         .build();
+  }
+
+  /**
+   * Of a table it takes a split's first rows, since a slice in the middle costs half of the whole.
+   */
+  private BlockSource thinned(SqlSource source, Split split) {
+    BlockSource rows =
+        open(source, source.hasStage() ? sliced(source, split, 0, source.getThinning()) : split);
+    return rows instanceof TableFeed feed ? feed.thinned(source.getThinning()) : rows;
   }
 
   private BlockSource open(SqlSource source, Split split) {
