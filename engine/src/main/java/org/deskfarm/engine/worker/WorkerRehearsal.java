@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.CsvJob;
 import org.deskfarm.api.DateField;
@@ -20,16 +21,26 @@ import org.deskfarm.engine.job.LocalJob;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.ProcessTree;
+import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.RecordKind;
+import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.StreamingProgram;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.WorkerOrder;
 import org.deskfarm.format.wire.WorkerReport;
 import org.deskfarm.format.wire.Workload;
+import org.deskfarm.query.Cutter;
+import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.plan.QueryPlanner;
+import org.deskfarm.sql.run.DuckDbDatabase;
+import org.deskfarm.sql.run.DuckDbLibrary;
 
 /**
  * Does a worker's work in this process, so that an ahead-of-time cache that is being recorded takes
@@ -49,7 +60,9 @@ public final class WorkerRehearsal {
     runner = new TaskRunner(folder);
   }
 
-  /** Runs a job on lines from a jar, a job on rows and a Streaming job, over a CSV file. */
+  /**
+   * Runs a job on lines from a jar, a job on rows, a query and a Streaming job, over a CSV file.
+   */
   public static void run(Path jar, String className, Path table)
       throws IOException, InvalidJobException {
     Path folder = Files.createTempDirectory("deskfarm-rehearsal-");
@@ -61,6 +74,7 @@ public final class WorkerRehearsal {
       rehearsal.runJob(program.clone().setJava(JavaProgram.newBuilder().setClassName(className)));
       var rows = LocalJob.of(EachType.class).input(table).reducers(REDUCERS);
       var _ = rows.run();
+      rehearsal.runJob(program.clone().setRecords(RecordKind.CSV_ROWS).setStage(stage()));
       // A mapper that every PC has, and no reducer.
       String mapper = Path.of(System.getProperty("java.home"), "bin", "java").toString();
       rehearsal.runTask(
@@ -75,6 +89,25 @@ public final class WorkerRehearsal {
       var _ = ProcessTree.descendants(ProcessHandle.current());
     } finally {
       Folders.delete(folder);
+    }
+  }
+
+  private static StageProgram stage() throws IOException {
+    var table = QueryTable.newBuilder().setPath("/t").setRows(Integer.MAX_VALUE);
+    ColumnTypes.parse("number BIGINT, real DOUBLE, date DATE, word VARCHAR, text VARCHAR")
+        .forEach(
+            each -> table.addColumnsBuilder().setName(each.getName()).setType(SqlTypes.of(each)));
+    try (var planner = new QueryPlanner(new DuckDbDatabase(DuckDbLibrary.load()))) {
+      QueryPlan plan =
+          planner.plan(
+              "SELECT DISTINCT * FROM '/t'",
+              Map.of(),
+              _ -> table.build(),
+              Cutter.usualLimits(1 << 30));
+      return StageProgram.newBuilder()
+          .setSql(Cutter.ready(plan, Map.of()).getFirst().getProgram())
+          .addTables(table)
+          .build();
     }
   }
 
