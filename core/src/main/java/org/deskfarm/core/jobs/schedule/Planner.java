@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
@@ -52,6 +53,9 @@ final class Planner {
 
   /** In a full office a holder's slot is had sooner than its chunk (journal/small-jobs.md). */
   private static final long HOLDER_WAIT_MILLIS = 400;
+
+  /** With more, runs that lay all over the office would cost too many connections. */
+  private static final long MOST_BYTES_WITHOUT_DEPOTS = 1_000_000_000;
 
   /** A map this large was not sized for rebuilding, which reads up to 32 times as much. */
   private static final long UNREBUILT_BYTES = 600_000_000;
@@ -263,7 +267,7 @@ final class Planner {
 
   @Nullable TaskName next(WorkerState worker, Search search) {
     long now = context.now();
-    if (blocklist.barred(worker.name(), now)) {
+    if (blocklist.barred(worker.name(), now) || shuns(worker)) {
       return null;
     } else if (!crew.onDuty(worker)) {
       return search == Search.LOCAL && job.shuffle.laidOut() ? forReserve(worker) : null;
@@ -302,6 +306,15 @@ final class Planner {
   boolean passing() {
     return context.now() - startedAt < PASSING_MILLIS
         && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
+  }
+
+  /** A large job fills their disks and ports, and a small one is as slow as its slowest task. */
+  boolean avoidsDepots() {
+    return sizer.crowded && job.history.inputBytes() <= MOST_BYTES_WITHOUT_DEPOTS;
+  }
+
+  private boolean shuns(WorkerState worker) {
+    return avoidsDepots() && context.store.isAvoidableDepot(worker.session);
   }
 
   /** Whether this is a passing job, and some of its next tasks' input is on the peer. */
@@ -507,7 +520,11 @@ final class Planner {
     rebuildLimit.review(attempts, context.slots(), context.store.storming());
     homes.review(!backlog.isEmpty());
     if (job.winners.mapped() > 0) {
-      homes.settle(fit, new LinkedHashSet<>(crew.onDuty(fit)));
+      homes.settle(
+          fit,
+          crew.onDuty(fit).stream()
+              .filter(worker -> !shuns(worker))
+              .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
     for (TaskName retry : List.copyOf(retries)) {
       if (!job.winners.open(retry) && retries.remove(retry)) {

@@ -304,6 +304,11 @@ public final class Scheduler {
     return !run.attempts().isEmpty() && run.demand() + run.planner.tasksLeft() >= context.slots();
   }
 
+  /** Attempts that only fetch or store count too, since they fill the ports. */
+  private boolean crowdsOthers(JobExecution run) {
+    return !run.planner.passing() && 2 * run.attempts().size() >= context.slots();
+  }
+
   private boolean adopted() {
     return context.now() - startedAt >= ADOPTION_MILLIS && !context.sessionManager.crowdRushing();
   }
@@ -374,8 +379,7 @@ public final class Scheduler {
     workers.removeIf(worker -> !context.ready(worker));
     workers.sort(warmFirst().thenComparingInt(worker -> worker.load(now)));
     hungry.sort(FAIR);
-    boolean full =
-        runs.values().stream().anyMatch(run -> !run.planner.passing() && fillsOffice(run));
+    boolean full = runs.values().stream().anyMatch(this::crowdsOthers);
     hungry.forEach(run -> run.planner.sizer.crowded = full && run.planner.passing());
     boolean shared = hungry.size() > 1;
     // A job on its own gives every peer its local work before any peer fetches. Among several, the

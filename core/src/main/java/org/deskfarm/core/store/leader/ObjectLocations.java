@@ -55,6 +55,9 @@ public interface ObjectLocations {
   /** The present holders of a run that are depots, or all of them if none is. */
   List<Session> depotHolders(long run);
 
+  /** Whether the peer takes in and serves other peers' runs for a large job, and most don't. */
+  boolean isAvoidableDepot(Session peer);
+
   /** Whether parity can give the object from what is on this floor. */
   boolean rebuildableOn(long object, String floor);
 

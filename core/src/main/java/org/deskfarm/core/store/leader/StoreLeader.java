@@ -416,6 +416,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
+  public boolean isAvoidableDepot(Session peer) {
+    return placer.depots.isAvoidable(peer.name());
+  }
+
+  @Override
   public boolean rebuildableOn(long object, String floor) {
     return locator.rebuildableOn(object, floor);
   }

@@ -216,6 +216,11 @@ public final class Depots {
     return stock.outputs > OUTPUTS_OF_VETERAN || stock.bytes > FULL_BYTES / 10;
   }
 
+  /** Whether the peer is a depot, in an office where most are not. */
+  public boolean isAvoidable(String peer) {
+    return recruited.contains(peer) && 2 * recruited.size() <= members.reconciledCount();
+  }
+
   /** The peer is about to hold enough to repay a connection. */
   void include(String peer) {
     recruited.add(peer);

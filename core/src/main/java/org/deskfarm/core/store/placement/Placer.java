@@ -153,7 +153,11 @@ public final class Placer {
     int lead = Math.clamp(LEAD_BYTES / Math.max(1, request.getSize()), LEAST_LEAD, MOST_LEAD);
     Predicate<Member> ahead =
         member -> member.given(load) > lead + yardsticks.usualLoad(member.floor(), load);
-    boolean depotsTried = load != Member.Load.MAP_OUTPUT || largeRun || !failing.isEmpty();
+    boolean depotsTried =
+        load != Member.Load.MAP_OUTPUT
+            || largeRun
+            || request.getAvoidsDepots()
+            || !failing.isEmpty();
     while (holders.size() + targets.size() < COPIES) {
       // A run for another floor has no copy yet. Its first holder then stands in for its writer.
       if (!depotsTried && holders.size() + targets.size() > 0) {
@@ -173,7 +177,10 @@ public final class Placer {
                   failing.contains(member.floor())
                       ? Integer.MAX_VALUE
                       : placeCost(request, tooFar, spread, member),
-                  ahead.test(member) ? 1 : 0,
+                  ahead.test(member)
+                          || (request.getAvoidsDepots() && depots.isAvoidable(member.name()))
+                      ? 1
+                      : 0,
                   Math.abs(spread.onSwitch(member.peer) - (beside ? 1 : 0)),
                   load == Member.Load.CHUNKS && balance.avoided(member) ? 1 : 0);
       List<Member> nominees =
