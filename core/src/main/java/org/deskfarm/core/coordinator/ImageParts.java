@@ -2,10 +2,10 @@ package org.deskfarm.core.coordinator;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.function.Supplier;
 import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.format.wire.CoordinatorImage;
@@ -45,8 +45,10 @@ final class ImageParts {
 
   private void add(byte[] bytes) {
     for (int from = 0; from < bytes.length; from += SnapshotParts.PART_BYTES) {
-      parts.add(
-          Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + SnapshotParts.PART_BYTES)));
+      ByteString piece =
+          UnsafeByteOperations.unsafeWrap(
+              bytes, from, Math.min(bytes.length - from, SnapshotParts.PART_BYTES));
+      parts.addLater(piece.size(), () -> piece);
     }
   }
 

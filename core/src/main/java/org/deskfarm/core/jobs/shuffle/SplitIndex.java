@@ -42,6 +42,9 @@ public final class SplitIndex {
   /** Passing a split that isn't pending costs this much less than looking one up. */
   private static final int SKIPS_PER_LOOKUP = 32;
 
+  /** For a split with no holder present, its parity group is looked through. */
+  private static final int LOOKUPS_PER_GROUP = 4;
+
   /** Neighbouring splits are near each other in memory, so they are looked up in blocks. */
   private static final int SMALLEST_BLOCK = 16;
 
@@ -132,8 +135,8 @@ public final class SplitIndex {
       int split = (int) (cursor / blockSize * stride % blocks) * blockSize + cursor % blockSize;
       work++;
       if (split < entries.length && backlog.pending(split) != 0) {
-        work += SKIPS_PER_LOOKUP;
         enter(split, next);
+        work += SKIPS_PER_LOOKUP * (reach(split) > 0 ? 1L : LOOKUPS_PER_GROUP);
       } else if (split < entries.length) {
         uncount(split);
         stranded.clear(split);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -69,7 +68,7 @@ public final class KeptWork {
     this.job = job;
     this.storage = storage;
     image = saved.toBuilder().clearSplitHashes().clearInherited();
-    hashes = saved.getSplitHashesList().stream().mapToInt(Integer::intValue).toArray();
+    hashes = PackedHashes.unpack(saved.getSplitHashes());
     inherited = BitSet.valueOf(saved.getInherited().toByteArray());
     job.winners.maps().forEach(map -> count(map, 1));
   }
@@ -77,7 +76,7 @@ public final class KeptWork {
   KeptWorkImage.Builder image() {
     return image
         .clone()
-        .addAllSplitHashes(IntArrayList.wrap(hashes))
+        .setSplitHashes(PackedHashes.pack(hashes))
         .setInherited(ByteString.copyFrom(inherited.toByteArray()));
   }
 

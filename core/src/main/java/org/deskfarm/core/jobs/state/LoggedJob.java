@@ -529,11 +529,11 @@ public final class LoggedJob {
 
   /** A map's input, for people. */
   private String input(TaskName task) {
-    List<String> paths = task.getSplitsList().stream().map(splits::path).distinct().toList();
-    return switch (paths.size()) {
+    int files = splits.generators() > 0 ? 0 : splits.byFile(task).size();
+    return switch (files) {
       case 0 -> "";
-      case 1 -> paths.getFirst();
-      default -> paths.getFirst() + " and " + (paths.size() - 1) + " more";
+      case 1 -> splits.path(task.getSplits(0));
+      default -> splits.path(task.getSplits(0)) + " and " + (files - 1) + " more";
     };
   }
 }

@@ -16,12 +16,14 @@ final class Reuse {
   private final ReusePlan plan;
   private final JobInput splits;
   private final int[] starts;
+  private final int[] keptHashes;
 
   Reuse(KeptState whole, ReusePlan plan, JobInput splits) {
     state = StateRuns.withoutFiles(whole, file -> plan.getPlaces(file) < 0);
     this.plan = plan;
     this.splits = splits;
     starts = StateRuns.fileStarts(state);
+    keptHashes = PackedHashes.unpack(state.getSplitHashes());
   }
 
   /** The kept maps, and one for the base. Fills in their splits' hashes. */
@@ -62,7 +64,7 @@ final class Reuse {
 
   private void add(int file, int old, Winner.Builder winner, int[] hashes) {
     int split = splits.firstSplit(plan.getPlaces(file)) + old - starts[file];
-    hashes[split] = state.getSplitHashes(old);
+    hashes[split] = keptHashes[old];
     winner.getTaskBuilder().addSplits(split);
     if (winner.getTaskBuilder().getBands() != 0) {
       winner.getOutputBuilder().addSplitHashes(Integer.toUnsignedLong(hashes[split]));

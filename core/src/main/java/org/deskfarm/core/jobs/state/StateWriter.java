@@ -61,7 +61,7 @@ public final class StateWriter {
                     .addAllBoundaries(shuffle.getBoundariesList())
                     .addAllBandRanges(shuffle.getBandRangesList())
                     .addAllFloors(shuffle.getFloorsList()))
-            .addAllSplitHashes(work.getSplitHashesList());
+            .setSplitHashes(work.getSplitHashes());
     job.spec.getShippedList().forEach(file -> state.addAllShipped(file.getCopiedFromList()));
     state.addAllCounterNames(new TreeSet<>(job.history.counterNames()));
     List<Winner> inBase = new ArrayList<>();

@@ -3,9 +3,6 @@ package org.deskfarm.core.jobs.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -66,12 +63,7 @@ public final class Winners {
   Winners(int splits, Shuffle shuffle, ByteString splitHashes) {
     this.splits = splits;
     this.shuffle = shuffle;
-    this.splitHashes = new int[splitHashes.size() / Integer.BYTES];
-    splitHashes
-        .asReadOnlyByteBuffer()
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asIntBuffer()
-        .get(this.splitHashes);
+    this.splitHashes = PackedHashes.unpack(splitHashes);
     Arrays.setAll(won, _ -> new BitSet());
   }
 
@@ -102,9 +94,7 @@ public final class Winners {
   }
 
   ByteString splitHashes() {
-    ByteBuffer bytes = ByteBuffer.allocate(splitHashes.length * Integer.BYTES);
-    bytes.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(splitHashes);
-    return UnsafeByteOperations.unsafeWrap(bytes.array());
+    return PackedHashes.pack(splitHashes);
   }
 
   /** The winners that write the job's part files, in the files' order. */

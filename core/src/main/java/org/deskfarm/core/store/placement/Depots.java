@@ -276,9 +276,14 @@ public final class Depots {
    */
   private int mostPairs(String floor) {
     List<Member> peers = members.everyOn(floor);
-    long machines = peers.stream().map(each -> each.peer.info.getMachine()).distinct().count();
-    return Math.clamp(
-        Math.min(peers.size() / PEERS_PER_PAIR, machines / 2 - 1), FEWEST_PAIRS, MOST_PAIRS);
+    int wanted = Math.clamp(peers.size() / PEERS_PER_PAIR, FEWEST_PAIRS, MOST_PAIRS);
+    long machines =
+        peers.stream()
+            .map(each -> each.peer.info.getMachine())
+            .distinct()
+            .limit(2L * wanted + 2)
+            .count();
+    return Math.clamp(machines / 2 - 1, FEWEST_PAIRS, wanted);
   }
 
   private void fill(String floor, Pair pair, List<Pair> pairs, List<PeerRecord> holders) {

@@ -227,7 +227,7 @@ public final class Locator {
   }
 
   private boolean anyPresent(long id) {
-    return table.anyHolder(id, members::counts);
+    return members.anyCopyCounts(id, table);
   }
 
   /** The clock is read once: a sort throws if its order changes under it. */

@@ -78,6 +78,10 @@ public final class Members {
     return counting.get(peer.number);
   }
 
+  public boolean anyCopyCounts(long object, ObjectTable table) {
+    return table.anyHolderAmong(object, counting);
+  }
+
   /** Those of these peers that are here and reconciled. */
   public List<Member> reconciled(List<PeerRecord> peers) {
     var found = new ArrayList<Member>(peers.size());

@@ -144,7 +144,7 @@ public final class ObjectTable {
     int row = row(id);
     count(row, -1, -cells.copies(row));
     for (int copy = isWork(row) ? cells.copies(row) : 0; copy > 0; copy--) {
-      workByPeer.remove(cells.holder(row, copy - 1), id);
+      workByPeer.remove(cells.holder(row, copy - 1), row, id);
     }
     cells.setKind(row, kind.code());
     listIfWork(row);
@@ -213,6 +213,18 @@ public final class ObjectTable {
     return false;
   }
 
+  /** The same by {@link PeerRecord#number}, which reads no peer's record. */
+  public boolean anyHolderAmong(long id, BitSet numbers) {
+    int row = row(id);
+    int copy = 0;
+    while (cells.holder(row, copy) != ObjectRows.NOBODY) {
+      if (numbers.get(cells.holder(row, copy++))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** By their {@link PeerRecord#number}s, so that no peer's record is read. */
   public void forEachHolder(long id, IntConsumer action) {
     int row = index.find(id);
@@ -255,9 +267,9 @@ public final class ObjectTable {
     int row = row(id);
     if (cells.dropHolder(row, peer.number)) {
       count(row, 0, -1);
-      objectsByPeer.remove(peer.number, id);
+      objectsByPeer.remove(peer.number, row, id);
       if (isWork(row)) {
-        workByPeer.remove(peer.number, id);
+        workByPeer.remove(peer.number, row, id);
       }
     }
   }

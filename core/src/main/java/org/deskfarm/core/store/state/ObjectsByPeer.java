@@ -3,6 +3,8 @@ package org.deskfarm.core.store.state;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.format.ObjectIds;
@@ -17,6 +19,9 @@ final class ObjectsByPeer {
   private static final class Shelf {
     /** Every row that it holds, and perhaps repeats, and rows that it holds no longer. */
     DeltaList rows = new DeltaList(0);
+
+    /** Only these rows can be repeats, or no longer held. */
+    DeltaList dropped = new DeltaList(0);
 
     int count;
     long digest;
@@ -41,7 +46,8 @@ final class ObjectsByPeer {
   }
 
   /** The row stays listed until the shelf is next tidied, which saves a search. */
-  void remove(int peer, long id) {
+  void remove(int peer, int row, long id) {
+    shelf(peer).dropped.add(row);
     count(shelf(peer), -1, -ObjectIds.hash(id));
   }
 
@@ -112,9 +118,12 @@ final class ObjectsByPeer {
     if (shelf.rows.size() != shelf.count) {
       int[] listed = shelf.rows.toArray();
       IntArrays.radixSort(listed);
+      IntSet dropped = new IntOpenHashSet(shelf.dropped.toArray());
+      shelf.dropped = new DeltaList(0);
       shelf.rows = new DeltaList(shelf.count);
       for (int i = 0; i < listed.length; i++) {
-        if ((i == 0 || listed[i] != listed[i - 1]) && truth.heldBy(listed[i], peer)) {
+        if ((i == 0 || listed[i] != listed[i - 1])
+            && (!dropped.contains(listed[i]) || truth.heldBy(listed[i], peer))) {
           shelf.rows.add(listed[i]);
         }
       }

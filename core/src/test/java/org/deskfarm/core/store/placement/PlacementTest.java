@@ -167,6 +167,19 @@ class PlacementTest {
   }
 
   @Test
+  void aSmallJobsRunsKeepAwayFromALargeOnesDepots() {
+    var office = new FakeOffice(200, 4);
+    var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(3_000_000).setCount(1);
+    Set<FakePeer> depots = new HashSet<>();
+    for (int run = 0; run < 400; run++) {
+      depots.addAll(office.place(request.clearHolders().addHolders("" + run % 40)).getFirst());
+    }
+    assertThat(office.place(request.setAvoidsDepots(true).setCount(20)))
+        .hasSize(20)
+        .allSatisfy(targets -> assertThat(targets).hasSize(2).doesNotContainAnyElementsOf(depots));
+  }
+
+  @Test
   void aLargeRunGoesFirstToItsWritersSwitchAndAlwaysToAnother() {
     var office = new FakeOffice(200, 4);
     var request = Place.newBuilder().setPurpose(Purpose.MAP_OUTPUT).setSize(300_000_000);

@@ -109,7 +109,9 @@ class IncrementalTest {
     Set<TaskName> checked = new HashSet<>();
     awaitEnd(scene, job, check -> checked.add(check.name));
 
-    assertThat(checked).hasSizeGreaterThan(80).hasSize(state(scene).getSplitHashesCount());
+    assertThat(checked)
+        .hasSizeGreaterThan(80)
+        .hasSize(state(scene).getSplitHashes().size() / Integer.BYTES);
   }
 
   @EverySeed

@@ -2,6 +2,8 @@ package org.deskfarm.lab.sim.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.deskfarm.format.wire.JobStatus;
+
 /** A job of short maps keeps several queued for each slot. */
 class QueuedTasksTest {
   private static final int PCS = 4;
@@ -33,6 +35,18 @@ class QueuedTasksTest {
     assertThat(scene.office.ledger.outcome(big)).isNull();
     assertThat(scene.running()).filteredOn(attempt -> attempt.pc.equals(held)).hasSize(1);
     scene.awaitCommit(big);
+  }
+
+  @EverySeed
+  void aSmallJobInAFullOfficeTakesTheSlotsAtItsInput(long seed) {
+    var scene = new Scene(seed, new Office.Plan(20, 1, 1, 0), 2);
+    scene.submit(scene.generator(600_000, 40));
+    scene.office.runFor(6_000);
+
+    long small = scene.submit(scene.job(Code.Kind.STEADY, 100, 1).setMaps(2));
+
+    JobStatus ended = scene.awaitEnd(small);
+    assertThat(ended.getFigures().getLocalInputBytes()).isEqualTo(ended.getInputBytes());
   }
 
   private static long startShortMaps(Scene scene) {
