@@ -13,8 +13,8 @@ final class HeapSweeper {
   private static final Duration PERIOD = Duration.ofSeconds(5);
   private static final long SLACK_BYTES = 32 << 20;
 
-  /** A large office's catalogue would not fit twice in a gigabyte. */
-  private static final long MOST_GROWTH_BYTES = 96 << 20;
+  /** Beyond this it grows by a half, since a large catalogue would not fit twice. */
+  private static final long DOUBLED_BYTES = 96 << 20;
 
   private static final long QUIET_BYTES = 1 << 20;
   private static final int PERIODS_UNTIL_REST = 6;
@@ -38,8 +38,8 @@ final class HeapSweeper {
       Buffers.SHARED.trim();
       long bytes = usedBytes();
       quietPeriods = Math.abs(bytes - earlierBytes) < QUIET_BYTES ? quietPeriods + 1 : 0;
-      if (bytes > survivedBytes + Math.min(survivedBytes, MOST_GROWTH_BYTES) + SLACK_BYTES
-          || quietPeriods == PERIODS_UNTIL_REST) {
+      long growth = Math.max(Math.min(survivedBytes, DOUBLED_BYTES), survivedBytes / 2);
+      if (bytes > survivedBytes + growth + SLACK_BYTES || quietPeriods == PERIODS_UNTIL_REST) {
         System.gc();
         survivedBytes = usedBytes();
       }

@@ -113,7 +113,8 @@ public final class Catalogue implements JobStorage {
   /** About how much memory a seat needs for all this. */
   public long footprint() {
     return Footprint.RESERVE
-        + (long) objects.rows() * Footprint.OBJECT
+        + Footprint.ofTable(objects)
+        + (long) peers.members() * Footprint.PEER
         + names.footprint()
         + puts.footprint()
         + restoration.footprint()

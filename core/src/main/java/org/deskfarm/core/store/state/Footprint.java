@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * About how many bytes of a seat's heap each thing in the catalogue takes. A seat keeps its last
- * snapshot while it writes the next, so what is in a snapshot counts twice more.
+ * snapshot while it writes the next, so what a snapshot copies counts twice more.
  * journal/job-input.md says where the figures come from. Only the leader's refusals depend on them.
  */
 public final class Footprint {
@@ -15,7 +15,16 @@ public final class Footprint {
   /** So much of the log is part of the reserve. */
   public static final long RESERVED_LOG = 16_000_000;
 
-  static final int OBJECT = 95;
+  /** With the copy of its page that a snapshot may come to have to itself. */
+  private static final int ROW = 26;
+
+  /** In its holders' lists and its parity group, besides its row. */
+  private static final int LISTING = 14;
+
+  static final int OBJECT = ROW + LISTING;
+
+  /** Its session, its connection and its attempts, on the leader. */
+  static final int PEER = 12_000;
 
   /** A chunk of an unfinished put, which is a parsed message until the commit. */
   public static final int ARRIVED_CHUNK = 300;
@@ -37,7 +46,11 @@ public final class Footprint {
   private Footprint() {}
 
   static long ofNode(@Nullable PackedManifest manifest) {
-    return NODE + (manifest == null ? 0 : ofManifest(manifest.weight(), manifest.chunkCount()));
+    return NODE + (manifest == null ? 0 : ofManifest(manifest));
+  }
+
+  static long ofTable(ObjectTable table) {
+    return (long) table.rows() * ROW + (long) table.count() * LISTING;
   }
 
   /** Its names are short, and each is an object or two. */
@@ -104,5 +117,12 @@ public final class Footprint {
 
   private static long ofManifest(long bytes, long chunks) {
     return 3 * bytes + Integer.BYTES * chunks;
+  }
+
+  /** A snapshot shares a large one. */
+  private static long ofManifest(PackedManifest manifest) {
+    return manifest.weight() < Snapshot.SHARED_BYTES
+        ? ofManifest(manifest.weight(), manifest.chunkCount())
+        : 2L * NODE + manifest.weight() * 9L / 8;
   }
 }

@@ -27,7 +27,7 @@ final class Snapshot {
   private static final int FIRST_WITH_RIGHTS = 3;
 
   /** A smaller node takes less memory serialised than waiting to be. */
-  private static final int SHARED_BYTES = 400;
+  static final int SHARED_BYTES = 400;
 
   private Snapshot() {}
 

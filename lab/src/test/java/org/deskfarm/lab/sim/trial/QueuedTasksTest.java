@@ -43,7 +43,7 @@ class QueuedTasksTest {
     scene.submit(scene.generator(600_000, 40));
     scene.office.runFor(6_000);
 
-    long small = scene.submit(scene.job(Code.Kind.STEADY, 100, 1).setMaps(2));
+    long small = scene.submit(scene.job(Code.Kind.STEADY, 100, 1).clearMaps());
 
     JobStatus ended = scene.awaitEnd(small);
     assertThat(ended.getFigures().getLocalInputBytes()).isEqualTo(ended.getInputBytes());
