@@ -39,7 +39,7 @@ class QueuedTasksTest {
 
   @EverySeed
   void aSmallJobInAFullOfficeTakesTheSlotsAtItsInput(long seed) {
-    var scene = new Scene(seed, new Office.Plan(20, 1, 1, 0), 2);
+    var scene = new Scene(seed, new Office.Plan(20, 1, 1, 0), 1);
     scene.submit(scene.generator(600_000, 40));
     scene.office.runFor(6_000);
 
