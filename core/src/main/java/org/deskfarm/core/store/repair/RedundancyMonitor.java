@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.repair;
 
+import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -249,7 +250,8 @@ public final class RedundancyMonitor {
       if (present == 1
           && holders.size() == 1
           && demand != Demand.TRASH
-          && balance.lopsided(id, holders.getFirst())) {
+          && balance.lopsided(id, holders.getFirst())
+          && !isBeingRead(requireNonNull(table.group(id)).id(0))) {
         return Need.PARITY;
       }
       return present > 1 ? Need.SURPLUS : misplacement(id, demand, holders, present);
@@ -269,7 +271,7 @@ public final class RedundancyMonitor {
         && present <= wanted + 1
         && (members.confined(holders)
             || balance.shortZone(id, holders) != null
-            || balance.thirdSite(id, holders) != null)) {
+            || (!isBeingRead(id) && balance.thirdSite(id, holders) != null))) {
       wanted = holders.size() + 1;
     }
     Health.Cover cover = Health.Cover.AMPLE;
@@ -308,6 +310,11 @@ public final class RedundancyMonitor {
       return Need.SURPLUS;
     }
     return need != null || !committed ? need : misplacement(id, demand, holders, present);
+  }
+
+  /** Its job then needs the sites' links more than evening out does. */
+  private boolean isBeingRead(long chunk) {
+    return table.pinned(chunk);
   }
 
   /** A drain or a purge waits for copies that can be read, and absent holders may take days. */
