@@ -5,6 +5,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
+import java.util.List;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.placement.Locator;
@@ -15,6 +16,7 @@ import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.Inode;
 import org.deskfarm.core.store.state.NamePattern;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Put;
 import org.deskfarm.core.store.state.Salvages;
 import org.deskfarm.core.store.state.Spellings;
@@ -146,11 +148,7 @@ final class Decisions {
       // The submitter has the code in hand, so its job need not depend on holders that are away.
       boolean writable = members.reconciledCount() >= COPIES;
       put.setReplace(
-          writable
-              && catalogue
-                  .puts
-                  .codeAt(Paths.tidy(put.getPath()))
-                  .anyMatch(id -> locator.present(id).size() < 2));
+          writable && catalogue.puts.codeAt(Paths.tidy(put.getPath())).anyMatch(this::isScarce));
     }
     long arrived = put.getResume() ? catalogue.puts.arrivedAt(Paths.tidy(put.getPath())) : 0;
     long whole =
@@ -160,6 +158,11 @@ final class Decisions {
     put.clearCommitBytes();
     quotas.check(put.build(), user);
     memory.check("this put", whole - arrived * Footprint.ARRIVED_CHUNK);
+  }
+
+  private boolean isScarce(long code) {
+    List<PeerRecord> present = locator.present(code).stream().map(holder -> holder.peer).toList();
+    return present.size() < 2 || members.confinedToASite(present);
   }
 
   private void checkSnapshot(SnapshotChange.Builder change) {

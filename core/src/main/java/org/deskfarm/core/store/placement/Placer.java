@@ -88,8 +88,9 @@ public final class Placer {
             .toList();
     String floor = holders.isEmpty() ? writerFloor : holders.getFirst().floor();
     // A job has judged for itself whether its output can cross in time. A client has only a site.
+    // Its job can't start without its code, so that crosses at once.
     Predicate<Member> tooFar =
-        Floors.name(writerFloor).isEmpty()
+        (Floors.name(writerFloor).isEmpty() && request.getPurpose() != Purpose.CODE)
             ? member -> members.zones.slowBetween(floor, member.floor())
             : _ -> false;
     var placements = Placements.newBuilder();

@@ -1,6 +1,7 @@
 package org.deskfarm.core.store.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Collectors;
@@ -12,11 +13,13 @@ import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.Acquire;
+import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.LinkRate;
 import org.deskfarm.format.wire.Locate;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.Subnet;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,34 @@ class SitesTest {
         office.ask(new Identity(Identity.Role.PEER, "0"), part).getPlacements().getPlacements(0);
 
     assertThat(placed.getTargetsList()).anyMatch(target -> target.getFloor().equals("/branch/1"));
+  }
+
+  @Test
+  void soDoesItsCode() {
+    open("/hq/1", "/hq/2", "/hq/3", "/branch/1");
+    narrow("branch");
+
+    assertThat(office.place(Place.newBuilder().setCount(1).setPurpose(Purpose.CODE)).getFirst())
+        .containsAnyElementsOf(peersIn("branch"));
+  }
+
+  @Test
+  void codeIsPutAgainIfAllItsPresentHoldersAreInOneSite() {
+    open("/a/1", "/b/1", "/c/1");
+    var code = BeginPut.newBuilder().setPath("/.code/ann/jar").setCode(true);
+    int lease = office.begin(code).getLease();
+    long id = office.send(lease, 0, 1).getFirst();
+    office.commit(lease, 1);
+    office.run(30_000);
+    assertThatThrownBy(() -> office.begin(code)).hasMessageContaining("exists already");
+
+    office.holders(id).stream()
+        .filter(peer -> !peersIn("a").contains(peer))
+        .forEach(FakePeer::leave);
+    office.run(10);
+
+    assertThat(office.leader().presentHolders(id)).hasSize(2);
+    assertThat(office.begin(code).getLease()).isGreaterThan(lease);
   }
 
   @Test
