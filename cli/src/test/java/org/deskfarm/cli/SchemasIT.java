@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -81,6 +82,22 @@ final class SchemasIT extends OnOneFarm {
     assertThat(farm.refused("get", "/doubtful", "doubtful.csv", "--table"))
         .contains("--has-header");
     assertThat(farm.run("describe", "/doubtful").expect(1).err()).contains("--has-header");
+  }
+
+  @Test
+  void aDayWithNoRowsIsReadWithTheOthersOrAlone() throws Exception {
+    write("quiet/1.csv", "Gross Paid,Net Paid\n5,4\n7,6\n");
+    write("quiet/2.csv", "Gross Paid,Net Paid\n");
+    farm.ok("put", "quiet", "/quiet");
+    assertThat(farm.ok("sql", "SELECT count(*) * 1000 FROM '/quiet'").out()).contains("2000");
+    assertThat(farm.ok("sql", "SELECT sum(\"Net Paid\") FROM '/quiet'").out()).contains("10");
+
+    for (String header : List.of("driver_age,paid_cents\n", "Claim Number,Net Paid\n")) {
+      farm.ok("put", write("none.csv", header), "/none.csv", "--replace");
+      farm.ok("get", "/none.csv", "none-" + header.charAt(0) + ".csv", "--table");
+    }
+    farm.ok("put", write("none.csv", "al,bath\n"), "/none.csv", "--replace");
+    assertThat(farm.refused("sql", "FROM '/none.csv'")).contains("--has-header");
   }
 
   @Test

@@ -53,6 +53,11 @@ final class HeaderEvidence {
   boolean proves() {
     if (columns.stream().anyMatch(ColumnForm::isAboveCodes)) {
       return true;
+    } else if (rows == 0
+        && columns.size() > 1
+        && columns.stream().anyMatch(column -> UsualNames.isLikely(column.name))) {
+      // As the export of a day with nothing to report is.
+      return true;
     }
     List<ColumnForm> recurring = columns.stream().filter(column -> column.recurs).toList();
     // Any long list of words has "word" in it, so a usual name in lower case may come back.

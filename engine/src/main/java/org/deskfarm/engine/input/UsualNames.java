@@ -78,6 +78,7 @@ final class UsualNames {
 
   private static final Pattern BETWEEN_WORDS =
       Pattern.compile("[^\\p{L}\\d]+|(?<=\\p{Ll})(?=\\p{Lu})");
+  private static final Pattern JOINED_WORDS = Pattern.compile("\\p{L}+_[\\p{L}_]+");
   private static final int MOST_WORDS = 3;
 
   private UsualNames() {}
@@ -92,6 +93,11 @@ final class UsualNames {
     return name.contains(" ")
         ? Set.of("id", "code", "name").contains(lastWord(name))
         : isKey(name) || OTHERS.contains(lastWord(name));
+  }
+
+  /** As `paid_cents` and "Claim Number" are. Where there are rows, those say more. */
+  static boolean isLikely(String name) {
+    return isKey(name) || JOINED_WORDS.matcher(name).matches();
   }
 
   /** Whether each of several names is that of a subject. */

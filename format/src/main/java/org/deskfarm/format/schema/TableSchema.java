@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
@@ -136,11 +137,24 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
   }
 
   /**
-   * The files in which nothing shows that the first row is a header. A query that names one of a
-   * file's columns shows it.
+   * The files in which nothing shows that the first row is a header, and whose names no other file
+   * shows to be one.
    */
   public List<TableFile> unproven() {
-    return files.stream().filter(file -> file.summary().getVerdict().getHeaderUnproven()).toList();
+    List<TableFile> doubted = files.stream().filter(TableSchema::isDoubted).toList();
+    if (doubted.isEmpty()) {
+      return doubted;
+    }
+    Set<List<Integer>> headers =
+        files.stream()
+            .filter(file -> !isDoubted(file))
+            .map(TableFile::fields)
+            .collect(Collectors.toSet());
+    return doubted.stream().filter(file -> !headers.contains(file.fields)).toList();
+  }
+
+  private static boolean isDoubted(TableFile file) {
+    return file.summary().getVerdict().getHeaderUnproven();
   }
 
   /** Finds a file's columns in the table, and adds those that are new. */
