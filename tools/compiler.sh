@@ -18,6 +18,9 @@ choose_compiler() {
       compiler_options+=(-XX:-UseSerialGC -XX:+UseParallelGC)
       if [[ $OSTYPE == linux* ]]; then compiler_options+=(-XX:+UseTransparentHugePages); fi
       ;;
+    # Inlining less makes their loops as fast, and compiled much sooner. Chunks' buffers last, so
+    # the collector needn't copy them. See journal/loading-speed.md.
+    put | sync) compiler_options+=(-XX:InlineSmallCode=500 -XX:FreqInlineSize=150 -XX:PretenureSizeThreshold=6m) ;;
     sql | run | stream | job | ls | mv | rm | trash | fsck | status | df)
       compiler_options=(-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=10)
       ;;

@@ -15,6 +15,8 @@ public interface Merging {
   /** Whether the options for reading are known to name real columns. */
   boolean optionsProven();
 
+  UploadBuffers buffers();
+
   void failed(SourceFile file, IOException why);
 
   /** The file's judge could not read it through as a table. */

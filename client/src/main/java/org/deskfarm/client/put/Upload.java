@@ -12,8 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,8 +74,7 @@ public final class Upload {
   private final AtomicInteger nextFile = new AtomicInteger();
   private final AtomicLong doneBytes = new AtomicLong();
   private final AtomicLong resumedBytes = new AtomicLong();
-  private final Queue<byte[]> spareCuts = new ConcurrentLinkedQueue<>();
-  private final Queue<ObjectBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
+  private final UploadBuffers spare;
 
   private Upload(
       Transfers transfers,
@@ -92,6 +89,7 @@ public final class Upload {
     this.options = options;
     this.progress = progress;
     this.lease = lease;
+    spare = source.merging == null ? new UploadBuffers() : source.merging.buffers();
     this.totalBytes = source.bytes();
     this.files = new PutFile[source.files.size()];
   }
@@ -262,7 +260,7 @@ public final class Upload {
         var cutter =
             new ChunkCutter(
                 options.chunkSize(),
-                spareCuts,
+                spare.cuts,
                 cut -> dispatch(place, cut.inRun(start, !tail), null));
         long length = tail ? Long.MAX_VALUE : cuts.get(run + 1) - start;
         cutter.readFrom(BoundedInputStream.builder().setInputStream(in).setMaxCount(length).get());
@@ -315,7 +313,7 @@ public final class Upload {
 
     private ChunkCutter cutter(int file, boolean unpacked, @Nullable SealedText judge) {
       PutChunk place = placeOf(file, unpacked);
-      return new ChunkCutter(options.chunkSize(), spareCuts, cut -> dispatch(place, cut, judge));
+      return new ChunkCutter(options.chunkSize(), spare.cuts, cut -> dispatch(place, cut, judge));
     }
 
     private PutChunk placeOf(int file, boolean unpacked) {
@@ -378,8 +376,8 @@ public final class Upload {
       PutChunk place, Cut cut, @Nullable SealedText judge, SealedText.Turn turn, LongConsumer cost)
       throws IOException, InterruptedException {
     int length = cut.chunk().getLength();
-    ObjectBuffer spare = length < POOLED_BYTES ? null : spareBuffers.poll();
-    ObjectBuffer buffer = spare != null ? spare : new ObjectBuffer(length / 3 + 1_024);
+    ObjectBuffer used = length < POOLED_BYTES ? null : spare.objects.poll();
+    ObjectBuffer buffer = used != null ? used : new ObjectBuffer(length / 3 + 1_024);
     ByteString digest = Lease.digest(cut);
     try (turn) {
       Chunk chunk = SEALERS.run(() -> cut.seal(lease.newObjectId(), lease.key(), buffer));
@@ -399,7 +397,7 @@ public final class Upload {
     }
     if (length >= POOLED_BYTES) {
       buffer.clear();
-      spareBuffers.add(buffer);
+      spare.objects.add(buffer);
     }
   }
 

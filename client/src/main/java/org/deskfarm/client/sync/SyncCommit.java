@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.Merging;
 import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.client.put.UploadBuffers;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.TextOptions;
@@ -64,6 +65,11 @@ final class SyncCommit implements Merging {
         || run.stored.files.values().stream()
             .map(StampedFile::getReading)
             .anyMatch(run.options.put().readings()::areAmong);
+  }
+
+  @Override
+  public UploadBuffers buffers() {
+    return run.buffers;
   }
 
   @Override

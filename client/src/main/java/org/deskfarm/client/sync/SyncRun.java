@@ -19,6 +19,7 @@ import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.PutSource;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.client.put.Upload;
+import org.deskfarm.client.put.UploadBuffers;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.core.store.state.Paths;
@@ -33,6 +34,7 @@ public final class SyncRun {
   final SyncOptions options;
   final StoredFolder stored;
   final SyncTally tally = new SyncTally();
+  final UploadBuffers buffers = new UploadBuffers();
 
   private final Requests requests;
   private final Transfers transfers;
