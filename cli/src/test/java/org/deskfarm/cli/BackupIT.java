@@ -116,6 +116,11 @@ final class BackupIT {
       next.awaitProtection();
       next.ok("fsck");
     }
+    try (Farm last = Farm.start(Files.createDirectory(folder.resolve("last")), 3)) {
+      last.ok("admin", "restore", backup, "--authority", authority);
+      last.recoverFromTags();
+      assertThat(last.ok("cat", "/recovered/noted").out()).contains("P2,300");
+    }
   }
 
   private static List<Path> objectsIn(Path backup) throws IOException {

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.Contact;
@@ -98,6 +99,18 @@ final class Farm implements AutoCloseable {
     for (Contact peer : Profile.read(profile()).peers()) {
       eventually(peer.getName() + " takes calls", () -> takesCalls(peer));
     }
+  }
+
+  /** Stops all at once, destroys every catalogue, and brings the files back below /recovered. */
+  void recoverFromTags() throws Exception {
+    for (int peer = 0; peer < peers; peer++) {
+      peer(peer).crash();
+    }
+    for (int peer = 0; peer < peers; peer++) {
+      Folders.delete(folder.resolve("cluster/peers/" + peer + "/seat"));
+    }
+    launchAllAndAwaitPorts();
+    eventually("the files are back", () -> run("admin", "recover").out().contains("came back"));
   }
 
   private static boolean takesCalls(Contact peer) {

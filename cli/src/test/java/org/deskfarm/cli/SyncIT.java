@@ -2,6 +2,7 @@ package org.deskfarm.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.deskfarm.client.Cluster;
@@ -28,12 +31,16 @@ import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.StampedFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code deskfarm sync} of a folder, on one real cluster. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
 class SyncIT {
   private static final int CHUNK = 100_000;
@@ -246,6 +253,32 @@ class SyncIT {
     sync(0, "rights");
     farm.refused("--profile", "ann.profile", "cat", "/rights/medical/closed");
     assertThat(client.names().list("/rights")).allMatch(entry -> entry.getOwner().equals("admin"));
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void goesOnWhenTheLeaderDiesAndOutlivesEveryCatalogue() throws Exception {
+    write("tagged/old/first", "1");
+    sync(0, "tagged");
+    for (String name : List.of("old/second", "new/a", "other/deep/b", "loose")) {
+      write("tagged/" + name, name);
+    }
+    Samples.random(folder.resolve("tagged/new/large"), 10 * CHUNK);
+    var leader = new AtomicReference<>(Optional.of(farm.peer(farm.leader())));
+
+    begin("tagged")
+        .run(
+            (_, _) ->
+                leader
+                    .getAndSet(Optional.empty())
+                    .ifPresent(peer -> assertThatCode(peer::crash).doesNotThrowAnyException()),
+            _ -> {});
+
+    assertSame("tagged");
+    farm.recoverFromTags();
+    farm.ok("get", "/recovered/tagged", "recovered");
+    assertThat(Samples.contents(folder.resolve("recovered")))
+        .isEqualTo(Samples.contents(folder.resolve("tagged")));
   }
 
   private void syncInParts(String name) throws Exception {
