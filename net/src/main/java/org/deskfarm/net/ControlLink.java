@@ -67,6 +67,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
 
   // The connection's thread alone uses these.
   private boolean owesReceipt;
+  private boolean spoke;
   private boolean awaitsReceipt;
   private int quietTicks;
 
@@ -251,6 +252,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
         long weight = weight(message.getSerializedSize());
         to.write(encode(to, message)).addListener(_ -> unsent.addAndGet(-weight));
         owesReceipt = false;
+        spoke = true;
         if (!awaitsReceipt) {
           awaitsReceipt = true;
           quietTicks = 0;
@@ -273,10 +275,12 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
 
   /** Counts ticks, not time, so that a process that was itself asleep blames nobody. */
   private void tick(Channel to) {
-    if (owesReceipt) {
+    // An end that has just spoken is likely to again, which is receipt enough.
+    if (owesReceipt && !spoke) {
       owesReceipt = false;
       sendEmptyFrame(to);
     }
+    spoke = false;
     if (++quietTicks > (awaitsReceipt ? PATIENCE_TICKS : IDLE_TICKS)) {
       var _ = to.close();
     }

@@ -29,6 +29,14 @@ public final class Timing {
   }
 
   /**
+   * A leader with nothing to tell a peer need beat no more often than this. Thousands take far
+   * longer to call on the next one than to miss it, so they lose little.
+   */
+  public static long leaderBeatMillis(int peers) {
+    return Math.min(peers / 2, 5 * IDLE_BEAT_MILLIS);
+  }
+
+  /**
    * The peers call on a new leader over this long, since each TLS handshake costs it a millisecond.
    */
   public static long arrivalMillis(int peers) {

@@ -243,7 +243,7 @@ public final class SessionClient implements Network.Receiver {
     long beat = taskSlots.busy() ? busyBeatMillis() : Timing.idleBeatMillis(directory.size());
     if (link == null) {
       open();
-    } else if (now - heardAt > (nextOrders == 0 ? WELCOME_MILLIS : beat + Timing.PATIENCE_MILLIS)) {
+    } else if (now - heardAt > patienceMillis(beat)) {
       heardAt = now;
       overdue = true;
       directory.suspect();
@@ -258,6 +258,13 @@ public final class SessionClient implements Network.Receiver {
 
   private long busyBeatMillis() {
     return Timing.busyBeatMillis(directory.size());
+  }
+
+  private long patienceMillis(long beat) {
+    long rarest = Timing.leaderBeatMillis(directory.size());
+    return nextOrders == 0
+        ? Math.max(WELCOME_MILLIS, rarest)
+        : Math.max(beat, rarest) + Timing.PATIENCE_MILLIS;
   }
 
   private void open() {

@@ -93,12 +93,16 @@ final class DialBacks {
     }
   }
 
+  /** A tick looks at every callee, so above 1,000 not every tick has a look. */
+  private static final int CALLEES_PER_MILLI = 10;
+
   private final Loop loop;
   private final Supplier<Seating> seating;
   private final Function<String, @Nullable Session> sessions;
   private final Consumer<PeerInfo> foundUncallable;
   private final Map<String, Callee> callees = new LinkedHashMap<>();
   private long checks;
+  private long restsUntil = Long.MIN_VALUE;
 
   DialBacks(
       Loop loop,
@@ -163,6 +167,10 @@ final class DialBacks {
 
   void tick() {
     long now = loop.now();
+    if (now < restsUntil) {
+      return;
+    }
+    restsUntil = now + callees.size() / CALLEES_PER_MILLI;
     List<Callee> due = new ArrayList<>();
     for (Callee callee : callees.values()) {
       boolean lacksWitness = callee.check != null && callee.check.asked.isEmpty();

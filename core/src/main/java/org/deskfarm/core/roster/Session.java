@@ -154,6 +154,18 @@ public final class Session {
     jobOrders.add(order);
   }
 
+  /** Whether the next heartbeat would say more than that the leader lives. */
+  boolean hasNews() {
+    return !jobOrders.isEmpty()
+        || (busy && !silentPeers.isEmpty())
+        || policyVersion != sessionManager.policy.getVersion()
+        || (busy && !allowances().equals(toldAllowances));
+  }
+
+  private List<TrunkAllowance> allowances() {
+    return sessionManager.trunkAllowances.getOrDefault(floor, List.of());
+  }
+
   void flush(Position position, Seating seating, long now) {
     var orders =
         Orders.newBuilder()
@@ -167,7 +179,7 @@ public final class Session {
             .addAllJobs(jobOrders)
             .addAllSilent(silentPeers)
             .setQuarantined(info().getQuarantined());
-    List<TrunkAllowance> allowances = sessionManager.trunkAllowances.getOrDefault(floor, List.of());
+    List<TrunkAllowance> allowances = allowances();
     if (!allowances.equals(toldAllowances)) {
       orders.addAllTrunks(allowances);
       toldAllowances = allowances;

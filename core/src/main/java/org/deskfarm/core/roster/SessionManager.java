@@ -245,6 +245,7 @@ public final class SessionManager {
         Math.max((long) (leniency * Timing.PATIENCE_MILLIS), lateness.patienceMillis(now));
     silenceLimit.review(log.seating().getSize(), now);
     dialBacks.tick();
+    long rarestBeat = Timing.leaderBeatMillis(log.seating().getSize());
     int silentCalls = 0;
     int evictions = 0;
     warningsLeft = WARNINGS_PER_TICK;
@@ -266,7 +267,8 @@ public final class SessionManager {
           && settled()
           && silentCalls++ < SILENT_CALLS_PER_TICK) {
         callSilent(session);
-      } else if (now - session.sentAt >= session.beatMillis) {
+      } else if (now - session.sentAt >= session.beatMillis
+          && (now - session.sentAt >= rarestBeat || session.hasNews())) {
         flushSoon(session);
       }
     }

@@ -121,11 +121,8 @@ public final class CoordinatorLoad {
   private void follow(long job) throws IOException, InterruptedException {
     JobStatus status = operator.follow(job, MINUTE);
     System.out.printf(
-        "  %.1f%% done, with %d attempts under way, of %d splits %s%n",
-        100 * status.getProgress(),
-        status.getRunningAttempts(),
-        status.getSplits(),
-        status.getStall().getObstacle());
+        "  %.1f%% done, with %d attempts under way %s%n",
+        100 * status.getProgress(), status.getRunningAttempts(), status.getStall().getObstacle());
   }
 
   private void office(long objects) throws IOException, InterruptedException {

@@ -40,8 +40,9 @@ class SlowStandbysTest {
     assertThat(loaders).doesNotContainAnyElementsOf(standbys);
   }
 
-  @Test
-  void aNewcomerKeepsItsPlaceThroughTheSilenceOfRestoringALargeSnapshot() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewcomerKeepsItsPlaceWhileItRestoresOrWritesALargeSnapshot(boolean writing) {
     office.spareSnapshotParts = 200;
     office.sparePart = ByteString.copyFrom(new byte[1_000_000]);
     logUntilASnapshot();
@@ -56,7 +57,15 @@ class SlowStandbysTest {
                     .filter(pc -> pc.name().equals(to.name()))
                     .findAny()
                     .orElseThrow());
-            loaders.getLast().freezeFor(20_000);
+            long until = office.timeline.micros() + 20_000_000;
+            if (writing) {
+              loaders
+                  .getLast()
+                  .disk
+                  .syncsTake(() -> Math.max(PROMPT_MICROS, until - office.timeline.micros()));
+            } else {
+              loaders.getLast().freezeFor(20_000);
+            }
           }
           return PROMPT_MICROS;
         });

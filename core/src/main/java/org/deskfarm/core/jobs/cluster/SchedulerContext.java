@@ -34,6 +34,9 @@ public final class SchedulerContext {
   /** How many more splits the jobs may look up in this review. */
   public int surveyBudget;
 
+  /** How many of their peers' splits the jobs have looked through in this pass. */
+  public int splitsPassed;
+
   private final Map<Session, WorkerState> workers = new LinkedHashMap<>();
   private final Set<WorkerState> working = new LinkedHashSet<>();
   private int slots;

@@ -46,6 +46,7 @@ final class JobCommit {
     if (!job.winners.complete()
         || !losses.partsInReach(context.now())
         || logging
+        || (tags != null && !tags.isOver())
         || !job.ready()
         || job.history.state() != JobState.RUNNING) {
       return;

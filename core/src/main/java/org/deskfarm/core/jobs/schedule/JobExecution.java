@@ -100,7 +100,7 @@ public final class JobExecution implements Winners.Listener {
     tally = records.tally;
     planner = new Planner(job, context);
     losses = new LostOutputs(job, context.store);
-    liveCopies = new LiveCopies(job, context.store);
+    liveCopies = new LiveCopies(context.loop, job, context.store);
     stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
     stallDetector = new JobStallDetector(context.now());
     disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
@@ -213,7 +213,7 @@ public final class JobExecution implements Winners.Listener {
     servedAt = context.now();
     Winner old = task.getSample() ? null : job.winners.of(task);
     Attempt attempt =
-        attempts.enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt());
+        attempts.enter(lease.takeId(), task, worker, old == null ? 0 : old.getAttempt(), false);
     attempt.ahead = ahead;
     attempts.ordered(attempt);
     if (job.spec.getProgram().hasStage()) {
@@ -466,7 +466,7 @@ public final class JobExecution implements Winners.Listener {
       if (open || (replaces != 0 && losses.stillLost(task, replaces, context.now()))) {
         lease.voidWork.adopted(id);
         rerun.add(replaces);
-        return attempts.enter(id, task, worker, open ? 0 : replaces);
+        return attempts.enter(id, task, worker, open ? 0 : replaces, true);
       }
     }
     worker.retire(id);

@@ -68,6 +68,9 @@ final class Planner {
 
   private static final int LEAST_SURVEY = 500;
 
+  /** A new leader adopts thousands of maps at once, and judges a long one by its first splits. */
+  private static final int SPLITS_WEIGHED_IF_ADOPTED = 8;
+
   /** An output that would take the trunk longer gets its copy on another floor after the commit. */
   private static final double PROMPT_CROSSING_SECONDS = 10;
 
@@ -356,7 +359,8 @@ final class Planner {
                     && bands.slots(zone) <= late.worker.slots());
   }
 
-  void started(Attempt attempt) {
+  /** An {@code adopted} attempt was started by an earlier leader. */
+  void started(Attempt attempt, boolean adopted) {
     TaskName task = attempt.task;
     WorkerState worker = attempt.worker;
     if (task.getCheck()) {
@@ -372,14 +376,14 @@ final class Planner {
       reduces.started(attempt);
       return;
     }
-    attempt.weight = backlog.weight(task);
+    int count = task.getSplitsCount();
+    List<Integer> weighed =
+        task.getSplitsList()
+            .subList(0, adopted ? Math.min(count, SPLITS_WEIGHED_IF_ADOPTED) : count);
+    attempt.weight = weighed.stream().mapToLong(backlog::weight).sum() * count / weighed.size();
     attempt.crossingBytes = maps.crossingBytes(task, attempt.weight, worker);
     attempt.foreign = !costs.near(worker, task);
-    attempt.localBytes =
-        task.getSplitsList().stream()
-            .filter(split -> index.onMachineOf(split, worker))
-            .mapToLong(job.splits::bytes)
-            .sum();
+    attempt.localBytes = index.bytesOnMachineOf(weighed, worker) * count / weighed.size();
     crossings.started(attempt);
     rebuildLimit.started(task);
   }

@@ -73,12 +73,12 @@ final class RunningAttempts {
         .anyMatch(other -> !other.reported && other.task.hasRange() == attempt.task.hasRange());
   }
 
-  Attempt enter(long id, TaskName task, WorkerState worker, long replaces) {
+  Attempt enter(long id, TaskName task, WorkerState worker, long replaces, boolean adopted) {
     var attempt =
         new Attempt(id, job.id(), job.taskMemory(), task, worker, replaces, context.now());
     attempts.put(id, attempt);
     worker.attempts.add(attempt);
-    planner.started(attempt);
+    planner.started(attempt, adopted);
     return attempt;
   }
 

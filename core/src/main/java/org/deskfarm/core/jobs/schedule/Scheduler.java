@@ -70,6 +70,8 @@ public final class Scheduler {
   private static final int WORK_PER_PASS = 2_500;
   private static final int WORK_PER_ATTEMPT = 10;
 
+  private static final int SPLITS_PASSED_PER_WORK = 50;
+
   /** A split that must be rebuilt needs a recipe. */
   private static final int WORK_PER_FOREIGN_SPLIT = 25;
 
@@ -358,6 +360,7 @@ public final class Scheduler {
   private void pass() {
     passDue = false;
     work = 0;
+    context.splitsPassed = 0;
     long now = context.now();
     List<WorkerState> workers = new ArrayList<>();
     while (workers.size() < PEERS_PER_PASS && !stirred.isEmpty()) {
@@ -460,7 +463,7 @@ public final class Scheduler {
 
   private boolean deal(
       WorkerState worker, List<JobExecution> hungry, List<Search> searches, int depth) {
-    if (work >= WORK_PER_PASS) {
+    if (work + context.splitsPassed / SPLITS_PASSED_PER_WORK >= WORK_PER_PASS) {
       stir(worker);
       return false;
     }

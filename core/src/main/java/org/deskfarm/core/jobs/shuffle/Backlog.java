@@ -22,19 +22,31 @@ public final class Backlog {
   private final byte[] pending;
   private final int[] pendingCount = new int[Shuffle.MOST_BANDS];
 
-  /** By band and split, the attempts under way. */
-  private final byte[][] claims;
+  private final int bands;
+
+  /** By split and then band, the attempts under way. */
+  private final byte[] claims;
 
   /** Until a job is laid out, it has one band. */
   public Backlog(LoggedJob job) {
     this.job = job;
     splits = job.splits.count();
     pending = new byte[splits];
-    claims = new byte[job.shuffle.bands().size()][splits];
+    bands = job.shuffle.bands().size();
+    claims = new byte[Math.multiplyExact(splits, bands)];
     Arrays.fill(pending, (byte) job.shuffle.allBands());
-    Arrays.fill(pendingCount, 0, claims.length, splits);
-    anyPending.set(0, splits);
-    job.winners.maps().forEach(map -> refresh(map.getTask()));
+    for (int band = 0; band < bands; band++) {
+      BitSet won = job.winners.wonIn(band);
+      pendingCount[band] = splits - won.cardinality();
+      long[] words = won.toLongArray();
+      for (int word = 0; word < words.length; word++) {
+        for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+          pending[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] ^= (byte) (1 << band);
+        }
+      }
+      won.flip(0, splits);
+      anyPending.or(won);
+    }
   }
 
   public boolean isEmpty() {
@@ -105,17 +117,21 @@ public final class Backlog {
   /** Whether more than one attempt is working on some part of this task. */
   public boolean contested(TaskName task) {
     return Tasks.bands(job.shuffle.bandsOf(task))
-        .anyMatch(band -> task.getSplitsList().stream().anyMatch(split -> claims[band][split] > 1));
+        .anyMatch(
+            band ->
+                task.getSplitsList().stream().anyMatch(split -> claims[split * bands + band] > 1));
   }
 
   /** The same for its first split alone, which is enough to know a map that has a backup. */
   public boolean doubled(TaskName task) {
-    return claims[Integer.numberOfTrailingZeros(job.shuffle.bandsOf(task))][task.getSplits(0)] > 1;
+    return claims[
+            task.getSplits(0) * bands + Integer.numberOfTrailingZeros(job.shuffle.bandsOf(task))]
+        > 1;
   }
 
   private void count(TaskName task, int change) {
     for (int band : Tasks.bands(job.shuffle.bandsOf(task)).toArray()) {
-      task.getSplitsList().forEach(split -> claims[band][split] += (byte) change);
+      task.getSplitsList().forEach(split -> claims[split * bands + band] += (byte) change);
     }
     refresh(task);
   }
@@ -123,8 +139,8 @@ public final class Backlog {
   private void refresh(int split) {
     int open = ~job.winners.won(split);
     int mask = 0;
-    for (int band = 0; band < claims.length; band++) {
-      int bit = claims[band][split] == 0 ? open >> band & 1 : 0;
+    for (int band = 0; band < bands; band++) {
+      int bit = claims[split * bands + band] == 0 ? open >> band & 1 : 0;
       pendingCount[band] += bit - (pending[split] >> band & 1);
       mask |= bit << band;
     }

@@ -1,9 +1,13 @@
 package org.deskfarm.core.jobs.shuffle;
 
+import java.util.Iterator;
+import java.util.function.Consumer;
+import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.store.leader.ObjectLocations;
 import org.deskfarm.format.Replication;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Winner;
 
 /**
@@ -14,15 +18,26 @@ import org.deskfarm.format.wire.Winner;
  * it suits costly maps, but it costs a calm job about a tenth (journal/renewal.md).
  */
 public final class LiveCopies {
+  private static final int OBJECTS_PER_TURN = 10_000;
+
+  private final Loop loop;
   private final LoggedJob job;
   private final ObjectLocations store;
   private final int wanted;
+  private boolean closed;
 
-  public LiveCopies(LoggedJob job, ObjectLocations store) {
+  public LiveCopies(Loop loop, LoggedJob job, ObjectLocations store) {
+    this.loop = loop;
     this.job = job;
     this.store = store;
     wanted = job.spec.hasLiveCopies() ? job.spec.getLiveCopies() : Replication.COPIES;
-    job.winners.all().forEach(this::entered);
+    inTurns(
+        job.winners.all().toList().iterator(),
+        winner -> {
+          if (!closed && winner.equals(job.winners.of(winner.getTask()))) {
+            entered(winner);
+          }
+        });
   }
 
   public void entered(Winner winner) {
@@ -35,7 +50,24 @@ public final class LiveCopies {
 
   /** The job is over. */
   public void close() {
-    job.winners.all().forEach(this::ousted);
+    closed = true;
+    if (job.history.state() == JobState.COMMITTED) {
+      inTurns(job.winners.all().toList().iterator(), this::ousted);
+    } else {
+      // A retry may enter them again at any moment.
+      job.winners.all().forEach(this::ousted);
+    }
+  }
+
+  private void inTurns(Iterator<Winner> winners, Consumer<Winner> action) {
+    for (int objects = 0; objects < OBJECTS_PER_TURN && winners.hasNext(); ) {
+      Winner winner = winners.next();
+      action.accept(winner);
+      objects += winner.getOutput().getRunsCount() + winner.getOutput().getChunksCount();
+    }
+    if (winners.hasNext()) {
+      loop.execute(() -> inTurns(winners, action));
+    }
   }
 
   /** What an earlier job kept has parity. */

@@ -51,6 +51,7 @@ public final class SampledKeys {
   private final NavigableMap<ByteString, Draw> pool = new TreeMap<>(ORDER);
   private int draws;
   private double drawnBytes;
+  private double pooledBytes;
   private int mostDrawsOfAGroup;
 
   public SampledKeys(int partitions, boolean hashed) {
@@ -68,9 +69,11 @@ public final class SampledKeys {
     if (draws == null) {
       draws = new ArrayList<>(2);
       if (hashed && pool.putIfAbsent(draw.group, draw) == null) {
+        pooledBytes += bytes;
         return;
       } else if (hashed) {
         draws.add(pool.remove(draw.group));
+        pooledBytes -= draws.getFirst().bytes;
       }
       own.put(draw.group, draws);
     }
@@ -113,7 +116,7 @@ public final class SampledKeys {
 
   /** One partition's part of the pool. */
   private List<Draw> lightKeys(double share) {
-    double step = Math.min(bytes(pool.values()), share * partitions) / QUANTILES_PER_RANGE;
+    double step = Math.min(pooledBytes, share * partitions) / QUANTILES_PER_RANGE;
     return quantiles(pool.values(), step, 1.0 / partitions);
   }
 

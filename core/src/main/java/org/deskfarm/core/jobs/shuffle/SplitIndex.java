@@ -2,12 +2,15 @@ package org.deskfarm.core.jobs.shuffle;
 
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.math.BigInteger;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
@@ -81,6 +85,9 @@ public final class SplitIndex {
   private final short[] entries;
   private final Int2IntAVLTreeMap countByReach = new Int2IntAVLTreeMap();
   private final BitSet stranded = new BitSet();
+
+  /** The holders of the splits that were checked for the map that is being made up. */
+  private final Int2ObjectMap<List<Session>> checked = new Int2ObjectOpenHashMap<>();
 
   private final int blockSize;
   private final int blocks;
@@ -209,11 +216,29 @@ public final class SplitIndex {
     return held != null && !held.isEmpty();
   }
 
+  /** How much of these splits the peer's machine holds. */
+  public long bytesOnMachineOf(List<Integer> splits, WorkerState worker) {
+    List<Session> near = machineOf(worker);
+    long bytes = 0;
+    for (int split : splits) {
+      List<Session> known = checked.get(split);
+      bytes +=
+          Collections.disjoint(known == null ? holders(split) : known, near)
+              ? 0
+              : job.splits.bytes(split);
+    }
+    checked.clear();
+    return bytes;
+  }
+
   public boolean onMachineOf(int split, WorkerState worker) {
-    List<Session> holders = holders(split);
-    return holders.contains(worker.session)
-        || context.sharing.neighbours(worker).stream()
-            .anyMatch(neighbour -> holders.contains(neighbour.session));
+    return !Collections.disjoint(holders(split), machineOf(worker));
+  }
+
+  private List<Session> machineOf(WorkerState worker) {
+    return Stream.concat(Stream.of(worker), context.sharing.neighbours(worker).stream())
+        .map(each -> each.session)
+        .toList();
   }
 
   /**
@@ -236,6 +261,7 @@ public final class SplitIndex {
       }
     }
     listed.removeElements(pending.size(), seen);
+    context.splitsPassed += seen;
     return pending;
   }
 
@@ -261,8 +287,13 @@ public final class SplitIndex {
 
   /** Asks the catalogue afresh, and keeps the answer. Returns {@link #reach}. */
   public int check(int split) {
+    List<Session> holders = holders(split);
+    if (checked.size() > ENOUGH_NEAR) {
+      checked.clear();
+    }
+    checked.put(split, holders);
     int reach = 0;
-    for (Session holder : holders(split)) {
+    for (Session holder : holders) {
       reach |= zones.bit(holder.floor());
     }
     note(split, reach, (reach != 0 && job.splits.selfContained(split)) || readable(split));

@@ -32,6 +32,9 @@ public final class JobInput {
   /** Bounds the splits that a job's own wishes can add. */
   private static final int MOST_ASKED_SPLITS = 1_000_000;
 
+  private static final int SIZES_KEPT = 8_191;
+  private static final int LONG_FILE_CHUNKS = 64;
+
   private final FileList files;
   private final RecordKind records;
   private final long sliceBytes;
@@ -52,6 +55,17 @@ public final class JobInput {
 
   /** Most callers ask of one split several times, or of the next. */
   private int lastFile;
+
+  /**
+   * The splits whose sizes were last asked for, each plus one, and those sizes. A map's lie all
+   * over memory, and each is asked for several times as it is dealt.
+   */
+  private final int[] sized;
+
+  private final long[] sizes;
+
+  /** By file, what all the splits of a long one have in common, if each reads only its chunk. */
+  private final Int2ObjectMap<Split> alike = new Int2ObjectOpenHashMap<>();
 
   /** A chunk is cut into slices of about {@code sliceBytes}. */
   public JobInput(FileList stored, SubmitJob spec, long sliceBytes) {
@@ -76,6 +90,8 @@ public final class JobInput {
       fileStarts[file + 1] = fileStarts[file] + (int) splits;
       exactCount += splits;
     }
+    sized = new int[Math.clamp(exactCount, 1, SIZES_KEPT)];
+    sizes = new long[sized.length];
   }
 
   public FileList files() {
@@ -147,7 +163,15 @@ public final class JobInput {
     if (generators > 0) {
       return 0;
     }
-    Place place = place(split);
+    int slot = split % sized.length;
+    if (sized[slot] != split + 1) {
+      sizes[slot] = bytes(place(split));
+      sized[slot] = split + 1;
+    }
+    return sizes[slot];
+  }
+
+  private long bytes(Place place) {
     PackedManifest file = files.manifest(place.file);
     if (file.hasTail() && !whole(file)) {
       return unnamed(place).getChunksList().stream().mapToLong(Chunk::getLength).sum()
@@ -185,6 +209,21 @@ public final class JobInput {
 
   Split describe(int split) {
     Place place = place(split);
+    PackedManifest file = files.manifest(place.file);
+    if (file.chunkCount() < LONG_FILE_CHUNKS || !selfContained(split)) {
+      return describe(place);
+    }
+    return alike
+        .computeIfAbsent(place.file, _ -> describe(place).toBuilder().clearChunks().build())
+        .toBuilder()
+        .addChunks(file.chunk(place.chunk))
+        .setEndsFile(place.chunk == file.chunkCount() - 1)
+        .setSlice(place.slice)
+        .setSlices(place.slices)
+        .build();
+  }
+
+  private Split describe(Place place) {
     return unnamed(place)
         .setPath(files.path(place.file))
         .setFragment(runOf(place.file, fragmentStarts))

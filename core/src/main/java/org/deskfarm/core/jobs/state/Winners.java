@@ -153,6 +153,11 @@ public final class Winners {
     return mask;
   }
 
+  /** A copy of the splits that have been won in a band. */
+  public BitSet wonIn(int band) {
+    return (BitSet) won[band].clone();
+  }
+
   /** Whether the task is one of this job's, and no part of it has been won. */
   public boolean open(TaskName task) {
     if (task.getSample() || !shuffle.laidOut()) {

@@ -167,7 +167,9 @@ public final class Directory implements Network.Receiver {
     long askedAt = loop.now();
     if (leader == null
         || checking
-        || askedAt - heardAt < Timing.busyBeatMillis(size()) + LATE_MILLIS) {
+        || askedAt - heardAt
+            < Math.max(Timing.busyBeatMillis(size()), Timing.leaderBeatMillis(size()))
+                + LATE_MILLIS) {
       return;
     }
     checking = true;

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Seating;
 
@@ -104,7 +105,7 @@ final class Search {
       discoverAt = loop.now() + Math.min(elapsed, LONGEST_DISCOVERY_GAP_MILLIS);
       directory.discover();
     }
-    loop.after(Math.min(LONGEST_GAP_MILLIS, Math.max(gap, directory.size() / 2)), this::round);
+    loop.after(Math.max(gap, Timing.leaderBeatMillis(directory.size())), this::round);
     gap = Math.min(LONGEST_GAP_MILLIS, gap * 3 / 2);
   }
 

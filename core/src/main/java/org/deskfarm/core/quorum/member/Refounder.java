@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.quorum.log.Lineages;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.Replica;
@@ -185,7 +186,10 @@ final class Refounder {
           .setContradicted(
               seat.contradicted() || lead.backupSender().disowned() || !seat.includes(seen));
     }
-    if ((seat != null && seat.hasLeader()) || ports.directory().orderedWithin(IN_TOUCH_MILLIS)) {
+    if ((seat != null && seat.hasLeader())
+        || ports
+            .directory()
+            .orderedWithin(IN_TOUCH_MILLIS + Timing.leaderBeatMillis(ports.directory().size()))) {
       holdings.setLeader(seating.getLeader().getName()).setLineage(seating.getLineage());
     }
     return holdings.build();

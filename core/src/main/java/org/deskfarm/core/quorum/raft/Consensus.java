@@ -157,8 +157,10 @@ public final class Consensus {
     return machine.snapshotBytes() / LOADED_BYTES_PER_MILLI;
   }
 
+  /** Beyond the time that it takes to restore and write a snapshot, if one has just come. */
   public long diskLagMillis() {
-    return journal.lagMillis();
+    return Math.max(
+        0, journal.lagMillis() - (journal.savesReceivedSnapshot() ? loadingMillis() : 0));
   }
 
   /** The newest membership in the log, which is the one in force. */

@@ -30,6 +30,7 @@ final class RaftLogStore implements RaftStore {
   private SeatCharter charter;
   private long written;
   private long synced;
+  private long receivedSnapshot;
   private long snapshotIndex;
   private boolean closed;
 
@@ -52,7 +53,7 @@ final class RaftLogStore implements RaftStore {
       List<SeatRecord> records = RaftModels.store(charter, state).records();
       if (received) {
         disk.replace(records);
-        written++;
+        receivedSnapshot = ++written;
       } else {
         disk.compact(records);
       }
@@ -86,6 +87,10 @@ final class RaftLogStore implements RaftStore {
   /** How long the oldest unfinished sync has taken. */
   long lagMillis() {
     return waiters.isEmpty() ? 0 : loop.now() - waiters.getFirst().since();
+  }
+
+  boolean savesReceivedSnapshot() {
+    return synced < receivedSnapshot;
   }
 
   void close() {
