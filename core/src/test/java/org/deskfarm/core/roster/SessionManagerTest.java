@@ -39,6 +39,7 @@ class SessionManagerTest implements SessionManager.Listener {
     final boolean busy;
     boolean asleep;
     long reports;
+    int orders;
 
     Pc(boolean busy) {
       this.busy = busy;
@@ -73,6 +74,7 @@ class SessionManagerTest implements SessionManager.Listener {
 
     @Override
     public void send(Message message) {
+      orders++;
       if (message.getOrders().hasPolicy()) {
         policies.add(message.getOrders().getPolicy());
       }
@@ -200,6 +202,20 @@ class SessionManagerTest implements SessionManager.Listener {
     pcs.forEach(pc -> pc.asleep = false);
     loop.run(500);
     assertThat(sessionManager.settled()).isFalse();
+  }
+
+  @Test
+  void amongThousandsTheLeaderBeatsSeldomButHoldsNoNewsBack() {
+    log.seating = Seating.newBuilder().setSize(10_000).build();
+    Pc pc = pcs.getFirst();
+    loop.run(1_000);
+    pc.orders = 0;
+    loop.run(20_000);
+    assertThat(pc.orders).isEqualTo(4);
+
+    sessionManager.session(pc.name).orderWithNext(JobOrder.newBuilder().setRetire(1).build());
+    loop.run(Timing.IDLE_BEAT_MILLIS);
+    assertThat(pc.orders).isEqualTo(5);
   }
 
   @Test
