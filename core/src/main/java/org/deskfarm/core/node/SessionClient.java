@@ -1,5 +1,6 @@
 package org.deskfarm.core.node;
 
+import org.deskfarm.core.quorum.client.Heirs;
 import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
@@ -36,6 +37,7 @@ public final class SessionClient implements Network.Receiver {
   private final Loop loop;
   private final Network network;
   private final Directory directory;
+  private final Heirs heirs;
   private final Storage storage;
   private final TaskSlots taskSlots;
   private final long boot;
@@ -66,6 +68,7 @@ public final class SessionClient implements Network.Receiver {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
+    heirs = new Heirs(loop, directory);
     this.self = self;
     this.storage = storage;
     taskSlots =
@@ -237,6 +240,7 @@ public final class SessionClient implements Network.Receiver {
   private void tick() {
     long now = loop.now();
     storage.officeHas(directory.size());
+    heirs.tick();
     if (taskSlots.busy()) {
       storage.tasksAreRunning();
     }

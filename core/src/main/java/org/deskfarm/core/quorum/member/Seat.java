@@ -1,5 +1,6 @@
 package org.deskfarm.core.quorum.member;
 
+import org.deskfarm.core.quorum.client.Heirs;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -389,7 +390,7 @@ final class Seat {
     tickedAt = loop.now();
     machine.digests.reached(consensus.commitIndex());
     if (membershipManager == null) {
-      elections.tick(directory.allowanceMillis());
+      elections.tick(directory.allowanceMillis(), Heirs.count(directory.size()));
       return;
     }
     standDownIfUnfit(membershipManager);

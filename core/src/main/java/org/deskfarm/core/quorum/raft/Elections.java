@@ -29,6 +29,9 @@ public final class Elections {
   /** Voters stand one after another, this far apart, so that the vote is seldom split. */
   private static final long TURN_MILLIS = 30;
 
+  /** The peers are connected to the first few, so each of those has time for a second try. */
+  private static final long HEIRS_TURN_MILLIS = 200;
+
   /** A voter whose PC is starved lets the others go first. */
   private static final long MILLIS_PER_STARVED_PERCENT = 5;
 
@@ -51,6 +54,7 @@ public final class Elections {
   private long standAt;
   private long voteMillis = LEAST_VOTE_MILLIS;
   private int awaitedTerm;
+  private int heirs;
   private boolean yielded;
 
   public Elections(Loop loop, Consensus consensus, Member self, BooleanSupplier mayStand) {
@@ -98,7 +102,9 @@ public final class Elections {
     List<Member> rivals = new ArrayList<>(consensus.membership().getVotersList());
     rivals.remove(leader);
     // Even the first waits a little, for the others to notice the loss too.
-    long delay = TURN_MILLIS / 3 + TURN_MILLIS * Math.max(0, rivals.indexOf(self));
+    int ahead = Math.max(0, rivals.indexOf(self));
+    long delay =
+        TURN_MILLIS / 3 + TURN_MILLIS * ahead + HEIRS_TURN_MILLIS * Math.min(ahead, heirs);
     delay += MILLIS_PER_STARVED_PERCENT * loop.starvedPercent();
     standAt = loop.now() + delay;
     loop.after(delay, this::standIfDue);
@@ -126,7 +132,8 @@ public final class Elections {
     }
   }
 
-  public void tick(long allowanceMillis) {
+  public void tick(long allowanceMillis, int heirs) {
+    this.heirs = heirs;
     // A leader that has lately been slow but alive, as under a heavy job, is given longer.
     long patience =
         Math.clamp(
