@@ -1,5 +1,6 @@
 package org.deskfarm.net;
 
+import java.util.concurrent.Executor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -221,7 +222,9 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
     }
     Optional<Message> believed =
         from.hasAttr(Seatless.MARK) ? Seatless.credible(message) : Optional.of(message);
-    loop.execute(
+    // Behind a new leader's backlog each commit took seconds, and the seats ran out meanwhile.
+    Executor lane = message.hasSeat() ? loop::executeFirst : loop;
+    lane.execute(
         () -> {
           undelivered.addAndGet(-weight);
           Receiver listener = receiver.get();

@@ -1,5 +1,6 @@
 package org.deskfarm.net;
 
+import java.util.concurrent.LinkedBlockingQueue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -33,6 +34,7 @@ public final class EventLoop implements Loop, AutoCloseable {
   private final Consumer<Throwable> onCrash;
   private final Queue<Appointment> appointments =
       new PriorityQueue<>(Comparator.comparingLong(Appointment::at));
+  private final Queue<Runnable> urgent = new LinkedBlockingQueue<>();
   private final StallMonitor stalls = new StallMonitor();
   private long actionStartedAt;
   private volatile @Nullable Thread runner;
@@ -49,6 +51,12 @@ public final class EventLoop implements Loop, AutoCloseable {
   @Override
   public void execute(Runnable action) {
     thread.execute(() -> run(action));
+  }
+
+  @Override
+  public void executeFirst(Runnable action) {
+    urgent.add(action);
+    execute(() -> {});
   }
 
   @Override
@@ -96,16 +104,22 @@ public final class EventLoop implements Loop, AutoCloseable {
 
   private void run(Runnable action) {
     runner = Thread.currentThread();
-    actionStartedAt = elapsedMillis();
+    long startedAt = elapsedMillis();
+    actionStartedAt = startedAt;
     try {
       while (!appointments.isEmpty() && appointments.element().at() <= actionStartedAt) {
         appointments.remove().action().run();
+      }
+      // Only those that are there now, so that the others are never starved.
+      for (int count = urgent.size(); count > 0; count--) {
+        urgent.remove().run();
+        actionStartedAt = elapsedMillis();
       }
       action.run();
     } catch (Throwable crash) {
       onCrash.accept(crash);
     }
-    long millis = elapsedMillis() - actionStartedAt;
+    long millis = elapsedMillis() - startedAt;
     if (millis >= SLOW_MILLIS) {
       LoggerFactory.getLogger(EventLoop.class).debug("An action took {} ms: {}", millis, action);
     }

@@ -52,6 +52,24 @@ class EventLoopTest {
   }
 
   @Test
+  void urgentActionsOvertakeABacklogInTheirOrderButNeverStarveIt() throws InterruptedException {
+    loop.execute(
+        () -> {
+          loop.execute(() -> seen.add("backlog"));
+          loop.executeFirst(() -> seen.add("first"));
+          loop.executeFirst(
+              () -> {
+                seen.add("second");
+                loop.executeFirst(() -> seen.add("sequel"));
+              });
+        });
+
+    for (String expected : new String[] {"first", "second", "backlog", "sequel"}) {
+      assertThat(next(seen)).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void anExceptionInATimerIsNotSwallowed() throws InterruptedException {
     var bug = new IllegalStateException();
     loop.after(

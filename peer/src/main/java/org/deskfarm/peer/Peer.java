@@ -98,7 +98,7 @@ public final class Peer implements Closeable {
             caches == null
                 ? Bookmark.none()
                 : Bookmark.of(caches, credentials.cluster(), config.name()),
-            loop,
+            loop::executeFirst,
             config.founder());
     Optional<Launcher> launcher = Confinement.of(folder);
     if (launcher.isEmpty()) {

@@ -25,6 +25,14 @@ public interface Loop extends Executor {
   }
 
   /**
+   * As {@link #execute}, also from other threads, but ahead of the actions that are waiting. It is
+   * for consensus, which every other action waits for in the end.
+   */
+  default void executeFirst(Runnable action) {
+    execute(action);
+  }
+
+  /**
    * For how much of the last few seconds the PC has kept this whole process from running. Load
    * doesn't count, be it its own or its neighbours'.
    */

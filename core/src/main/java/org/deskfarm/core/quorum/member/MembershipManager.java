@@ -391,7 +391,7 @@ final class MembershipManager {
   private void planSoon() {
     if (!planPending) {
       planPending = true;
-      loop.execute(this::plan);
+      loop.executeFirst(this::plan);
     }
   }
 

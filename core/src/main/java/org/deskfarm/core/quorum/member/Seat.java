@@ -380,7 +380,7 @@ final class Seat {
     if (stopped) {
       return;
     }
-    loop.after(TICK_MILLIS, this::tick);
+    loop.punctually(TICK_MILLIS, this::tick);
     if (loop.now() - tickedAt > PAUSE_MILLIS) {
       elections.paused();
       if (membershipManager != null) {
