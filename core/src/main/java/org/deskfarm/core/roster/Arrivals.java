@@ -21,6 +21,7 @@ final class Arrivals {
 
   private static final long LULL_MILLIS_PER_PEER = 20;
   private static final long LONGEST_LULL_MILLIS = 2_000;
+  private static final long THINNING_MILLIS = 400;
   private static final long LONGEST_ARRIVAL_MILLIS = 30_000;
   private static final double ALMOST_ALL = 0.8;
 
@@ -64,6 +65,21 @@ final class Arrivals {
       steppedAt = now;
       arrivingUntil = now + Math.min(LULL_MILLIS_PER_PEER * size(), LONGEST_LULL_MILLIS);
     }
+  }
+
+  /**
+   * Comes before {@link #joined}. Those that return from an absence are not of the crowd, and in a
+   * storm they would keep it arriving for good.
+   */
+  void calls(String peer) {
+    arrived += expected > 0 && !awaited.contains(peer) ? 1 : 0;
+  }
+
+  /** Whether those that are absent now have probably left, though it is too soon to be sure. */
+  boolean thinning() {
+    long now = loop.now();
+    return now - openedAt >= Math.max(SETTLING_MILLIS, turnsMillis())
+        && now - steppedAt >= THINNING_MILLIS;
   }
 
   /** The peer's copies count again, or it has been seen to leave. */

@@ -149,6 +149,11 @@ public final class SessionManager {
     return arrivals.rushing(present.size());
   }
 
+  /** Whether hardly any are arriving. That is enough for what is only wasted if they do come. */
+  public boolean crowdThinning() {
+    return attentiveSince == openedAt && arrivals.thinning();
+  }
+
   /** From the log, a new leader knows whom to expect, and who could be called. */
   public void recall(Peers logged) {
     this.logged = logged::named;
@@ -202,6 +207,7 @@ public final class SessionManager {
     var session = new Session(this, link, hello);
     present.put(name, session);
     byLink.put(link, session);
+    arrivals.calls(name);
     arrivals.joined(present.size());
     flushSoon(session);
     LOG.info(

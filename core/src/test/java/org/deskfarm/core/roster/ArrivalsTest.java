@@ -1,5 +1,6 @@
 package org.deskfarm.core.roster;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -28,6 +29,31 @@ class ArrivalsTest {
     arrivals.accountedFor("b");
     assertThat(arrivals.takeMissing(2)).containsExactly("sleeper");
     assertThat(arrivals.takeMissing(2)).isEmpty();
+  }
+
+  @Test
+  void peersThatReturnFromAbsencesDoNotProlongTheWait() {
+    var loop = new FakeLoop(1);
+    var log = new FakeLog(loop);
+    log.seating = Seating.newBuilder().setSize(1_000).build();
+    var arrivals = new Arrivals(loop, log);
+    arrivals.expect(IntStream.range(0, 800).mapToObj(Integer::toString).toList(), 1_000);
+    int present = 0;
+    while (present < 500) {
+      loop.run(2);
+      arrivals.calls(Integer.toString(present));
+      arrivals.joined(++present);
+    }
+    assertThat(arrivals.thinning()).isFalse();
+
+    for (int peer = 800; peer < 830; peer++) {
+      loop.run(100);
+      arrivals.calls(Integer.toString(peer));
+      arrivals.joined(++present);
+    }
+
+    assertThat(arrivals.thinning()).isTrue();
+    assertThat(arrivals.over(present)).isTrue();
   }
 
   @Test

@@ -209,6 +209,9 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
     replicaReports.tagger.tick();
     waitingPuts.tick(now);
     if (!sessionManager.settled()) {
+      if (!everSettled && sessionManager.crowdThinning()) {
+        replicaReports.repairer.renewEarly(absent(catalogue.peers.all().stream()));
+      }
       return;
     }
     if (!everSettled) {

@@ -67,6 +67,7 @@ public final class RedundancyMonitor {
   /** How many more rows the sweep is to pass with the looks that suspects leave over. */
   private int hurried;
 
+  private boolean inspectedEarly;
   private int looks;
   private int sweepRow;
   private long sweepAt = Long.MIN_VALUE;
@@ -116,7 +117,7 @@ public final class RedundancyMonitor {
     return churn.storm();
   }
 
-  void suspectWork(PeerRecord peer) {
+  private void suspectWork(PeerRecord peer) {
     for (ObjectPurpose kind : KINDS_OF_WORK) {
       table.objectsOf(peer, kind).sorted().forEach(work::addAndMoveToFirst);
     }
@@ -133,10 +134,7 @@ public final class RedundancyMonitor {
         stoppedAnswering(member.peer, now);
       }
     }
-    churn.review(members.reconciledCount(), now).forEach(this::suspectWork);
-    for (int i = 0; i < LOOKS_PER_TICK && !work.isEmpty(); i++) {
-      inspect(work.removeFirstLong());
-    }
+    inspectWork(now);
     looks = 0;
     inspectWhatIsReadByDay(LOOKS_PER_TICK / slowdown / 2);
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
@@ -164,6 +162,29 @@ public final class RedundancyMonitor {
     } else {
       sweepRow = 0;
       sweepAt = now + SWEEP_REST_MILLIS;
+    }
+  }
+
+  void inspectWorkEarly(Stream<PeerRecord> absent, long now) {
+    if (!inspectedEarly) {
+      inspectedEarly = true;
+      absent.forEach(peer -> foundAbsent(peer, now));
+    }
+    inspectWork(now);
+  }
+
+  /** It left before this leader came. If the log has yet to say so, that was only just before. */
+  void foundAbsent(PeerRecord peer, long now) {
+    if (!peer.away) {
+      churn.stoppedAnswering(peer, now);
+    }
+    suspectWork(peer);
+  }
+
+  private void inspectWork(long now) {
+    churn.review(members.reconciledCount(), now).forEach(this::suspectWork);
+    for (int i = 0; i < LOOKS_PER_TICK && !work.isEmpty(); i++) {
+      inspect(work.removeFirstLong());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.repair;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
@@ -184,12 +185,9 @@ public final class Repairer {
     loop.after(Members.GRACE_MILLIS, () -> monitor.suspect(peer));
   }
 
-  /** It left before this leader came. If the log has yet to say so, that was only just before. */
+  /** It left before this leader came. */
   public void foundAbsent(PeerRecord peer) {
-    if (!peer.away) {
-      monitor.stoppedAnswering(peer, loop.now());
-    }
-    monitor.suspectWork(peer);
+    monitor.foundAbsent(peer, loop.now());
     monitor.suspect(peer);
   }
 
@@ -222,6 +220,15 @@ public final class Repairer {
     if (!shuffling) {
       audit.tick();
     }
+  }
+
+  /** In place of a new leader's ticks: a job's output can't wait until it is sure who has left. */
+  public void renewEarly(Stream<PeerRecord> absent) {
+    underway.giveUpOnHopeless();
+    monitor.inspectWorkEarly(absent, loop.now());
+    queue.lines().stream()
+        .filter(line -> line.need == Need.LAST_MAP_OUTPUT || line.need == Need.RENEWAL)
+        .forEach(this::pass);
   }
 
   /** For a peer that has finished its orders before the next tick. */
