@@ -92,3 +92,19 @@ The logs of the fourth run show that 93% of storm 2's attempts were done after 2
 and the leader told only peers that had tasks. Since cores are shared, four in five have none, though they relay writes, add up a rebuild's terms and renew copies. The model gives every PC tasks, so it can't show this.
 
 Now all are told, and copies are ordered and logged in batches. Does the storm commit, and what does it wait for next? The build has a throw-away patch that logs the leader's queues each second.
+
+`90914114`, for 63 core-hours. Its renewals had half of each link, where they now have the usual fifth.
+
+| Run | Seconds | CPU s/GB: workers, peers, machines | New connections | Repair, GB | Maps run again | Leader changes |
+|---|---|---|---|---|---|---|
+| Cold; the second job; warm | 28.8; 21.2; 20.1 | 4.8, 4.5, 13.3 at best | 2,086 | 0 | 0 | 0 |
+| Storm 2 | **Stalled** | | 56,590 | 7 | 0 | 2, and then no quorum |
+| Storm 3, on workers that had gone cold | **Stalled** at 90 | 12.2, 40.5, 79.0 | 79,532 | 84 | 702 | 0 |
+| Storm 3, warm | **39.7,** and right | 6.2, 10.7, 26.2 | 12,482 | 44 | 22 | 0 |
+| Storm 5 | **Stalled** at 70 | 7.6, 35.1, 66.8 | 84,982 | 21 | 779 | 2 |
+
+So a storm can now commit, and its reruns fell from 2,083 to 22. The three stalls showed two more causes: [too many rebuilds at once](rebuild-limit.md), and [eight seconds without repair after a change of leader](heirs.md).
+
+## 6. Does a storm survive a change of leader?
+
+Both of those are mended, as far as one machine can show, which isn't far: it has neither 700 handshakes for one core, nor 600 orphans. So the storms that stalled are played again, with an early one, the exodus and the small jobs.
