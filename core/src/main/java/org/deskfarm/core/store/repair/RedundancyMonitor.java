@@ -1,6 +1,7 @@
 package org.deskfarm.core.store.repair;
 
 import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
 import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
