@@ -44,6 +44,9 @@ public final class Depots {
   /** Until then, outputs are too few to be even. */
   private static final int OUTPUTS_OF_LEEWAY = 16;
 
+  /** A new or mended pair begins no further than this below the usual load. */
+  private static final long MOST_CAUGHT_UP_BYTES = 40_000_000;
+
   private static final int OUTPUTS_OF_VETERAN = 24;
 
   private static final int NOMINEES = 12;
@@ -64,10 +67,27 @@ public final class Depots {
   private static final class Pair {
     final List<Member> members = new ArrayList<>();
     long bytes;
+
+    /** What it counts as having been given besides, so that it is not everybody's next choice. */
+    long handicap;
+
     long shunnedUntil = Long.MIN_VALUE;
 
     /** When it was given each output that has yet to win, as if they won in order. */
     final LongArrayFIFOQueue unfinished = new LongArrayFIFOQueue();
+
+    void empty() {
+      bytes = 0;
+      handicap = 0;
+    }
+
+    long load() {
+      return bytes + handicap;
+    }
+
+    void raiseLoadTo(long level) {
+      handicap = Math.max(handicap, level - bytes);
+    }
 
     long delayMillis(long now) {
       while (!unfinished.isEmpty() && now - unfinished.firstLong() > ABANDONED_MILLIS) {
@@ -121,7 +141,7 @@ public final class Depots {
     long least =
         pairs.stream()
             .filter(each -> each.shunnedUntil <= now && usable.test(each))
-            .mapToLong(each -> each.bytes)
+            .mapToLong(Pair::load)
             .min()
             .orElse(0);
     Pair pair = byWriter.get(writer.name());
@@ -131,7 +151,7 @@ public final class Depots {
     boolean behind = pair != null && pair.delayMillis(now) > toleratedMillis(pairs);
     if (behind) {
       // It has had what it can take, or it would be the lightest and draw the writers back.
-      requireNonNull(pair).bytes = pairs.stream().mapToLong(each -> each.bytes).max().orElse(0);
+      requireNonNull(pair).raiseLoadTo(pairs.stream().mapToLong(Pair::load).max().orElse(0));
     }
     if (pair == null
         || behind
@@ -187,8 +207,8 @@ public final class Depots {
             && all.all().stream().filter(any -> any.info.getMachine().equals(machine)).count() > 1;
   }
 
-  private static boolean lopsided(Pair pair, long leastBytes, long size) {
-    return pair.bytes > Math.min(FULL_BYTES, LOPSIDED * leastBytes + OUTPUTS_OF_LEEWAY * size);
+  private static boolean lopsided(Pair pair, long leastLoad, long size) {
+    return pair.bytes > FULL_BYTES || pair.load() > LOPSIDED * leastLoad + OUTPUTS_OF_LEEWAY * size;
   }
 
   /** A few of the floor's depots, so that an output which is copied again is sure to find one. */
@@ -228,7 +248,7 @@ public final class Depots {
 
   /** No job has map output any more. The pairs stay, since their connections are still open. */
   public void emptied() {
-    byFloor.values().forEach(pairs -> pairs.forEach(pair -> pair.bytes = 0));
+    byFloor.values().forEach(pairs -> pairs.forEach(Pair::empty));
     stocks.clear();
     given.clear();
     recruited.clear();
@@ -252,7 +272,7 @@ public final class Depots {
         Comparator.comparingInt(
             pair -> pair.members.stream().mapToInt(each -> taken.onSwitch(each.peer)).sum());
     long now = loop.now();
-    long least = pairs.stream().filter(usable).mapToLong(each -> each.bytes).min().orElse(0);
+    long least = pairs.stream().filter(usable).mapToLong(Pair::load).min().orElse(0);
     long tolerated = toleratedMillis(pairs);
     // With half the leeway, so that a writer is not sent where it would soon have to leave.
     Comparator<Pair> order =
@@ -260,7 +280,7 @@ public final class Depots {
             .thenComparing(each -> lopsided(each, least, size / 2))
             .thenComparing(exposure)
             .thenComparingLong(each -> Math.max(each.shunnedUntil, now))
-            .thenComparingLong(each -> each.bytes);
+            .thenComparingLong(Pair::load);
     Pair best = pairs.stream().filter(usable).min(order).orElse(null);
     if ((best == null || best.bytes >= PEERS_PER_PAIR * size) && pairs.size() < mostPairs(floor)) {
       var opened = new Pair();
@@ -292,6 +312,9 @@ public final class Depots {
       if (recruit != null) {
         pair.members.add(recruit);
         recruited.add(recruit.name());
+        // Or all writers would move to it at once, until it had caught up with the whole job.
+        long[] loads = pairs.stream().mapToLong(Pair::load).sorted().toArray();
+        pair.raiseLoadTo(loads[loads.length / 2] - MOST_CAUGHT_UP_BYTES);
       }
     }
   }
