@@ -24,7 +24,7 @@ So slower rebuilds wasted more, which made all slower. Alone, one takes 2 to 4 s
 | Rescue the input's last copies | [Tried before](resuming-rebuilds.md). A last copy is already mapped first, since the other floor lacks it |
 | **A window of 512 kB for a sum's streams** | A quarter of the waste, and of the memory |
 | **The same sources again after a failure** | They had been shuffled, so each try made new connections |
-| **One rebuild for eight slots, in a storm** | Below |
+| **One rebuild for five slots, in a storm** | Below. With one for eight, the machines were 45% idle while the last orphans waited |
 
 Half of the absent peers are back within 16 s, so most orphans get a holder again sooner than a crowded rebuild ends, and for nothing. The limit lets that happen, and keeps the cores for maps, renewal and the peers that are starting.
 It holds only while ten peers, and one in 50, have gone in 10 s. A night's orphans have holders that stay off, and there every slot should rebuild.

@@ -12,7 +12,7 @@ import org.deskfarm.format.wire.TaskName;
  * all else stands still. Most of those that wait get a holder back (journal/rebuild-limit.md).
  */
 final class RebuildLimit {
-  private static final int SLOTS_PER_REBUILD = 8;
+  private static final int SLOTS_PER_REBUILD = 5;
   private static final int LEAST_REBUILDS = 8;
 
   /** Maps that are made to rebuild are small, so a few splits tell. */
