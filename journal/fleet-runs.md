@@ -108,3 +108,22 @@ So a storm can now commit, and its reruns fell from 2,083 to 22. The three stall
 ## 6. Does a storm survive a change of leader?
 
 Both of those are mended, as far as one machine can show, which isn't far: it has neither 700 handshakes for one core, nor 600 orphans. So the storms that stalled are played again, with an early one, the exodus and the small jobs.
+
+`7e170883`. Every answer that committed was right.
+
+| Run | Seconds | CPU s/GB: workers, peers, machines | Repair, GB | Maps run again | Leader changes |
+|---|---|---|---|---|---|
+| Cold; the second job; warm | 26.2; 23.1; 19.4 | 4.4, 4.3, 12.6 at best | 0 | 0 | 0 |
+| Exodus | 29.6 | 5.5, 7.1, 18.7 | 13 | 30 | 0 |
+| Storm 5 | **Cancelled at 90,** in its reduces | 9.2, 27.7, 57.8 | 105 | 734 | 1 |
+| Storm 1 | **Cancelled at 90,** with 328 of 400 reduces done | 8.5, 26.4, 55.3 | 79 | 181 | 3 by then |
+| Storm 2 | **Cancelled at 90** | 6.1, 27.7, 53.8 | 87 | 261 | 3 |
+| 200 MB alone; beside the big job | 1.4 to 2.0; 1.7 to 11.2 | | | | |
+
+The seats were now safe: a change took 50 ms, an heir won every election that we read, and nothing collapsed. But all was slow. The leader fell from eight ticks a second to three with the first departures, and slots stood empty.
+
+**A wrong guess:** that stores of 10 s were held back by the trunk's pacing. Four in five never left their floor. They were [crowded onto new depots](slow-depots.md#a-new-pair-drew-every-writer).
+
+## 7. What does a storm cost the leader?
+
+The model's leader has a flat profile in a storm, but it has no seats and no sockets. So, on the same machines, a throw-away thread samples the real leader's stack through storm 1, with the depots mended.

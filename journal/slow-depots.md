@@ -32,3 +32,9 @@ The same logs showed 1,000 new connections a second from the first seconds of a 
 
 On the next Fleet run calm maps ended at 13.9 to 14.5 s, against 15.9 at best before, on other machines and with other changes, so this one's share is not known.
 The 99th percentile no longer grows to the end: it was 3.3 to 3.8 s in the last three seconds. But the median rose from 0.3 to 1.3 s, and the maps' rate still tails off over 2 s.
+
+## A new pair drew every writer
+
+In [a storm](fleet-runs.md), 100 writes at once waited 8 to 12 s at one pair, while the machines were a third idle. A pair that replaces a lost one has been given nothing, so every other was over one and a half times its load, and all writers moved to it.
+Those two peers also held up half of all rebuilds, each of which needs 32. A new or mended pair now counts as having nearly the median load.
+Forgetting old bytes would do the same, but would also change the calm job, which is balanced by them.

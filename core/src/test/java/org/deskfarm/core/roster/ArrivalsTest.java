@@ -1,9 +1,9 @@
 package org.deskfarm.core.roster;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.quorum.log.FakeLog;
 import org.deskfarm.core.quorum.log.Replica;

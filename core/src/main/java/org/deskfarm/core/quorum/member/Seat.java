@@ -1,10 +1,10 @@
 package org.deskfarm.core.quorum.member;
 
-import org.deskfarm.core.quorum.client.Heirs;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.quorum.client.Directory;
+import org.deskfarm.core.quorum.client.Heirs;
 import org.deskfarm.core.quorum.log.Positions;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.quorum.raft.Consensus;

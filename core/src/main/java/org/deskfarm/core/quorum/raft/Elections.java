@@ -103,8 +103,7 @@ public final class Elections {
     rivals.remove(leader);
     // Even the first waits a little, for the others to notice the loss too.
     int ahead = Math.max(0, rivals.indexOf(self));
-    long delay =
-        TURN_MILLIS / 3 + TURN_MILLIS * ahead + HEIRS_TURN_MILLIS * Math.min(ahead, heirs);
+    long delay = TURN_MILLIS / 3 + TURN_MILLIS * ahead + HEIRS_TURN_MILLIS * Math.min(ahead, heirs);
     delay += MILLIS_PER_STARVED_PERCENT * loop.starvedPercent();
     standAt = loop.now() + delay;
     loop.after(delay, this::standIfDue);

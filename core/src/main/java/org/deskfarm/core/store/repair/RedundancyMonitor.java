@@ -1,7 +1,6 @@
 package org.deskfarm.core.store.repair;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
 import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.deskfarm.core.store.placement.Balance;
 import org.deskfarm.core.store.placement.Demand;
 import org.deskfarm.core.store.placement.Demands;

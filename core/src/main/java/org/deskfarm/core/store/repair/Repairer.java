@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.repair;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
@@ -11,6 +10,7 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.placement.Demand;
 import org.deskfarm.core.store.placement.Demands;
