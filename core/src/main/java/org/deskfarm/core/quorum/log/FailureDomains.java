@@ -1,10 +1,18 @@
 package org.deskfarm.core.quorum.log;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.PeerInfo;
 
 /** How likely two peers are to fail together. */
 public final class FailureDomains {
+  private static final int SHORTLISTED = 300;
+  private static final int SHORTLISTED_PER_FLOOR = 8;
+
   private FailureDomains() {}
 
   /**
@@ -25,5 +33,21 @@ public final class FailureDomains {
     return (one.getMachine().equals(other.getMachine()) ? 1_000 : 0)
         + (sameFloor ? 10 : 0)
         + (sameFloor && one.getSwitchName().equals(other.getSwitchName()) ? 1 : 0);
+  }
+
+  /**
+   * The first few hundred, and the first few of every floor: enough to find a good spread among.
+   */
+  public static List<PeerInfo> shortlist(Stream<PeerInfo> peers) {
+    List<PeerInfo> listed = new ArrayList<>();
+    Map<String, Integer> byFloor = new HashMap<>();
+    peers.forEachOrdered(
+        peer -> {
+          int place = byFloor.merge(peer.getContact().getFloor(), 1, Integer::sum);
+          if (listed.size() < SHORTLISTED || place <= SHORTLISTED_PER_FLOOR) {
+            listed.add(peer);
+          }
+        });
+    return listed;
   }
 }

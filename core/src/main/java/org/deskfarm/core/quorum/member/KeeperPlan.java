@@ -1,6 +1,7 @@
 package org.deskfarm.core.quorum.member;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,14 +32,17 @@ final class KeeperPlan {
     List<PeerInfo> holders = holders(keepers);
     PeerInfo best = null;
     int least = Integer.MAX_VALUE;
-    for (var peer : present.entrySet()) {
-      String name = peer.getKey();
-      if (!members.contains(name) && !keepers.contains(name) && !shunned.contains(name)) {
-        int crowding = crowding(peer.getValue(), holders);
-        if (crowding < least) {
-          least = crowding;
-          best = peer.getValue();
-        }
+    Set<String> passed = new HashSet<>(members);
+    passed.addAll(keepers);
+    passed.addAll(shunned);
+    for (PeerInfo peer :
+        FailureDomains.shortlist(
+            present.values().stream()
+                .filter(any -> !passed.contains(any.getContact().getName())))) {
+      int crowding = crowding(peer, holders);
+      if (crowding < least) {
+        least = crowding;
+        best = peer;
       }
     }
     return Optional.ofNullable(best);

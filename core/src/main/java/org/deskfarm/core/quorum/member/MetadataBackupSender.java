@@ -174,13 +174,16 @@ final class MetadataBackupSender {
         .forEach(feed -> shunnedAt.put(feed.contact.getName(), loop.now()));
     feeds.keySet().removeIf(name -> members.contains(name) || shunnedAt.containsKey(name));
 
+    if (feeds.size() == KeeperPlan.KEEPERS && shunnedAt.isEmpty() && !spreadIsDue()) {
+      return;
+    }
     var plan = new KeeperPlan(leadership.present(), members);
     shunnedAt
         .entrySet()
         .removeIf(
             shunned ->
                 loop.now() - shunned.getValue() > SHUN_MILLIS || !plan.isPresent(shunned.getKey()));
-    if (loop.now() >= Math.max(spreadAt, snapshotsPaidAt) && feeds.size() == KeeperPlan.KEEPERS) {
+    if (spreadIsDue() && feeds.size() == KeeperPlan.KEEPERS) {
       spreadAt = loop.now() + SPREAD_MILLIS;
       plan.replaceable(feeds.keySet(), shunnedAt.keySet()).ifPresent(feeds::remove);
     }
@@ -192,6 +195,10 @@ final class MetadataBackupSender {
       add(newcomer.get().getContact());
     }
     membershipManager.keepersAre(feeds.values().stream().map(feed -> feed.contact).toList());
+  }
+
+  private boolean spreadIsDue() {
+    return loop.now() >= Math.max(spreadAt, snapshotsPaidAt);
   }
 
   private void add(Contact keeper) {

@@ -39,6 +39,7 @@ final class SeatPlan {
   private final List<Member> voters;
   private final List<Member> standbys;
   private final Map<Member, Health> health;
+  private final Set<String> memberNames;
   private final int wanted;
   private final int wantedMembers;
   private final Predicate<String> unwilling;
@@ -60,6 +61,7 @@ final class SeatPlan {
     this.unwilling = unwilling;
     this.leader = leader;
     this.health = health;
+    memberNames = health.keySet().stream().map(Member::getName).collect(Collectors.toSet());
     voters = membership.getVotersList();
     standbys = membership.getStandbysList();
     wanted = votersFor(eligiblePeers);
@@ -154,12 +156,8 @@ final class SeatPlan {
     }
     List<Member> seated = only(voters, Health.READY, Health.BEHIND);
     List<Member> chosen = new ArrayList<>(only(standbys, Health.READY, Health.BEHIND));
-    List<String> left =
-        new ArrayList<>(
-            candidates().keySet().stream()
-                .filter(name -> !isMember(name) && !skipped.contains(name))
-                .toList());
-    left.removeIf(revoked);
+    List<String> left = new ArrayList<>(shortlist(name -> !skipped.contains(name)).toList());
+
     while (invitees.size() < needed && !left.isEmpty()) {
       // Of equals the first is taken, and the candidates that tend to stay come first.
       String best =
@@ -249,14 +247,23 @@ final class SeatPlan {
     return only(health.keySet(), Health.READY, Health.BEHIND).size();
   }
 
-  /** Those who could be made members. */
+  /** Some of those who could be made members. */
   private Stream<String> outsiders() {
-    return candidates().keySet().stream()
-        .filter(name -> !isMember(name) && !unwilling.test(name) && mayVote(name));
+    return shortlist(unwilling.negate());
+  }
+
+  private Stream<String> shortlist(Predicate<String> wanted) {
+    return FailureDomains.shortlist(
+            candidates().entrySet().stream()
+                .filter(peer -> !isMember(peer.getKey()) && wanted.test(peer.getKey()))
+                .map(Map.Entry::getValue))
+        .stream()
+        .map(peer -> peer.getContact().getName())
+        .filter(this::mayVote);
   }
 
   private boolean isMember(String name) {
-    return health.keySet().stream().anyMatch(member -> member.getName().equals(name));
+    return memberNames.contains(name);
   }
 
   private Member leastHopeful(List<Member> vacant) {

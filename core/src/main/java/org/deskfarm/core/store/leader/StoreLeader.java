@@ -261,16 +261,23 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
    * Present peers that may hold a seat: those that were least away first, then the longest here.
    */
   public List<PeerInfo> candidates() {
-    // Read once: a sort throws if its order changes under it.
+    record Ranked(PeerInfo info, boolean small, boolean quiet, double absence) {}
     long now = loop.now();
     long needed = catalogue.footprint();
     return sessionManager.present().stream()
         .filter(session -> session.info().getMayHoldSeat())
+        .map(
+            session ->
+                new Ranked(
+                    session.info(),
+                    !MemoryLimit.holds(session.info(), needed),
+                    session.quiet(now),
+                    absence(session)))
         .sorted(
-            Comparator.comparing((Session session) -> !MemoryLimit.holds(session.info(), needed))
-                .thenComparing(session -> session.quiet(now))
-                .thenComparingDouble(this::absence))
-        .map(Session::info)
+            Comparator.comparing(Ranked::small)
+                .thenComparing(Ranked::quiet)
+                .thenComparingDouble(Ranked::absence))
+        .map(Ranked::info)
         .toList();
   }
 
