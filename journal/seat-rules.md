@@ -170,7 +170,7 @@ this run. No session broke and no leader changed, except in the failovers.
 
 That run was of 0.1.0. With today's seats, 2,000 stand-ins and 108,000 objects, on shared cores at a load near 60, the longest waits
 were 0.4 to 0.6 s for a killed leader and 1.7 to 2.6 s for a frozen one. No failover was tried during the job or the exodus. [The journal](crowds.md) has the profile and the other runs, and
-[the store](../docs/store.md#scale) the catalogue's own costs.
+[the store](catalogue-snapshots.md#the-stores-cost-to-a-leader) the catalogue's own costs.
 
 ### An idle peer
 

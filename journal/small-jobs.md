@@ -24,6 +24,9 @@ The large job took 29.4 s before and 29.1 s after, with twice as many small ones
 
 Depots are avoided only while they are at most half of the office, and for inputs up to 1 GB. Beyond that the readers would need too many connections.
 
+A later run on the Fleet, from before the change to depots, did log its tasks. In the two slowest jobs, of 7.5 and 7.8 s, maps computed for about 0.1 s, fetched for 0.5 s and stored for up to 4.1 s. No worker was cold.
+About a second also passed before the first map, and before the commit. That is probably the leader's queue, which the changes above don't shorten.
+
 ## Open
 
 - None of this has run on real machines. The Fleet's depots share their machines' cores with the other peers, so it may gain less.

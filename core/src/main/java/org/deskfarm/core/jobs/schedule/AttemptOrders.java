@@ -45,7 +45,7 @@ final class AttemptOrders {
             .setName(task)
             .setReplaces(attempt.replaces)
             .setAhead(attempt.ahead)
-            .setAvoidsDepots(planner.avoidsDepots())
+            .setAvoidsDepots(planner.small.avoidsDepots())
             .setPriority(job.spec.getPriority())
             .setOutputStays(planner.outputStays());
     if (task.hasRange()) {

@@ -46,17 +46,6 @@ final class Planner {
     AHEAD
   }
 
-  /** A job this young, with this little for each slot, is expected to be gone in a moment. */
-  private static final long PASSING_MILLIS = 5_000;
-
-  private static final long PASSING_BYTES_PER_SLOT = 64_000_000;
-
-  /** In a full office a holder's slot is had sooner than its chunk (journal/small-jobs.md). */
-  private static final long HOLDER_WAIT_MILLIS = 400;
-
-  /** With more, runs that lay all over the office would cost too many connections. */
-  private static final long MOST_BYTES_WITHOUT_DEPOTS = 1_000_000_000;
-
   /** A map this large was not sized for rebuilding, which reads up to 32 times as much. */
   private static final long UNREBUILT_BYTES = 600_000_000;
 
@@ -81,6 +70,7 @@ final class Planner {
   final RangeSizes sizes;
   final MapSizer sizer;
   final JobCrew crew;
+  final SmallJobRules small;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -114,6 +104,7 @@ final class Planner {
     bands = new Bands(job, context, index.zones);
     bands.review(crew.onDuty(context.eligible.of(job)));
     sizer = new MapSizer(job, context);
+    small = new SmallJobRules(job, context, sizer);
     sizes = new RangeSizes(job);
     sampler = new Sampler(job, context, index);
     purity = new PurityCheck(job, context, index);
@@ -270,7 +261,7 @@ final class Planner {
 
   @Nullable TaskName next(WorkerState worker, Search search) {
     long now = context.now();
-    if (blocklist.barred(worker.name(), now) || shuns(worker)) {
+    if (blocklist.barred(worker.name(), now) || small.shuns(worker)) {
       return null;
     } else if (!crew.onDuty(worker)) {
       return search == Search.LOCAL && job.shuffle.laidOut() ? forReserve(worker) : null;
@@ -306,23 +297,9 @@ final class Planner {
     return quota.queueDepth();
   }
 
-  boolean passing() {
-    return context.now() - startedAt < PASSING_MILLIS
-        && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
-  }
-
-  /** A large job fills their disks and ports, and a small one is as slow as its slowest task. */
-  boolean avoidsDepots() {
-    return sizer.crowded && job.history.inputBytes() <= MOST_BYTES_WITHOUT_DEPOTS;
-  }
-
-  private boolean shuns(WorkerState worker) {
-    return avoidsDepots() && context.store.isAvoidableDepot(worker.session);
-  }
-
   /** Whether this is a passing job, and some of its next tasks' input is on the peer. */
   boolean prefers(WorkerState worker) {
-    return passing()
+    return small.passing()
         && crew.onDuty(worker)
         && (backlog.isEmpty() ? homes.isHome(worker) : index.anyNear(worker));
   }
@@ -527,7 +504,7 @@ final class Planner {
       homes.settle(
           fit,
           crew.onDuty(fit).stream()
-              .filter(worker -> !shuns(worker))
+              .filter(worker -> !small.shuns(worker))
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
     for (TaskName retry : List.copyOf(retries)) {
@@ -592,7 +569,7 @@ final class Planner {
           vainLooks.unlessResting(
               worker, backlog.size(), context.slots(), now, () -> maps.local(worker, backlog));
       case ANYWHERE ->
-          sizer.crowded && now - startedAt < HOLDER_WAIT_MILLIS && job.splits.generators() == 0
+          small.waitsForHolders()
               ? null
               : maps.remote(
                   worker,

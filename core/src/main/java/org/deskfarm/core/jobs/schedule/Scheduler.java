@@ -308,7 +308,7 @@ public final class Scheduler {
 
   /** Attempts that only fetch or store count too, since they fill the ports. */
   private boolean crowdsOthers(JobExecution run) {
-    return !run.planner.passing() && 2 * run.attempts().size() >= context.slots();
+    return !run.planner.small.passing() && 2 * run.attempts().size() >= context.slots();
   }
 
   private boolean adopted() {
@@ -383,7 +383,7 @@ public final class Scheduler {
     workers.sort(warmFirst().thenComparingInt(worker -> worker.load(now)));
     hungry.sort(FAIR);
     boolean full = runs.values().stream().anyMatch(this::crowdsOthers);
-    hungry.forEach(run -> run.planner.sizer.crowded = full && run.planner.passing());
+    hungry.forEach(run -> run.planner.small.officeIsFull(full));
     boolean shared = hungry.size() > 1;
     // A job on its own gives every peer its local work before any peer fetches. Among several, the
     // job whose turn it is comes first, or one with its input everywhere would take every slot.
@@ -392,10 +392,10 @@ public final class Scheduler {
     }
     fill(workers, hungry, FAR_AND_NEAR, 1, now);
     hungry.stream()
-        .filter(run -> run.planner.sizer.crowded)
+        .filter(run -> run.planner.small.crowded())
         .forEach(run -> queueAtInput(workers, run));
     List<JobExecution> lasting = new ArrayList<>(hungry);
-    lasting.removeIf(run -> shared && run.planner.passing());
+    lasting.removeIf(run -> shared && run.planner.small.passing());
     if (lasting.size() == 1) {
       JobExecution queuing = lasting.getFirst();
       hungry.remove(queuing);

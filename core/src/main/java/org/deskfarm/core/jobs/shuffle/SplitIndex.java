@@ -13,7 +13,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,7 +71,7 @@ public final class SplitIndex {
   private static final class Round {
     final Map<String, IntArrayList> held = new HashMap<>();
     final Set<String> sorted = new HashSet<>();
-    final IdentityHashMap<Session, Holder> holders = new IdentityHashMap<>();
+    final Map<Session, Holder> holders = new HashMap<>();
   }
 
   /** All that the survey needs of a peer, which it meets thousands of times. */

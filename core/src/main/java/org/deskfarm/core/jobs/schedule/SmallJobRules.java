@@ -1,0 +1,60 @@
+package org.deskfarm.core.jobs.schedule;
+
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.shuffle.MapSizer;
+import org.deskfarm.core.jobs.state.LoggedJob;
+
+/** What gets a small job past a large one. None of it holds for a job that is large, or old. */
+final class SmallJobRules {
+  /** A job this young, with this little for each slot, is expected to be gone in a moment. */
+  private static final long PASSING_MILLIS = 5_000;
+
+  private static final long PASSING_BYTES_PER_SLOT = 64_000_000;
+
+  /** In a full office a holder's slot is had sooner than its chunk (journal/small-jobs.md). */
+  private static final long HOLDER_WAIT_MILLIS = 400;
+
+  /** With more, runs that lay all over the office would cost too many connections. */
+  private static final long MOST_BYTES_WITHOUT_DEPOTS = 1_000_000_000;
+
+  private final LoggedJob job;
+  private final SchedulerContext context;
+  private final MapSizer sizer;
+  private final long startedAt;
+
+  SmallJobRules(LoggedJob job, SchedulerContext context, MapSizer sizer) {
+    this.job = job;
+    this.context = context;
+    this.sizer = sizer;
+    startedAt = context.now();
+  }
+
+  void officeIsFull(boolean full) {
+    sizer.crowded = full && passing();
+  }
+
+  boolean crowded() {
+    return sizer.crowded;
+  }
+
+  boolean waitsForHolders() {
+    return sizer.crowded
+        && context.now() - startedAt < HOLDER_WAIT_MILLIS
+        && job.splits.generators() == 0;
+  }
+
+  boolean passing() {
+    return context.now() - startedAt < PASSING_MILLIS
+        && job.history.inputBytes() <= PASSING_BYTES_PER_SLOT * context.slots();
+  }
+
+  /** A large job fills their disks and ports, and a small one is as slow as its slowest task. */
+  boolean avoidsDepots() {
+    return sizer.crowded && job.history.inputBytes() <= MOST_BYTES_WITHOUT_DEPOTS;
+  }
+
+  boolean shuns(WorkerState worker) {
+    return avoidsDepots() && context.store.isAvoidableDepot(worker.session);
+  }
+}
