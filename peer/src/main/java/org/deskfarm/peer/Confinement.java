@@ -75,7 +75,8 @@ public final class Confinement {
             List.of(folder.resolve("workers"), folder.resolve("scratch")));
     Optional<Launcher> launcher = system.apply(enclosure);
     if (launcher.isPresent()) {
-      Optional<String> objection = ConfinementProbe.objection(launcher.get(), enclosure);
+      Optional<String> objection =
+          ConfinementProbe.objectionUnlessProved(launcher.get(), enclosure);
       if (objection.isPresent()) {
         log.warn("The test of confinement failed: {}", objection.get());
         return Optional.empty();

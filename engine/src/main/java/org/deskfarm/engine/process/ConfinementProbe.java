@@ -14,9 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,7 +30,53 @@ public final class ConfinementProbe {
   private static final String KEPT_OUT = "kept out";
   private static final long PATIENCE_SECONDS = 120;
 
+  /** Lies in the closed folder, and has the circumstances of the last proof. */
+  private static final String PROOF = "confinement-proof";
+
+  /** How the lines of a process's status start that say what it may do. */
+  private static final List<String> RIGHTS =
+      List.of("Uid", "Gid", "Groups", "Cap", "NoNewPrivs", "Seccomp");
+
   private ConfinementProbe() {}
+
+  /**
+   * As {@link #objection}, but a proof stands until the PC boots again, or the code, the launcher
+   * or this process's rights change. A peer starts each time its owner leaves.
+   */
+  public static Optional<String> objectionUnlessProved(
+      Launcher launcher, Platform.Enclosure enclosure) throws IOException {
+    Path proof = enclosure.closed().resolve(PROOF);
+    String boot = KernelFiles.read(Path.of("/proc/sys/kernel/random/boot_id"));
+    byte[] circumstances = (boot + circumstances(launcher, enclosure)).getBytes(UTF_8);
+    if (!boot.isEmpty()
+        && Files.isReadable(proof)
+        && Arrays.equals(circumstances, Files.readAllBytes(proof))) {
+      return Optional.empty();
+    }
+    Files.deleteIfExists(proof);
+    Optional<String> objection = objection(launcher, enclosure);
+    if (objection.isEmpty()) {
+      Files.write(proof, circumstances);
+    }
+    return objection;
+  }
+
+  private static String circumstances(Launcher launcher, Platform.Enclosure enclosure) {
+    var text = new StringJoiner("\n", "", "\n");
+    text.add(launcher.getClass().getName() + " " + enclosure.closed().toAbsolutePath());
+    if (launcher instanceof LandlockLauncher landlock) {
+      text.add("own memory: " + landlock.ownMemory());
+    }
+    for (Path code : HelperJvm.installation()) {
+      text.add(code + " " + code.toFile().length() + " " + code.toFile().lastModified());
+    }
+    for (String line : KernelFiles.read(Path.of("/proc/self/status")).lines().toList()) {
+      if (RIGHTS.stream().anyMatch(line::startsWith)) {
+        text.add(line);
+      }
+    }
+    return text.add(KernelFiles.read(Path.of("/proc/self/attr/current"))).toString();
+  }
 
   /** Empty if a child was kept out. Otherwise what it could do, or why it didn't run. */
   public static Optional<String> objection(Launcher launcher, Platform.Enclosure enclosure)

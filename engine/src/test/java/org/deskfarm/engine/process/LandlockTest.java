@@ -44,6 +44,26 @@ class LandlockTest {
   }
 
   @Test
+  void aProofStandsOnlyForItsBootAndItsLauncher() throws IOException {
+    Path proof = folder.resolve("confinement-proof");
+    assertThat(probes()).isTrue();
+    assertThat(probes()).isFalse();
+
+    Files.writeString(proof, Files.readString(proof).replaceFirst(".*", "another boot"));
+    assertThat(probes()).isTrue();
+
+    assertThat(ConfinementProbe.objectionUnlessProved(Launcher.PLAIN, enclosure)).isPresent();
+    assertThat(proof).doesNotExist();
+  }
+
+  /** A probe takes its decoy away when it ends. */
+  private boolean probes() throws IOException {
+    Path decoy = Files.writeString(folder.resolve("confinement-decoy"), "");
+    assertThat(ConfinementProbe.objectionUnlessProved(launcher, enclosure)).isEmpty();
+    return Files.notExists(decoy);
+  }
+
+  @Test
   void aChildCanReadStoredObjectsButChangeNothingOutsideItsOwnFolder() throws IOException {
     Files.writeString(folder.resolve("key"), "secret");
     Files.writeString(folder.resolve("store/object"), "sealed");
