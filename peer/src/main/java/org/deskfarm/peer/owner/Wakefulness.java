@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,18 +21,19 @@ final class Wakefulness implements Runnable {
 
   private static final Logger log = LoggerFactory.getLogger(Wakefulness.class);
 
-  private final Desk desk;
+  private final Supplier<Desk> desk;
   private final Duration linger;
   private final BlockingQueue<Boolean> signsOfWork = new ArrayBlockingQueue<>(1);
 
-  Wakefulness(Desk desk, Duration linger) {
+  /** The desk is asked for only once there is work, since reaching it slows a start. */
+  Wakefulness(Supplier<Desk> desk, Duration linger) {
     this.desk = desk;
     this.linger = linger;
   }
 
   /** Returns what the peer is to call, again and again, while it works. */
   static Runnable ofThisPc() {
-    var wakefulness = new Wakefulness(Desk.ofThisPc(), LINGER);
+    var wakefulness = new Wakefulness(Desk::ofThisPc, LINGER);
     Thread.ofPlatform().name("wakefulness").daemon().start(wakefulness);
     return wakefulness::sawWork;
   }
@@ -47,7 +49,7 @@ final class Wakefulness implements Runnable {
     boolean warned = false;
     try {
       while (signsOfWork.take()) {
-        try (Closeable _ = desk.keepAwake()) {
+        try (Closeable _ = desk.get().keepAwake()) {
           log.info("Keeping this PC awake");
           while (signsOfWork.poll(linger.toMillis(), MILLISECONDS) != null) {}
           log.info("This PC may sleep");

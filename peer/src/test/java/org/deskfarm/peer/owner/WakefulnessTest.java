@@ -17,7 +17,7 @@ class WakefulnessTest {
   void sleepIsBlockedDuringWorkAndOnlyThenEvenAfterARefusal() throws Exception {
     try (var logind = new FakeLogind(folder)) {
       var desk = new LinuxDesk(new Logind(logind.address), folder);
-      var wakefulness = new Wakefulness(desk, Duration.ofMillis(300));
+      var wakefulness = new Wakefulness(() -> desk, Duration.ofMillis(300));
       Thread thread = Thread.ofPlatform().start(wakefulness);
       logind.say("error");
       assertThatThrownBy(desk::keepAwake).hasMessageContaining("deskfarm.rules");
