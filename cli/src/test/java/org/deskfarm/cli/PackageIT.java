@@ -53,6 +53,8 @@ class PackageIT {
         new Rollout(folder.resolve("deskfarm"), Files.createDirectory(folder.resolve("office")))) {
       office.found("first");
       assertThat(home.resolve("lib/../cache/cache.aot")).exists();
+      assertThat(home.resolve("lib/../cache/peer.aot")).exists();
+      assertThat(home.resolve("lib/../cache/worker.aot")).exists();
       String token = office.invite("--seats", "--uses", 5);
       for (String name : List.of("second", "third", "fourth")) {
         office.add(name, token, "--desktop");

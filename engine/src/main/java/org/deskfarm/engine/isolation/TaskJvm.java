@@ -9,12 +9,10 @@ import java.util.SimpleTimeZone;
 import java.util.TimeZone;
 import org.deskfarm.engine.process.ClassPath;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.engine.process.WorkerCache;
 
 /** The surroundings that a job's code finds: the same on every PC, however its owner set it up. */
 public final class TaskJvm {
-  /** Set by the launcher to an ahead-of-time cache that was made with the same class path. */
-  private static final String AOT_CACHE_PROPERTY = "deskfarm.aot";
-
   private TaskJvm() {}
 
   /** Where a JVM's job code works. The rest of the JVM's folder is the engine's. */
@@ -49,17 +47,7 @@ public final class TaskJvm {
             "-Dorg.xerial.snappy.tempdir=" + folder,
             "-Dorg.conscrypt.native.workdir=" + folder));
     command.addAll(Platform.CURRENT.jvmFlags());
-    String cache = System.getProperty(AOT_CACHE_PROPERTY);
-    if (cache != null) {
-      // Mapped where it was made, the cache needs no patching, and all JVMs share its pages.
-      command.addAll(
-          List.of(
-              "-XX:AOTCache=" + cache,
-              "-XX:+UnlockDiagnosticVMOptions",
-              "-XX:ArchiveRelocationMode=0",
-              // The cache's profiles would have it compile what peers and commands run.
-              "-XX:-AOTReplayTraining"));
-    }
+    command.addAll(WorkerCache.options());
     command.addAll(List.of("-cp", ClassPath.absolute(), main.getName()));
     var builder = new ProcessBuilder(command).directory(working.toFile()).redirectErrorStream(true);
     // The path of the user's credentials is no business of a job's.

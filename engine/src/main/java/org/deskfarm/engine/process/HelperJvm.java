@@ -9,9 +9,6 @@ import org.deskfarm.sql.run.DuckDbFiles;
 
 /** A child JVM that does one small thing, and is tuned to start quickly. */
 final class HelperJvm {
-  /** Set by the launcher to an ahead-of-time cache that was made with the same class path. */
-  private static final String AOT_CACHE_PROPERTY = "deskfarm.aot";
-
   private HelperJvm() {}
 
   static List<String> command(Class<?> main) {
@@ -22,22 +19,14 @@ final class HelperJvm {
                 "-Xmx64m",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
+                "-XX:CompileThresholdScaling=10",
+                "-XX:+UseCompactObjectHeaders",
                 "-XX:-UsePerfData",
                 "-XX:+DisableAttachMechanism",
                 "-Xlog:disable",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-    String cache = System.getProperty(AOT_CACHE_PROPERTY);
-    if (cache != null) {
-      command.addAll(
-          List.of(
-              "-XX:+UseCompactObjectHeaders",
-              "-XX:AOTCache=" + cache,
-              "-XX:+UnlockDiagnosticVMOptions",
-              "-XX:ArchiveRelocationMode=0",
-              "-XX:-AOTReplayTraining",
-              "-D" + AOT_CACHE_PROPERTY + "=" + cache));
-    }
+    command.addAll(WorkerCache.options());
     command.addAll(List.of("-cp", ClassPath.absolute(), main.getName()));
     return command;
   }
@@ -49,10 +38,7 @@ final class HelperJvm {
     while (entries.hasMoreTokens()) {
       paths.add(Path.of(entries.nextToken()));
     }
-    String cache = System.getProperty(AOT_CACHE_PROPERTY);
-    if (cache != null) {
-      paths.add(Path.of(cache));
-    }
+    paths.addAll(WorkerCache.files());
     paths.add(DuckDbFiles.folder());
     return paths;
   }

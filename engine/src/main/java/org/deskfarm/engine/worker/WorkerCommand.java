@@ -35,6 +35,8 @@ final class WorkerCommand {
             // Optimises only what runs for each record: nothing else repays the compiler's time.
             "-XX:Tier4InvocationThreshold=60000",
             "-XX:Tier4CompileThreshold=200000",
+            // What runs a few times in each task is cheaper to interpret.
+            "-XX:Tier3InvocationThreshold=1500",
             // The engine's loops are called seldom, for thousands of records. They are compiled
             // for their next call, and not a second time for the call that is running.
             "-XX:Tier3MinInvocationThreshold=2",

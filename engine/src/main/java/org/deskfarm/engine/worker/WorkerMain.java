@@ -2,12 +2,16 @@ package org.deskfarm.engine.worker;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.process.Platform;
@@ -61,6 +65,23 @@ public final class WorkerMain {
     Thread.ofPlatform().name("watch").start(() -> worker.orDie(worker::watch));
     Thread.ofPlatform().name("report").start(() -> worker.orDie(worker::sendResults));
     worker.orDie(worker::obey);
+  }
+
+  /** Connects, looks about and reports as a worker does, for a start-up cache's sake. */
+  public static void rehearse() throws IOException, InterruptedException, ExecutionException {
+    try (var invitation = new WorkerChannel.Invitation();
+        var input = new PipedInputStream();
+        var output = new PipedOutputStream(input)) {
+      var accepted = new FutureTask<>(() -> invitation.accept(output));
+      Thread.ofPlatform().daemon().start(accepted);
+      try (WorkerChannel link = WorkerChannel.connect(input);
+          WorkerChannel _ = accepted.get()) {
+        var worker = new WorkerMain(link, 0);
+        worker.report();
+        worker.heapCap.tidy();
+        worker.outsideHeap.check();
+      }
+    }
   }
 
   private interface Duty {

@@ -23,6 +23,9 @@ import org.deskfarm.peer.tasks.PieceMemory;
  * if the caretaker is killed.
  */
 public final class Shift {
+  /** Set by the launcher to a start-up cache of a peer's classes. */
+  private static final String CACHE_PROPERTY = "deskfarm.peer.aot";
+
   private Shift() {}
 
   /** Takes the peer's folder, its slots at most, and its memory allowance. */
@@ -51,6 +54,10 @@ public final class Shift {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    String cache = System.getProperty(CACHE_PROPERTY);
+    if (cache != null) {
+      command.add("-XX:AOTCache=" + cache);
+    }
     // Libraries unpack their native code there. Windows can't delete it while it is loaded, and in
     // a shared folder a job could swap it.
     Path temporary = folder.resolve("temporary");
