@@ -1,9 +1,8 @@
 """PCs in three sites of four floors, with a cap on every link and a delay between the sites."""
 
-import contextlib
+import os
 import shutil
 import subprocess
-from collections.abc import Iterator
 from pathlib import Path
 
 from .office import Office, bytes_through, cable, run
@@ -28,6 +27,7 @@ class Campus(Office):
     masters_bridge = "core"
 
     def __init__(self, scratch: Path, pcs: int, site_bits_per_second: int) -> None:
+        self.wires_core, *self.pcs_cores = sorted(os.sched_getaffinity(0))
         self.site_link = site_bits_per_second
         self._filters: list[subprocess.Popen[bytes]] = []
         super().__init__(scratch, pcs, slots=1, capped=True, trunk=FLOOR_BITS_PER_SECOND)
@@ -43,21 +43,14 @@ class Campus(Office):
         """Its packets are dropped without a word, until `reconnect`."""
         run(f"ip link set dev into{site} nomaster")
 
-    @contextlib.contextmanager
-    def caps(self, ports_only: bool = False) -> Iterator[None]:
+    def reconnect(self) -> None:
+        """Joins all sites through their delays. Until it is first called they have none, for quick loading."""
         for site in SITES:
             run(f"ip link set dev into{site} master far{site}")
-        with super().caps(ports_only):
-            yield
-
-    def reconnect(self) -> None:
-        """Joins all sites with no delay, as for loading."""
-        for site in SITES:
-            run(f"ip link set dev into{site} master core")
 
     def _cores_of(self, pc: int) -> list[int]:
-        """There are too few to go round, and the leader would be left with a part of one."""
-        return sorted(set(self.cores))
+        """The PCs share all but one, or the links would stand still whenever the PCs were busy."""
+        return self.pcs_cores
 
     def _trunk_ends(self) -> dict[str, int]:
         floors = {f"{way}{floor}": self.trunk for floor in self.floors for way in ("rise", "fall")}
@@ -80,7 +73,8 @@ class Campus(Office):
             run(f"ip link set dev {tap} master {bridge} up")
         hub = self.local / f"hub{site}"
         quiet = subprocess.DEVNULL
-        switch = f"vde_switch --daemon --hub --tap fartap{site} --sock {hub}"
+        pin = f"taskset -c {self.wires_core}"
+        switch = f"{pin} vde_switch --daemon --hub --tap fartap{site} --sock {hub}"
         subprocess.run(switch.split(), stdin=quiet, stdout=quiet, stderr=quiet, check=True)
-        delay = f"wirefilter -v {hub}:tap://coretap{site} -d {ROUND_TRIP_MILLIS / DELAYS_PER_ROUND_TRIP}"
+        delay = f"{pin} wirefilter -v {hub}:tap://coretap{site} -d {ROUND_TRIP_MILLIS / DELAYS_PER_ROUND_TRIP}"
         self._filters.append(subprocess.Popen(delay.split(), stdin=subprocess.PIPE, stdout=quiet, stderr=quiet))

@@ -14,6 +14,7 @@ import org.deskfarm.core.transfer.SumPlan;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ObjectVerifier;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.CheckReport;
 import org.deskfarm.format.wire.Contact;
@@ -156,19 +157,21 @@ public final class Holders {
     try {
       stream.sendMessage(request.build().toByteArray());
       if (hasty) {
-        boolean far = !floor.equals(peer.getFloor());
-        lags.watch(
-            stream,
-            request.hasWrite()
-                ? Lags.Kind.WRITE
-                : far && !floor.isEmpty() ? Lags.Kind.FAR_READ : Lags.Kind.READ,
-            chooser.grace().millis());
+        lags.watch(stream, kindOf(peer, request.hasWrite()), chooser.grace().millis());
       }
       return stream;
     } catch (IOException e) {
       stream.close();
       throw e;
     }
+  }
+
+  private Lags.Kind kindOf(Contact peer, boolean write) {
+    int distance = floor.isEmpty() ? 0 : Floors.distance(floor, peer.getFloor());
+    if (write) {
+      return distance > 1 ? Lags.Kind.FAR_WRITE : Lags.Kind.WRITE;
+    }
+    return distance > 0 ? Lags.Kind.FAR_READ : Lags.Kind.READ;
   }
 
   private Duration hastyPatience(Contact peer) {

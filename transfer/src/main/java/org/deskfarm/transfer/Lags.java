@@ -27,6 +27,8 @@ final class Lags {
   /** What it is to be compared with. */
   enum Kind {
     WRITE,
+    /** To another site, behind whatever else is crossing. */
+    FAR_WRITE,
     READ,
     FAR_READ
   }
@@ -72,7 +74,7 @@ final class Lags {
     public boolean getAsBoolean() {
       BulkStream.Progress progress = stream.progress();
       waitedTicks += progress.awaitsPeer() ? 1 : 0;
-      boolean writing = kind == Kind.WRITE;
+      boolean writing = kind == Kind.WRITE || kind == Kind.FAR_WRITE;
       long excused = writing ? Relay.excusedTicks(progress.receivedBytes()) : 0;
       long newMillis = Math.max(0, waitedTicks - excused) * Ticks.MILLIS;
       double newMegabytes = 1 + (writing ? progress.sentBytes() : progress.receivedBytes()) / 1e6;
@@ -113,10 +115,11 @@ final class Lags {
               .mapToDouble(peer -> peer.getValue().millisPerMegabyte())
               .sorted()
               .toArray();
+      double least = kind == Kind.FAR_WRITE ? PACED_MILLIS_PER_MB : TOLERABLE_MILLIS_PER_MB;
       if (others.length == 0) {
-        return kind == Kind.FAR_READ ? PACED_MILLIS_PER_MB : TOLERABLE_MILLIS_PER_MB;
+        return kind == Kind.FAR_READ ? PACED_MILLIS_PER_MB : least;
       }
-      return Math.max(TOLERABLE_MILLIS_PER_MB, TIMES_THE_MEDIAN * others[others.length / 2]);
+      return Math.max(least, TIMES_THE_MEDIAN * others[others.length / 2]);
     }
   }
 }
