@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.Policy;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Evening;
 import org.deskfarm.lab.office.Hardware;
@@ -142,6 +144,52 @@ class NightTest {
     assertThat(night.committed()).isTrue();
     assertThat(night.seconds()).isGreaterThan(night.rooflineSeconds());
     assertThat(night.falseDepartures()).isZero();
+  }
+
+  /** At first the two look much alike. A band in the second would need its link for 20 minutes. */
+  @Test
+  void theKeysGoToTheBuildingWhosePcsWakeAndNotToTheOneWhosePcsAreInUse() {
+    var premises = new Premises(2, 1, 5_000_000, 5, false, null);
+    var hardware =
+        new Hardware(
+            24,
+            new Processor(2, 1, 0),
+            100_000_000_000L,
+            100_000_000,
+            1_000_000_000,
+            20_000_000_000L,
+            premises);
+    var policy = Policy.newBuilder();
+    policy.addSettingsBuilder().setKey("wake").setValue("true");
+    long data = 30_000_000_000L;
+    var job = new Scenario.Job(data, 9, Scenario.Start.COLD, 0, 0);
+    var scenario =
+        new Scenario(
+            hardware,
+            Scenario.Routine.CALM,
+            new Trace(List.of()),
+            Scenario.Policy.DESKFARM,
+            data,
+            PEERS,
+            job,
+            1,
+            1,
+            new OfficePolicy(policy.build()));
+    List<Evening.Change> present = new ArrayList<>();
+    List<Evening.Change> dozing = new ArrayList<>();
+    for (int pc = 0; pc < hardware.peers(); pc++) {
+      if (pc < (pc % 2 == 0 ? 12 : 8)) {
+        present.add(new Evening.Change(0, pc, true));
+      } else if (pc % 2 == 0) {
+        dozing.add(new Evening.Change(0, pc, true));
+      }
+    }
+    var evening = new Evening(0, evening(24, 0, 0).holders(), present, dozing);
+
+    NightReport night = Night.play(scenario, evening, null, 0, _ -> {});
+
+    assertThat(night.committed()).isTrue();
+    assertThat(night.seconds()).isLessThan(300);
   }
 
   private static Scenario scenario(int gigabytesPerPc, int reducers) {

@@ -23,6 +23,8 @@ record MapOffer(Reason reason, int bands, long cohort) implements Comparable<Map
     SHARED,
     /** Its readers' zone has it too, but the trunk and this peer have time. */
     HELP,
+    /** It waits for a link, and one of the zones that hold it will read it again to send it. */
+    OWN_FIRST,
     /** This zone lacks it, and moving its input costs little beside mapping it. */
     IMPORT,
     /** This zone lacks it, and can rebuild it sooner than the trunk would bring its output. */

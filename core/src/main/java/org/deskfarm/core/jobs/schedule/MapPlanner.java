@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.schedule;
 
+import static org.deskfarm.core.jobs.shuffle.Crossings.PATIENT_SECONDS;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -56,9 +58,6 @@ final class MapPlanner {
 
   private static final double NEGLIGIBLE_SECONDS = 0.05;
 
-  /** With less mapping left, nothing is put off in the hope of more PCs. */
-  private static final double PATIENT_SECONDS = 120;
-
   private final LoggedJob job;
   private final SchedulerContext context;
   private final SplitIndex index;
@@ -70,6 +69,7 @@ final class MapPlanner {
 
   private final SplitSearch search;
   private @Nullable TaskName lastRebuild;
+  private boolean farFromItsEnd;
 
   MapPlanner(
       LoggedJob job,
@@ -90,13 +90,26 @@ final class MapPlanner {
     search = new SplitSearch(job, context, index, bands);
   }
 
-  void review() {
+  void backlogChanged() {
     search.review();
+  }
+
+  void review(Backlog backlog) {
+    search.review();
+    farFromItsEnd =
+        job.shuffle.floors().stream()
+            .filter(zone -> (zones.bit(zone) & bands.workingZones()) != 0)
+            .anyMatch(zone -> importSeconds(zone, backlog) > PATIENT_SECONDS);
+  }
+
+  /** Whether the links need minutes yet for the pending maps, as of the last review. */
+  boolean farFromItsEnd() {
+    return farFromItsEnd;
   }
 
   /** A map of splits that the peer holds, unless others must go first to keep the trunk busy. */
   @Nullable TaskName local(WorkerState worker, Backlog backlog) {
-    ZoneOutlook outlook = outlook(worker, backlog, 0, Reason.HELP);
+    ZoneOutlook outlook = outlook(worker, backlog, 0, Reason.OWN_FIRST);
     var offers = search.held(worker, outlook, backlog);
     if (crossings.hasRoom(zones.of(worker))) {
       boolean exports = !offers.isEmpty() && offers.firstKey().reason().exports();
@@ -118,7 +131,8 @@ final class MapPlanner {
     long wanted =
         job.spec.getMaps() > 0 ? usual : Math.min(usual, sizer.leastBytes(backlog)) / TOP_UP_PART;
     long lacking = wanted / backlog.meanWeight() - held.size();
-    if (lacking <= 0) {
+    // Far from the end its splits keep changing their kind, and it can wait for more of one.
+    if (lacking <= 0 || (farFromItsEnd && job.spec.getMaps() == 0)) {
       return;
     }
     IntSet own = new IntOpenHashSet(held);
@@ -253,7 +267,8 @@ final class MapPlanner {
         zone,
         bands.on(zone),
         bands.on(zone) | (room ? crossings.receptiveBands() : 0),
-        spare,
+        // The last splits may lie on a few busy disks, so they take a slow map's time at least.
+        spare || (room && mapSeconds > SLOW_MAP_SECONDS && trunkSeconds < SPARE_SHARE * mapSeconds),
         spare && crossings.cheaperThanMappingAgain(),
         imports,
         mayRebuild && !orphansWait(backlog),
@@ -261,16 +276,13 @@ final class MapPlanner {
         worst);
   }
 
-  /**
-   * Rebuilding loads the disks and the floors' links far more than mapping does. A large job keeps
-   * those busy anyway, unless its links hold it up by far.
-   */
   private boolean worthRebuilding(
       String zone, Backlog backlog, double mapBytes, double mapSeconds) {
     double importing = importSeconds(zone, backlog);
     return crossings.slowerThanRebuilding(importing, mapSeconds)
         && (mapBytes / REBUILD_COST >= (double) sizer.leastBytes(backlog)
-            || importing > 2 * secondsLeft(backlog, bands.on(zones.bit(zone))) + PATIENT_SECONDS);
+            || importing
+                > Crossings.longestWaitForLink(secondsLeft(backlog, bands.on(zones.bit(zone)))));
   }
 
   /** How long the trunk needs for the pending output that must leave this zone. */
@@ -359,8 +371,20 @@ final class MapPlanner {
       int split, MapOffer offer, WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
     return backlog.pending(split) != 0
         && offer.of(0).equals(outlook.offer(bands, index.check(split), backlog.pending(split)))
-        && (offer.reason() != Reason.REBUILD
-            || context.store.rebuildableOn(job.splits.object(split), zones.of(worker)));
+        && (!offer.reason().rebuilds() || suitsRebuilding(zones.of(worker), split, offer));
+  }
+
+  /** An orphan is left to a zone that can rebuild it with nothing from across, if there is one. */
+  private boolean suitsRebuilding(String zone, int split, MapOffer offer) {
+    long object = job.splits.object(split);
+    if (offer.reason() == Reason.REBUILD) {
+      return context.store.rebuildableOn(object, zone);
+    }
+    return !farFromItsEnd
+        || context.store.rebuildableOn(object, zone)
+        || Tasks.bands(offer.bands() & bands.on(bands.strongZones() & ~zones.bit(zone)))
+            .mapToObj(job.shuffle.floors()::get)
+            .noneMatch(other -> context.store.rebuildableOn(object, other));
   }
 
   private long room(MapOffer offer, WorkerState worker, ZoneOutlook outlook, Backlog backlog) {

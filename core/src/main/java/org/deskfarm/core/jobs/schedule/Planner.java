@@ -22,6 +22,7 @@ import org.deskfarm.core.jobs.shuffle.RangeSizes;
 import org.deskfarm.core.jobs.shuffle.ReducerAssignment;
 import org.deskfarm.core.jobs.shuffle.Sampler;
 import org.deskfarm.core.jobs.shuffle.SplitIndex;
+import org.deskfarm.core.jobs.shuffle.StalledFetchDetector;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.Replication;
@@ -290,7 +291,15 @@ final class Planner {
     }
     TaskName task =
         reducing() ? reduces.next(worker, search, now - progressedAt) : map(worker, search, now);
-    return task == null && search == Search.ANYWHERE ? backup(worker, _ -> true) : task;
+    return task == null && search == Search.ANYWHERE ? backup(worker, this::holdsJobUp) : task;
+  }
+
+  /**
+   * Slots idle behind a full link. A sleeper's map would be fetched across it, though it will soon
+   * be back in the backlog.
+   */
+  private boolean holdsJobUp(Attempt late) {
+    return !maps.farFromItsEnd() || StalledFetchDetector.stuck(late, context.now());
   }
 
   int queueDepth() {
@@ -402,7 +411,7 @@ final class Planner {
     } else {
       backlog.release(task);
       index.returned(task, backlog);
-      maps.review();
+      maps.backlogChanged();
     }
   }
 
@@ -495,7 +504,7 @@ final class Planner {
     if (!job.shuffle.laidOut()) {
       return;
     }
-    maps.review();
+    maps.review(backlog);
     crossings.review(attempts);
     reduces.review(attempts);
     rebuildLimit.review(attempts, context.slots(), context.store.storming());

@@ -46,6 +46,11 @@ record ZoneOutlook(
     int stuck = open & ~bands.on(holders) & ~mine;
     if (mine == open) {
       return new MapOffer(Reason.OWN_BANDS, mine);
+    } else if ((stuck & ~sendable) != 0
+        && (holders & ~zone) != 0
+        && mine != 0
+        && bands.divisible()) {
+      return new MapOffer(Reason.OWN_FIRST, mine);
     } else if (stuck != 0) {
       return new MapOffer(
           (holders & ~zone) == 0 ? Reason.SOLE_EXPORT : Reason.EXPORT,

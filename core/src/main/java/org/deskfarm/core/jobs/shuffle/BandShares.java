@@ -13,9 +13,15 @@ import org.deskfarm.format.Replication;
  *
  * @param orphans the part of the input that no present peer holds
  * @param pure whether each zone may map what it holds for its own band alone
+ * @param groupWidth how many blocks a rebuild reads, or 0 if none is to be counted on
  */
 record BandShares(
-    List<Zone> zones, double inputBytes, double shuffleBytes, double orphans, boolean pure) {
+    List<Zone> zones,
+    double inputBytes,
+    double shuffleBytes,
+    double orphans,
+    boolean pure,
+    int groupWidth) {
   /**
    * Peers of one machine share a disk. {@code reach} is the part of the input that a present peer
    * of the zone holds, {@code sole} the part that no other zone does, and {@code link} the bytes a
@@ -44,6 +50,9 @@ record BandShares(
 
   /** A PC that gathers more than this writes it to disk, on top of the three copies. */
   private static final double GATHERED_IN_MEMORY_BYTES = 2e9;
+
+  /** With this much of the chunks and its third of the parity, a zone has enough of most groups. */
+  private static final double REBUILDING_REACH = 0.72;
 
   /** Of the keys: how many one zone hands to another, at first and at last. */
   private static final double LARGEST_STEP = 0.25;
@@ -118,7 +127,7 @@ record BandShares(
   }
 
   BandShares among(List<Zone> some) {
-    return new BandShares(some, inputBytes, shuffleBytes, orphans, pure);
+    return new BandShares(some, inputBytes, shuffleBytes, orphans, pure, groupWidth);
   }
 
   /** The same, if one zone had so many times its PCs, and with them this reach. */
@@ -145,7 +154,8 @@ record BandShares(
                   zone.sole * stillLacked,
                   zone.link));
     }
-    return new BandShares(changed, inputBytes, shuffleBytes, orphans * stillLacked, pure);
+    return new BandShares(
+        changed, inputBytes, shuffleBytes, orphans * stillLacked, pure, groupWidth);
   }
 
   double secondsWithOneBand() {
@@ -180,12 +190,31 @@ record BandShares(
       double rebuilding = shares[i] * orphans * inputBytes * STORED_SHARE;
       double arriving = (shares[i] * (1 - mapped) * shuffleBytes + rebuilding) / zone.link;
       double disks = diskSeconds(zone, mapped, shares[i]);
+      arriving = twice ? withRebuilding(zone, arriving, disks) : arriving;
       double sent = twice ? zone.sole : Math.max(zone.sole, mapped);
       double leaving = sent * (1 - shares[i]) * shuffleBytes / zone.link;
       seconds =
           Math.max(seconds, Math.max(Math.max(computing, disks), Math.max(arriving, leaving)));
     }
     return seconds;
+  }
+
+  /**
+   * A zone that has most of each parity group rebuilds what it lacks while it waits for its link.
+   */
+  private double withRebuilding(Zone zone, double arriving, double disks) {
+    double unaided = Crossings.longestWaitForLink(disks);
+    if (groupWidth == 0 || zone.reach < REBUILDING_REACH || arriving <= unaided) {
+      return arriving;
+    }
+    double all =
+        (1 - zone.reach)
+            * inputBytes
+            * STORED_SHARE
+            * groupWidth
+            / zone.machines
+            / DISK_BYTES_PER_SECOND;
+    return Math.max(unaided, (disks + all) / (1 + all / arriving));
   }
 
   private double computingSeconds(Zone zone, double mapped) {

@@ -44,6 +44,9 @@ public final class Crossings {
   /** So that some always stay at home, and show whether crossing still pays. */
   private static final int OPTIONAL_PER_MAP_AT_HOME = 16;
 
+  /** With less of a job left, nothing is put off in the hope of a cheaper way. */
+  public static final double PATIENT_SECONDS = 120;
+
   private static final int MAPS_AVERAGED = 32;
 
   public boolean yielding;
@@ -122,7 +125,7 @@ public final class Crossings {
 
   public void finished(Attempt attempt, TaskTimes times) {
     double lead = (context.now() - attempt.startedAt - times.getStoreMillis()) / 1000.0;
-    leadSeconds += (Math.max(0, lead) - leadSeconds) / 4;
+    leadSeconds += (Math.clamp(lead, 0, LONGEST_MAP_SECONDS) - leadSeconds) / 4;
   }
 
   public void finishedAtHome(TaskTimes times) {
@@ -212,6 +215,14 @@ public final class Crossings {
   public boolean slowerThanRebuilding(double trunkSeconds, double usualMapSeconds) {
     double late = Math.max(0, mapSeconds - usualMapSeconds);
     return trunkSeconds + late > horizonSeconds(mapSeconds - late);
+  }
+
+  /**
+   * Rebuilding loads the disks and the floors' links far more than mapping does. A large job keeps
+   * those busy for {@code mappingSeconds} anyway, so it rebuilds only if its link needs far longer.
+   */
+  public static double longestWaitForLink(double mappingSeconds) {
+    return 2 * mappingSeconds + PATIENT_SECONDS;
   }
 
   public boolean hasRoom(String zone) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -16,9 +17,11 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Shuffle;
+import org.deskfarm.core.store.state.RedundancyPolicy;
 import org.deskfarm.format.Replication;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.Boundary;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.jspecify.annotations.Nullable;
@@ -129,10 +132,35 @@ public final class LayoutPlanner {
             expected.grown(
                 zone,
                 1 + meanGain / partOf.applyAsDouble(zone),
-                zone.reach() + Math.max(0, fullest.reach() - zone.reach()) * meanGain / gap);
+                reachWith(zone, meanGain / (1 - partOf.applyAsDouble(zone))));
       }
     }
     return expected;
+  }
+
+  /** If this part of the zone's absent PCs came. It may have fewer copies than other zones have. */
+  private double reachWith(BandShares.Zone zone, double coming) {
+    Set<String> away =
+        context.store.awayPeers().stream()
+            .map(PeerInfo::getContact)
+            .filter(peer -> index.zones.of(peer.getFloor()).equals(zone.name()))
+            .map(Contact::getName)
+            .collect(Collectors.toSet());
+    int bit = index.zones.bit(zone.name());
+    return sampledSplits()
+        .mapToDouble(
+            split ->
+                index.reach(split) > 0 && (index.reach(split) & bit) != 0
+                    ? 1
+                    : 1
+                        - StrictMath.pow(
+                            1 - coming,
+                            (double)
+                                context.store.awayHolders(job.splits.object(split)).stream()
+                                    .filter(away::contains)
+                                    .count()))
+        .average()
+        .orElse(0);
   }
 
   private boolean isLong(double shuffleBytes) {
@@ -161,7 +189,6 @@ public final class LayoutPlanner {
     }
     BandShares model = withArrivals(everywhere.among(zones));
     double[] shares = model.best();
-
     // Among many zones nearly every byte crosses anyway, and one band uses the links of them all.
     if (fit.size() > Shuffle.MOST_BANDS
         && everywhere.secondsWithOneBand() <= model.seconds(shares)) {
@@ -198,16 +225,19 @@ public final class LayoutPlanner {
         job.history.inputBytes(),
         shuffleBytes,
         part(reaches, reach -> reach == 0),
-        Bands.mapsAlikeEverywhere(job.spec));
+        Bands.mapsAlikeEverywhere(job.spec),
+        RedundancyPolicy.width(context.store.members()));
   }
 
   /** Afresh, since the index of a large job takes minutes to learn who has come. */
   private int[] sampleReaches() {
+    return sampledSplits().map(index::check).toArray();
+  }
+
+  private IntStream sampledSplits() {
     int splits = job.splits.count();
     int sampled = Math.min(splits, SAMPLED_SPLITS);
-    return IntStream.range(0, sampled)
-        .map(each -> index.check((int) ((long) each * splits / sampled)))
-        .toArray();
+    return IntStream.range(0, sampled).map(each -> (int) ((long) each * splits / sampled));
   }
 
   private static double part(int[] reaches, IntPredicate counted) {

@@ -74,6 +74,15 @@ class BandSharesTest {
         .isCloseTo(0.6, within(0.02));
   }
 
+  @Test
+  void behindSlowLinksAZoneThatCanRebuildTakesMoreThanItsLinkWouldBring() {
+    var zones = model(1e6, true, floor(44, 0.8), floor(44, 0.4)).zones();
+
+    assertThat(new BandShares(zones, 400e9, 50e9, 0, true, 0).best()[0])
+        .isCloseTo(0.75, within(0.02));
+    assertThat(new BandShares(zones, 400e9, 50e9, 0, true, 32).best()[0]).isGreaterThan(0.95);
+  }
+
   private static double[] shares(double trunk, boolean pure, BandShares.Zone... zones) {
     return model(trunk, pure, zones).best();
   }
@@ -93,7 +102,7 @@ class BandSharesTest {
                         zone.sole(),
                         Math.min(trunk, zone.link())))
             .toList();
-    return new BandShares(linked, 400e9, 50e9, 0, pure);
+    return new BandShares(linked, 400e9, 50e9, 0, pure, 0);
   }
 
   private static BandShares.Zone floor(int slots, double reach) {
