@@ -75,3 +75,40 @@ its chunks. [The office model](../docs/office-model.md) has the store's traffic 
 A snapshot is saved by writing a whole new log, syncing it and renaming it over the old one. For a
 member's own snapshots that happens on a second thread, while entries still go to the old log. A write
 that fails is tried again twice a second, and nothing is acknowledged meanwhile.
+
+## Eleven million chunks
+
+`bench/coordinator company` gave real seats 23 million objects. The leader held 2.5 GB before any peer had joined, and took 46 s to restore its snapshot. The plan had been to keep snapshots on disk.
+That would have saved memory only: each snapshot, and each audit of the seats' states, would still have serialised everything in one action.
+
+| Option | |
+|---|---|
+| Snapshots on disk | Built only for one that is loaded or received, whose parts go to mapped files. They are needed as they are until the next |
+| Make the snapshot's bytes the live ones, and share them | Groups and winners would need a second, serialised form, and the checksum of the whole is still one action |
+| **Freeze, and serialise each part when it is read** | Chosen. The first list above put this aside for its frozen copy. But manifests, groups and winners never change, so only the pages of rows are copied, and only when written |
+
+The log's writer reads the parts on its own thread. An audit, a standby or a keeper takes one in each turn of the loop. A part's checksum is fixed at its first reading.
+
+The catalogue itself shrank too. These are by arithmetic, in MB:
+
+| | Before | After | How |
+|---|---|---|---|
+| Finding an id's row | 330 | 25 | Ids come in runs, so rows are indexed in blocks of 16. A lone id now takes 16 rows |
+| Manifests | 550 | 190 | A long file's fields are bits of distance from a line |
+| Each row's group | 92 | 40 | A byte, into a list for each page |
+| Each peer's rows | 200 | 110 | Differences, in two bytes |
+| The snapshot | 900 | up to 270 | As above |
+
+Measured after a full collection, the heap went from 2,490 MiB to 776.
+
+| Restoring, with the quick compiler | Seconds |
+|---|---|
+| Before | 46 |
+| Pages and tables are copied in, and not parsed | 23 |
+| Rows are sorted by peer before they are listed. Adding to 6,700 lists in turn had taken 13 s | 10 |
+
+### What went wrong
+
+- Protobuf 4.36 copies a mapped buffer that it is asked to wrap, so the first spool saved nothing. Its test showed that.
+- The fault simulator reads snapshots by itself, and found no objects in the new ones. Every seed failed until it was taught.
+- [No standby could join](bugs/standby_dropped_while_restoring.md), though it could now load.

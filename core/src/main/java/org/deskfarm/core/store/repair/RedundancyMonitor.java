@@ -65,6 +65,9 @@ public final class RedundancyMonitor {
   private boolean jobsDue;
   private long suspectCopies;
 
+  /** Since the last tick. */
+  private boolean allSuspected;
+
   /** How many more rows the sweep is to pass with the looks that suspects leave over. */
   private int hurried;
 
@@ -97,7 +100,8 @@ public final class RedundancyMonitor {
   /** A new leader suspects everyone, and going through the table in order is then far cheaper. */
   public void suspect(PeerRecord peer) {
     suspectCopies += suspectPeers.add(peer) ? table.count(peer) : 0;
-    if (suspectCopies > Math.max(table.count(), LOOKS_PER_TICK)) {
+    allSuspected |= suspectCopies > Math.max(table.count(), LOOKS_PER_TICK);
+    if (allSuspected) {
       suspectPeers.clear();
       suspectCopies = 0;
       hurried = table.rows();
@@ -136,6 +140,7 @@ public final class RedundancyMonitor {
       }
     }
     inspectWork(now);
+    allSuspected = false;
     looks = 0;
     inspectWhatIsReadByDay(LOOKS_PER_TICK / slowdown / 2);
     while (suspects.size() < LOOKS_PER_TICK && !suspectPeers.isEmpty()) {
