@@ -15,7 +15,7 @@ choose_compiler() {
     gateway) compiler_options+=(-Xmx640m -Xms48m -Xmn32m -XX:MaxHeapFreeRatio=40 -XX:-ShrinkHeapInSteps) ;;
     # A night at full size wanders over gigabytes, and spends its time on misses and collections.
     sim)
-      compiler_options+=(-XX:-UseSerialGC -XX:+UseParallelGC)
+      compiler_options+=(-XX:-UseSerialGC -XX:+UseParallelGC -XX:MaxRAMPercentage=75 -XX:ErgoHeapSizeLimit=22g)
       if [[ $OSTYPE == linux* ]]; then compiler_options+=(-XX:+UseTransparentHugePages); fi
       ;;
     # Inlining less makes their loops as fast, and compiled much sooner. Chunks' buffers last, so

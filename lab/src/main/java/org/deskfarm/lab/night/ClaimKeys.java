@@ -24,10 +24,11 @@ final class ClaimKeys {
   /**
    * Each range's part of the shuffle.
    *
+   * @param before by range, the part that all earlier ones have
    * @param ofBusiestKey by range
    * @param unevenness the largest range, over an even share
    */
-  record Shares(DoubleList ofRange, DoubleList ofBusiestKey, double unevenness) {
+  record Shares(DoubleList ofRange, DoubleList before, DoubleList ofBusiestKey, double unevenness) {
     /** The part of a range that its busiest key has. */
     double busy(int range) {
       double key = ofBusiestKey.getDouble(range);
@@ -36,7 +37,7 @@ final class ClaimKeys {
 
     double of(Band band) {
       int first = band.getFirstRange();
-      return ofRange.subList(first, first + band.getRanges()).doubleStream().sum();
+      return before.getDouble(first + band.getRanges()) - before.getDouble(first);
     }
   }
 
@@ -81,7 +82,11 @@ final class ClaimKeys {
       }
     }
     double largest = Arrays.stream(shares).max().orElse(0);
-    return new Shares(DoubleList.of(shares), DoubleList.of(busiest), largest * shares.length);
+    double[] before = new double[shares.length + 1];
+for (int range = 0; range < shares.length; range++) {
+before[range + 1] = before[range] + shares[range];
+}
+return new Shares(DoubleList.of(shares), DoubleList.of(before), DoubleList.of(busiest), largest * shares.length);
   }
 
   private static double share(int key) {

@@ -132,9 +132,16 @@ final class StoredHistory {
       put(FOLDER + "/" + first, Math.min(CHUNKS_PER_FILE, chunks - first), true);
       age = age.minusDays(1);
     }
-    for (long first = chunks; first < all; first += CHUNKS_PER_FILE) {
-      put("/older/" + first, (int) Math.min(CHUNKS_PER_FILE, all - first), false);
-    }
+    putUnread("/older", all - chunks);
+for (int output = 0; output < site.scenario.earlierOutputs(); output++) {
+putUnread("/earlier-risk-" + output, (long) Math.ceil(chunks * RiskCosts.OUTPUT / RiskCosts.STORED));
+}
+}
+
+private void putUnread(String folder, long count) {
+for (long first = 0; first < count; first += CHUNKS_PER_FILE) {
+put(folder + "/" + first, (int) Math.min(CHUNKS_PER_FILE, count - first), false);
+}
   }
 
   /**

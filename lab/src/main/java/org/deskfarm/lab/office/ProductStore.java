@@ -28,7 +28,8 @@ import org.deskfarm.format.wire.StoredObject;
 final class ProductStore implements ModelledStore {
   private static final int NARROW_GROUP = 12;
 
-  private static final String OUTPUT = "/risk";
+  private static final int OUTPUTS_OF_A_FIRST_NIGHT = 3;
+private static final String OUTPUT = "/risk";
 
   private final StorageOffice office;
   private final Catalogue catalogue;
@@ -75,8 +76,15 @@ final class ProductStore implements ModelledStore {
     written.forEach(stored -> claims.add(stored.getObject()));
   }
 
-  @Override
-  public void publish(long storedBytes, boolean byBand) {
+  /** The first nights leave several outputs each, so that a short run counts all that is kept. */
+@Override
+public void publish(long storedBytes, boolean byBand) {
+do {
+publishOne(storedBytes, byBand);
+} while (published < scenario.earlierOutputs() && published % OUTPUTS_OF_A_FIRST_NIGHT != 0);
+}
+
+private void publishOne(long storedBytes, boolean byBand) {
     List<ObjectRef> chunks = writeBare(storedBytes, byBand);
     output = chunks;
     if (scenario.policy() == Scenario.Policy.DESKFARM) {
