@@ -13,7 +13,9 @@ public final class Attempt {
   /** Even a large office has had a heartbeat by then. */
   private static final long FIRST_REPORT_MILLIS = 5_000;
 
-  public final long id;
+  private static final long DIVISIBLE_BYTES = 1_500_000_000;
+
+public final long id;
   public final long job;
   final long memory;
   public final TaskName task;
@@ -110,7 +112,12 @@ public final class Attempt {
     return ahead && stage == Stage.QUEUED && worker.heldByOtherJobs(job, now);
   }
 
-  /** How much of its computing is done, from 0 to 1. */
+  /** Whether it is a map that many peers could do again far sooner than any one. */
+public boolean divisible() {
+return replaces == 0 && weight >= DIVISIBLE_BYTES && task.getSplitsCount() > 1;
+}
+
+/** How much of its computing is done, from 0 to 1. */
   public double computed() {
     return switch (stage) {
       case COMPUTING -> fraction;

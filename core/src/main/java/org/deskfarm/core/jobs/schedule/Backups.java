@@ -73,6 +73,7 @@ final class Backups {
             each ->
                 needed.test(each)
                     && !each.task.getSample()
+&& !(each.divisible() && each.worker.session.silent(context.now()))
                     && !each.reported
                     && (!doubled.test(each.task) || each.equals(unbacked.get(each.task))),
             excused,

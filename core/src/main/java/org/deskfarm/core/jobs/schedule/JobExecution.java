@@ -54,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobExecution implements Winners.Listener {
   private static final long TALLY_MILLIS = 5_000;
   private static final long PAUSE_MILLIS = 1_000;
+private static final long LAST_MAPS_MILLIS = 1_000;
 
   final LoggedJob job;
   final Planner planner;
@@ -339,7 +340,11 @@ public final class JobExecution implements Winners.Listener {
       attempts.discardAll(each -> overlong.contains(each.task));
     }
     long slack = planner.slackMillis();
-    List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
+    if (slack < LAST_MAPS_MILLIS) {
+// Its splits go back to their holders. A backup would fetch them all to one PC.
+attempts.discardAll(each -> each.divisible() && each.worker.session.silent(now));
+}
+List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
     boolean lossAwaitsLog = dueReruns(now, slack).size() > lost.size();
     Predicate<Attempt> excused = awaitsMaps(losses.anyNeeded());
     for (Attempt stuck : stalledFetches.review(attempts.all(), excused)) {

@@ -234,7 +234,7 @@ public final class Members {
   }
 
   /** The same for the switch of this peer. */
-  List<Member> sampleBeside(PeerRecord peer) {
+  public List<Member> sampleBeside(PeerRecord peer) {
     return sample(reconciledBySwitch.getOrDefault(Spread.switchOf(peer), List.of()));
   }
 

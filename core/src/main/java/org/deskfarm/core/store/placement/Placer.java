@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.placement;
 
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
 import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.FULL;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
@@ -100,7 +102,11 @@ public final class Placer {
     return placements.build();
   }
 
-  /** Why writes are being refused; empty if none has been lately. */
+  public static boolean isLargeRun(ObjectTable table, long id) {
+return table.kind(id) == ObjectPurpose.MAP_OUTPUT && table.size(id) >= LARGE_RUN_BYTES;
+}
+
+/** Why writes are being refused; empty if none has been lately. */
   public String writeRefusal() {
     return loop.now() < refusingUntil ? lastRefusal : "";
   }

@@ -1,5 +1,8 @@
 package org.deskfarm.core.store.repair;
 
+import org.deskfarm.core.store.placement.Spread;
+import org.deskfarm.core.store.placement.Placer;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -35,6 +38,10 @@ final class RepairTask {
     this.target = target;
     var reader = Locator.Reader.at(target);
     holders = locator.nearest(id, reader);
+if (Placer.isLargeRun(table, id)) {
+var beside = new Spread(List.of(target.peer));
+holders.sort(Comparator.comparingInt(holder -> -beside.onSwitch(holder.peer)));
+}
     terms = holders.isEmpty() ? locator.sources(id, reader) : List.of();
   }
 
