@@ -1,5 +1,8 @@
 package org.deskfarm.lab.night;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -20,7 +23,10 @@ import org.deskfarm.lab.office.Hardware;
 final class HolderDraws {
   private static final int DRAWS = 8;
 
-  private record Kind(int zone, boolean stores, boolean present, boolean presentLater) {}
+  /** A rarer kind has one or two PCs in a sample of the office, which say little of its disks. */
+private static final int PCS_PER_RARE_ONE = 100;
+
+private record Kind(int zone, boolean stores, boolean present, boolean presentLater) {}
 
   private final Hardware hardware;
   private final List<IntList> models;
@@ -36,8 +42,13 @@ final class HolderDraws {
     BitSet present = evening.presentAt(startMillis);
     BitSet later = evening.presentAt(startMillis + Evening.HORIZON_MILLIS);
     Map<Kind, IntList> kinds = new HashMap<>();
-    for (int pc = 0; pc < hardware.peers(); pc++) {
-      var kind = new Kind(hardware.zoneOf(pc), hardware.stores(pc), present.get(pc), later.get(pc));
+    IntFunction<Kind> kindOf = pc -> new Kind(hardware.zoneOf(pc), hardware.stores(pc), present.get(pc), later.get(pc));
+Map<Kind, Long> counts = IntStream.range(0, hardware.peers()).mapToObj(kindOf).collect(Collectors.groupingBy(kind -> kind, Collectors.counting()));
+for (int pc = 0; pc < hardware.peers(); pc++) {
+Kind kind = kindOf.apply(pc);
+if (counts.getOrDefault(kind, 0L) * PCS_PER_RARE_ONE < hardware.peers()) {
+kind = new Kind(kind.zone, kind.stores, kind.present, kind.present);
+}
       alike.add(kinds.computeIfAbsent(kind, _ -> new IntArrayList()));
       alike.getLast().add(pc);
       if (kind.stores) {
