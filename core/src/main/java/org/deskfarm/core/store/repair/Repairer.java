@@ -71,7 +71,10 @@ public final class Repairer {
   private static final int TRIES = 256;
 
   private static final int WAITS = 24;
-  private static final int FEW_ZONES = 3;
+  /** A search that finds no target has looked at every peer. What can wait gets so many looks. */
+private static final int VAIN_LOOKS_PER_MILLI = 30;
+
+private static final int FEW_ZONES = 3;
 
   private static final int EARLY_PASSES_PER_TICK = 8;
 
@@ -80,7 +83,8 @@ public final class Repairer {
     MUST_WAIT,
     /** Only time can end this wait. */
     LINKS_BOOKED,
-    NOT_POSSIBLE
+NO_TARGET,
+NOT_POSSIBLE
   }
 
   private final Loop loop;
@@ -109,7 +113,7 @@ public final class Repairer {
   private final Demands demands;
   private final DiskLimit diskLimit;
 
-  /** The lines in which, since the last tick, a pass found nothing but waits for links. */
+  /** The lines in which, since the last tick, a pass found only waits for links, or no targets. */
   private final Set<RepairQueue.Line> bookedOut = new HashSet<>();
 
   private boolean anySpareRoom;
@@ -118,6 +122,8 @@ public final class Repairer {
   private boolean shuffling;
   private long shuffledAt;
   private long lullAt;
+private long tickedAt;
+private long vainLooksLeft;
 
   public Repairer(
       Recorder recorder,
@@ -156,6 +162,7 @@ public final class Repairer {
         new Evictor(table, members, placer.headroom, underway, trimmer, groupChecks, reconcilers);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
+tickedAt = shuffledAt;
   }
 
   public void shuffling(boolean value) {
@@ -214,7 +221,9 @@ public final class Repairer {
     demands.tick(now);
     monitor.tick(now, loop.wallClock(), shuffling);
     earlyPasses = 0;
-    bookedOut.clear();
+    vainLooksLeft = VAIN_LOOKS_PER_MILLI * (now - tickedAt);
+tickedAt = now;
+bookedOut.clear();
     pass();
     seals.tick();
     if (!shuffling) {
@@ -273,6 +282,10 @@ public final class Repairer {
         waits++;
       }
       linksAlone &= outcome == Outcome.LINKS_BOOKED;
+if (outcome == Outcome.NO_TARGET && vainLooksLeft < 0 && !line.need.repair()) {
+bookedOut.add(line);
+return;
+}
     }
     if (linksAlone && waits == WAITS) {
       bookedOut.add(line);
@@ -361,7 +374,8 @@ public final class Repairer {
     if (target == null) {
       monitor.trials.end(id, TrialCopies.Finding.NOT_COPIED, loop.now());
       underway.forgetFailures(id);
-      return Outcome.NOT_POSSIBLE;
+vainLooksLeft -= members.reconciledCount();
+return Outcome.NO_TARGET;
     }
     if (!ready(target, id, need)) {
       return Outcome.MUST_WAIT;
