@@ -13,7 +13,7 @@ public final class Attempt {
   /** Even a large office has had a heartbeat by then. */
   private static final long FIRST_REPORT_MILLIS = 5_000;
 
-  private static final long DIVISIBLE_BYTES = 1_500_000_000;
+  private static final long LARGE_MAP_BYTES = 1_500_000_000;
 
 public final long id;
   public final long job;
@@ -54,7 +54,10 @@ public final long id;
   /** Its floor lacked its input. */
   public boolean foreign;
 
-  /** Why it ended, if it did so without a result. */
+  /** If it is late, it is divided among many peers and not backed up. */
+public boolean divisible;
+
+/** Why it ended, if it did so without a result. */
   public Span.Outcome setback = Span.Outcome.DROPPED;
 
   private long movedBytes;
@@ -112,9 +115,9 @@ public final long id;
     return ahead && stage == Stage.QUEUED && worker.heldByOtherJobs(job, now);
   }
 
-  /** Whether it is a map that many peers could do again far sooner than any one. */
-public boolean divisible() {
-return replaces == 0 && weight >= DIVISIBLE_BYTES && task.getSplitsCount() > 1;
+  /** Whether it has so many splits that it takes many seconds to fetch, to map and to store. */
+public boolean isLargeMap() {
+return weight >= LARGE_MAP_BYTES && task.getSplitsCount() > 1;
 }
 
 /** How much of its computing is done, from 0 to 1. */

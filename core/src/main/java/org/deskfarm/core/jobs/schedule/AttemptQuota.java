@@ -60,7 +60,7 @@ final class AttemptQuota {
 private boolean isBehindWithStoring(WorkerState worker) {
 int storing = 0;
 for (Attempt each : worker.attempts) {
-storing += each.job == job && each.stage == Stage.STORING && each.divisible() ? 1 : 0;
+storing += each.job == job && each.stage == Stage.STORING && each.isLargeMap() ? 1 : 0;
 }
 return storing >= worker.slots() ;
 }

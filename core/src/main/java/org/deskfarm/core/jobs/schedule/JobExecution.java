@@ -340,10 +340,7 @@ private static final long LAST_MAPS_MILLIS = 1_000;
       attempts.discardAll(each -> overlong.contains(each.task));
     }
     long slack = planner.slackMillis();
-    if (slack < LAST_MAPS_MILLIS) {
-// Its splits go back to their holders. A backup would fetch them all to one PC.
-attempts.discardAll(each -> each.divisible() && each.worker.session.silent(now));
-}
+    
 List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
     boolean lossAwaitsLog = dueReruns(now, slack).size() > lost.size();
     Predicate<Attempt> excused = awaitsMaps(losses.anyNeeded());
@@ -352,6 +349,10 @@ List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
       attempts.discard(stuck);
     }
     planner.review(attempts.all(), lost, excused);
+// Until the last maps there is other work, and a late one may yet end.
+if (slack < LAST_MAPS_MILLIS) {
+planner.backups.toDivide().forEach(attempts::discard);
+}
     if ((attempts.all().isEmpty() && !planner.stranded().splits().isEmpty())
         || (context.sessionManager.settled() && !JobStatusView.obstacle(this, context).isEmpty())) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);

@@ -82,7 +82,7 @@ final class Planner {
   private final RebuildLimit rebuildLimit;
   private final MapPlanner maps;
   private final ReducePlanner reduces;
-  private final Backups backups;
+  final Backups backups;
   private final PeerBlocklist blocklist = new PeerBlocklist();
   private final FailureClassifier failures;
   private final TaskCosts costs;
