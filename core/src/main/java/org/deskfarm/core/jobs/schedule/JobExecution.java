@@ -179,7 +179,11 @@ private static final long LAST_MAPS_MILLIS = 1_000;
     return attempts.all();
   }
 
-  /** The attempts that have a slot or will need one. */
+  public boolean awaitsWokenPcs() {
+return planner.baseWait.waits();
+}
+
+/** The attempts that have a slot or will need one. */
   int demand() {
     return attempts.demand();
   }
@@ -329,7 +333,7 @@ private static final long LAST_MAPS_MILLIS = 1_000;
     commit.advance();
     stallDetector.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
     stallDetector.idle(attempts.all().isEmpty() && JobStatusView.couldStart(this, context), now);
-    if (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS) {
+    if (awaitsWokenPcs() || (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS)) {
       losses.restart(now);
     }
     losses.review(now);
@@ -382,7 +386,10 @@ planner.backups.toDivide().forEach(attempts::discard);
   }
 
   private List<TaskName> dueReruns(long asOf, long slackMillis) {
-    return context.sessionManager.settled()
+if (awaitsWokenPcs()) {
+return List.of();
+}
+return context.sessionManager.settled()
         ? losses.due(asOf, slackMillis)
         : losses.dueUnderNewLeader(asOf, slackMillis);
   }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
+import org.deskfarm.core.jobs.shuffle.BaseWait;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -72,6 +73,7 @@ final class Planner {
   final MapSizer sizer;
   final JobCrew crew;
   final SmallJobRules small;
+final BaseWait baseWait;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -124,6 +126,7 @@ final class Planner {
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
     merges = new DueMerges(job);
+baseWait = new BaseWait(job, context, bands.influx);
     reduces = new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
     startedAt = context.now();
@@ -257,7 +260,7 @@ final class Planner {
     for (int band = 0; job.shuffle.allBands() >> band != 0; band++) {
       anyBandMapped |= job.winners.mapsComplete(band);
     }
-    return anyBandMapped && backlog.isEmpty();
+    return anyBandMapped && backlog.isEmpty() && !baseWait.waits();
   }
 
   @Nullable TaskName next(WorkerState worker, Search search) {
@@ -509,8 +512,8 @@ final class Planner {
     reduces.review(attempts);
     rebuildLimit.review(attempts, context.slots(), context.store.storming());
     homes.review(!backlog.isEmpty());
-    if (job.winners.mapped() > 0) {
-      homes.settle(
+    baseWait.review(context.now());
+if (job.winners.mapped() > 0 && !baseWait.waits()) { homes.settle(
           fit,
           crew.onDuty(fit).stream()
               .filter(worker -> !small.shuns(worker))

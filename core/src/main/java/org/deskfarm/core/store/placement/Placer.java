@@ -65,7 +65,8 @@ public final class Placer {
   public final Depots depots;
   public final Balance balance;
   public final Headroom headroom;
-  private String lastRefusal = "";
+  private long looksBeyondSamples;
+private String lastRefusal = "";
   private long refusingUntil = Long.MIN_VALUE;
 
   public Placer(Loop loop, Catalogue catalogue, Members members, Depots depots) {
@@ -131,8 +132,13 @@ return table.kind(id) == ObjectPurpose.MAP_OUTPUT && table.size(id) >= LARGE_RUN
     List<Member> candidates = members.sample();
     candidates.addAll(nominees);
     Member best = best(candidates, fits, rank, load);
-    return best != null ? best : best(members.everyReconciled(), fits, rank, load);
-  }
+    looksBeyondSamples += best == null ? members.reconciledCount() : 0;
+return best != null ? best : best(members.everyReconciled(), fits, rank, load); }
+
+/** How many peers it has looked at so far, for want of one that fits in a sample. */
+public long looksBeyondSamples() {
+return looksBeyondSamples;
+}
 
   /** Notes that the peer got an object. The less room it has, the longer it waits for the next. */
   public void charge(Member member, Member.Load load) {

@@ -71,8 +71,8 @@ public final class Repairer {
   private static final int TRIES = 256;
 
   private static final int WAITS = 24;
-  /** A search that finds no target has looked at every peer. What can wait gets so many looks. */
-private static final int VAIN_LOOKS_PER_MILLI = 30;
+  /** Where few peers fit, a search looks at them all. A line ends its turn once past so many. */
+private static final int WIDE_LOOKS_PER_MILLI = 30;
 
 private static final int FEW_ZONES = 3;
 
@@ -83,7 +83,6 @@ private static final int FEW_ZONES = 3;
     MUST_WAIT,
     /** Only time can end this wait. */
     LINKS_BOOKED,
-NO_TARGET,
 NOT_POSSIBLE
   }
 
@@ -113,7 +112,7 @@ NOT_POSSIBLE
   private final Demands demands;
   private final DiskLimit diskLimit;
 
-  /** The lines in which, since the last tick, a pass found only waits for links, or no targets. */
+  /** The lines in which, since the last tick, a pass found only waits for links, or few targets. */
   private final Set<RepairQueue.Line> bookedOut = new HashSet<>();
 
   private boolean anySpareRoom;
@@ -123,7 +122,7 @@ NOT_POSSIBLE
   private long shuffledAt;
   private long lullAt;
 private long tickedAt;
-private long vainLooksLeft;
+private long mostLooks;
 
   public Repairer(
       Recorder recorder,
@@ -221,7 +220,7 @@ tickedAt = shuffledAt;
     demands.tick(now);
     monitor.tick(now, loop.wallClock(), shuffling);
     earlyPasses = 0;
-    vainLooksLeft = VAIN_LOOKS_PER_MILLI * (now - tickedAt);
+    mostLooks = placer.looksBeyondSamples() + WIDE_LOOKS_PER_MILLI * (now - tickedAt);
 tickedAt = now;
 bookedOut.clear();
     pass();
@@ -262,6 +261,7 @@ bookedOut.clear();
   private void pass(RepairQueue.Line line) {
     int waits = 0;
     boolean linksAlone = true;
+long looked = placer.looksBeyondSamples();
     for (int tries = Math.min(TRIES, line.size()); tries > 0 && waits < WAITS; tries--) {
       long id = queue.take(line);
       if (underway.busy(id)) {
@@ -282,7 +282,7 @@ bookedOut.clear();
         waits++;
       }
       linksAlone &= outcome == Outcome.LINKS_BOOKED;
-if (outcome == Outcome.NO_TARGET && vainLooksLeft < 0 && !line.need.repair()) {
+if (placer.looksBeyondSamples() > Math.max(looked, mostLooks) && line.need.optional()) {
 bookedOut.add(line);
 return;
 }
@@ -374,8 +374,7 @@ return;
     if (target == null) {
       monitor.trials.end(id, TrialCopies.Finding.NOT_COPIED, loop.now());
       underway.forgetFailures(id);
-vainLooksLeft -= members.reconciledCount();
-return Outcome.NO_TARGET;
+return Outcome.NOT_POSSIBLE;
     }
     if (!ready(target, id, need)) {
       return Outcome.MUST_WAIT;
