@@ -33,6 +33,8 @@ private record Kind(int zone, boolean stores, boolean present, boolean presentLa
   private final RandomGenerator random;
   private final IntList desktops = new IntArrayList();
   private final List<IntList> alike = new ArrayList<>();
+private final List<IntList> desktopsByZone;
+private int parityTurns;
 
   /** The job starts at {@code startMillis} of the evening. */
   HolderDraws(Hardware hardware, Evening evening, long startMillis, RandomGenerator random) {
@@ -52,9 +54,8 @@ kind = new Kind(kind.zone, kind.stores, kind.present, kind.present);
       alike.add(kinds.computeIfAbsent(kind, _ -> new IntArrayList()));
       alike.getLast().add(pc);
       if (kind.stores) {
-        desktops.add(pc);
-      }
-    }
+        desktops.add(pc); } }
+desktopsByZone = IntStream.range(0, hardware.premises().zones()).<IntList>mapToObj(zone -> IntArrayList.toList(desktops.intStream().filter(pc -> hardware.zoneOf(pc) == zone))).filter(some -> !some.isEmpty()).toList();
   }
 
   IntList ofChunk() {
@@ -87,8 +88,9 @@ kind = new Kind(kind.zone, kind.stores, kind.present, kind.present);
     return holders;
   }
 
-  int ofParity() {
-    return any(desktops);
+  /** The zones take turns, as the store has them do within a group. */
+int ofParity() {
+return any(desktopsByZone.get(parityTurns++ % desktopsByZone.size()));
   }
 
   private static void addIfNew(IntList holders, int pc) {

@@ -337,6 +337,7 @@ return planner.baseWait.waits();
       losses.restart(now);
     }
     losses.review(now);
+planner.baseWait.review(now, losses.any());
     attempts.discardAll(each -> each.replaces != 0 && losses.recovered(each.replaces));
     attempts.discardAll(each -> each.overtaken(now));
     Set<TaskName> overlong = planner.sizer.overlong(attempts.all());

@@ -512,7 +512,7 @@ baseWait = new BaseWait(job, context, bands.influx);
     reduces.review(attempts);
     rebuildLimit.review(attempts, context.slots(), context.store.storming());
     homes.review(!backlog.isEmpty());
-    baseWait.review(context.now());
+    
 if (job.winners.mapped() > 0 && !baseWait.waits()) { homes.settle(
           fit,
           crew.onDuty(fit).stream()

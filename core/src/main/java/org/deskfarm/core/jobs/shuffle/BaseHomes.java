@@ -22,7 +22,8 @@ import org.deskfarm.format.wire.MapOutput;
 final class BaseHomes {
   // What fetching a byte costs, over reducing it.
   private static final double FROM_OWN_FLOOR = 0.5;
-  private static final double FROM_AFAR = 4;
+  private static final double FROM_OWN_SITE = 4;
+private static final double FROM_AFAR = 40;
 
   /** A holder with this many times its share takes no more: other peers fetch the rest. */
   private static final double OVERLOAD = 1.5;
@@ -32,7 +33,8 @@ final class BaseHomes {
       if (holders.contains(peer)) {
         return 0;
       }
-      return (double) bytes * (onFloorOf(peer) ? FROM_OWN_FLOOR : FROM_AFAR);
+      boolean afar = !holders.isEmpty() && holders.stream().noneMatch(holder -> holder.site().equals(peer.site()));
+return (double) bytes * (afar ? FROM_AFAR : onFloorOf(peer) ? FROM_OWN_FLOOR : FROM_OWN_SITE);
     }
 
     boolean onFloorOf(Session peer) {

@@ -18,6 +18,7 @@ public final class BaseWait {
   private final Influx influx;
   private final long until;
   private boolean waits;
+private boolean woken;
 
   public BaseWait(LoggedJob job, SchedulerContext context, Influx influx) {
     this.influx = influx;
@@ -35,8 +36,10 @@ public final class BaseWait {
     return waits;
   }
 
-  public void review(long now) {
-    waits = waits && now < until && !influx.waveHasPassed();
+  /** Every reduce needs the kept days' runs, whose restoring would queue behind the base. */
+public void review(long now, boolean runsAreLost) {
+woken |= influx.waveHasPassed();
+waits = waits && now < until && (!woken || runsAreLost);
   }
 
   private static long unheldBytes(LoggedJob job, SchedulerContext context) {

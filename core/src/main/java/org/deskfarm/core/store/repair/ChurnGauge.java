@@ -14,7 +14,10 @@ final class ChurnGauge {
   /** Ample to notice that a holder has gone, and to copy what it had the last but one of. */
   private static final long WINDOW_MILLIS = 10_000;
 
-  private static final int FAST_AT_ONE_IN = 50;
+  /** An evening's exodus has lulls. */
+private static final long LULL_MILLIS = 60_000;
+
+private static final int FAST_AT_ONE_IN = 50;
 
   // The more runs there are, the rarer must each one's loss be, or some rerun is always under way.
   private static final int STEADY_DEPARTURES = 10;
@@ -24,6 +27,8 @@ final class ChurnGauge {
   private final SequencedMap<PeerRecord, Long> recent = new LinkedHashMap<>();
 
   private boolean fast;
+private boolean latelyFast;
+private long fastAt = Long.MIN_VALUE / 2;
   private boolean storm;
 
   void stoppedAnswering(PeerRecord peer, long now) {
@@ -35,6 +40,8 @@ final class ChurnGauge {
     recent.values().removeIf(at -> now - at > WINDOW_MILLIS);
     boolean was = fast;
     fast = isFast(recent.size(), present);
+fastAt = fast ? now : fastAt;
+latelyFast = now - fastAt < LULL_MILLIS;
     storm = recent.size() >= STEADY_DEPARTURES && recent.size() * FAST_AT_ONE_IN > present;
     return fast && !was ? List.copyOf(recent.keySet()) : List.of();
   }
@@ -49,7 +56,11 @@ final class ChurnGauge {
     return storm;
   }
 
-  boolean fast() {
+  boolean latelyFast() {
+return latelyFast;
+}
+
+boolean fast() {
     return fast;
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.repair;
 
+import org.deskfarm.core.store.placement.Placer;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
@@ -325,7 +326,7 @@ public final class RedundancyMonitor {
       return Need.LOST_COPY;
     }
     // A part is lost with any one of its many chunks, and the job's end then waits for its reduce.
-    boolean renewed = kind == ObjectPurpose.UNCOMMITTED || live > COPIES || churn.fast();
+    boolean renewed = kind == ObjectPurpose.UNCOMMITTED || live > COPIES || churn.fast() || (churn.latelyFast() && Placer.isLargeRun(table, id));
     if (need == null && present > 0 && present < live && renewed) {
       return Need.RENEWAL;
     }

@@ -522,8 +522,8 @@ return Outcome.NOT_POSSIBLE;
     }
     double share = !urgent ? routineShare() : need.urgent() ? URGENT_SHARE : borrowedShare(target);
     double millis = budget.book(repairTask.flows(), repairTask.deliveries.isEmpty(), share, now);
-    // At its share of a port, a large run would hang on one PC for a quarter of a minute.
-repairTask.order(need == Need.LAST_MAP_OUTPUT && Placer.isLargeRun(table, id) ? 1 : millis);
+    // Paced, a large run would lack its copy for 20 s. The booking still holds the mean to the share.
+repairTask.order(Placer.isLargeRun(table, id) ? 1 : millis);
     underway.started(repairTask, need.repair(), (long) millis);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
