@@ -83,10 +83,14 @@ final class ClaimKeys {
     }
     double largest = Arrays.stream(shares).max().orElse(0);
     double[] before = new double[shares.length + 1];
-for (int range = 0; range < shares.length; range++) {
-before[range + 1] = before[range] + shares[range];
-}
-return new Shares(DoubleList.of(shares), DoubleList.of(before), DoubleList.of(busiest), largest * shares.length);
+    for (int range = 0; range < shares.length; range++) {
+      before[range + 1] = before[range] + shares[range];
+    }
+    return new Shares(
+        DoubleList.of(shares),
+        DoubleList.of(before),
+        DoubleList.of(busiest),
+        largest * shares.length);
   }
 
   private static double share(int key) {

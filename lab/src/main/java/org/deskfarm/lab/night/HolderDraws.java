@@ -1,8 +1,5 @@
 package org.deskfarm.lab.night;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -10,7 +7,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.deskfarm.format.Replication;
 import org.deskfarm.lab.office.Evening;
 import org.deskfarm.lab.office.Hardware;
@@ -24,17 +24,17 @@ final class HolderDraws {
   private static final int DRAWS = 8;
 
   /** A rarer kind has one or two PCs in a sample of the office, which say little of its disks. */
-private static final int PCS_PER_RARE_ONE = 100;
+  private static final int PCS_PER_RARE_ONE = 100;
 
-private record Kind(int zone, boolean stores, boolean present, boolean presentLater) {}
+  private record Kind(int zone, boolean stores, boolean present, boolean presentLater) {}
 
   private final Hardware hardware;
   private final List<IntList> models;
   private final RandomGenerator random;
   private final IntList desktops = new IntArrayList();
   private final List<IntList> alike = new ArrayList<>();
-private final List<IntList> desktopsByZone;
-private int parityTurns;
+  private final List<IntList> desktopsByZone;
+  private int parityTurns;
 
   /** The job starts at {@code startMillis} of the evening. */
   HolderDraws(Hardware hardware, Evening evening, long startMillis, RandomGenerator random) {
@@ -44,18 +44,31 @@ private int parityTurns;
     BitSet present = evening.presentAt(startMillis);
     BitSet later = evening.presentAt(startMillis + Evening.HORIZON_MILLIS);
     Map<Kind, IntList> kinds = new HashMap<>();
-    IntFunction<Kind> kindOf = pc -> new Kind(hardware.zoneOf(pc), hardware.stores(pc), present.get(pc), later.get(pc));
-Map<Kind, Long> counts = IntStream.range(0, hardware.peers()).mapToObj(kindOf).collect(Collectors.groupingBy(kind -> kind, Collectors.counting()));
-for (int pc = 0; pc < hardware.peers(); pc++) {
-Kind kind = kindOf.apply(pc);
-if (counts.getOrDefault(kind, 0L) * PCS_PER_RARE_ONE < hardware.peers()) {
-kind = new Kind(kind.zone, kind.stores, kind.present, kind.present);
-}
+    IntFunction<Kind> kindOf =
+        pc -> new Kind(hardware.zoneOf(pc), hardware.stores(pc), present.get(pc), later.get(pc));
+    Map<Kind, Long> counts =
+        IntStream.range(0, hardware.peers())
+            .mapToObj(kindOf)
+            .collect(Collectors.groupingBy(kind -> kind, Collectors.counting()));
+    for (int pc = 0; pc < hardware.peers(); pc++) {
+      Kind kind = kindOf.apply(pc);
+      if (counts.getOrDefault(kind, 0L) * PCS_PER_RARE_ONE < hardware.peers()) {
+        kind = new Kind(kind.zone, kind.stores, kind.present, kind.present);
+      }
       alike.add(kinds.computeIfAbsent(kind, _ -> new IntArrayList()));
       alike.getLast().add(pc);
       if (kind.stores) {
-        desktops.add(pc); } }
-desktopsByZone = IntStream.range(0, hardware.premises().zones()).<IntList>mapToObj(zone -> IntArrayList.toList(desktops.intStream().filter(pc -> hardware.zoneOf(pc) == zone))).filter(some -> !some.isEmpty()).toList();
+        desktops.add(pc);
+      }
+    }
+    desktopsByZone =
+        IntStream.range(0, hardware.premises().zones())
+            .<IntList>mapToObj(
+                zone ->
+                    IntArrayList.toList(
+                        desktops.intStream().filter(pc -> hardware.zoneOf(pc) == zone)))
+            .filter(some -> !some.isEmpty())
+            .toList();
   }
 
   IntList ofChunk() {
@@ -89,8 +102,8 @@ desktopsByZone = IntStream.range(0, hardware.premises().zones()).<IntList>mapToO
   }
 
   /** The zones take turns, as the store has them do within a group. */
-int ofParity() {
-return any(desktopsByZone.get(parityTurns++ % desktopsByZone.size()));
+  int ofParity() {
+    return any(desktopsByZone.get(parityTurns++ % desktopsByZone.size()));
   }
 
   private static void addIfNew(IntList holders, int pc) {

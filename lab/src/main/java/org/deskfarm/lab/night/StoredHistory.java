@@ -133,15 +133,17 @@ final class StoredHistory {
       age = age.minusDays(1);
     }
     putUnread("/older", all - chunks);
-for (int output = 0; output < site.scenario.earlierOutputs(); output++) {
-putUnread("/earlier-risk-" + output, (long) Math.ceil(chunks * RiskCosts.OUTPUT / RiskCosts.STORED));
-}
-}
+    for (int output = 0; output < site.scenario.earlierOutputs(); output++) {
+      putUnread(
+          "/earlier-risk-" + output,
+          (long) Math.ceil(chunks * RiskCosts.OUTPUT / RiskCosts.STORED));
+    }
+  }
 
-private void putUnread(String folder, long count) {
-for (long first = 0; first < count; first += CHUNKS_PER_FILE) {
-put(folder + "/" + first, (int) Math.min(CHUNKS_PER_FILE, count - first), false);
-}
+  private void putUnread(String folder, long count) {
+    for (long first = 0; first < count; first += CHUNKS_PER_FILE) {
+      put(folder + "/" + first, (int) Math.min(CHUNKS_PER_FILE, count - first), false);
+    }
   }
 
   /**

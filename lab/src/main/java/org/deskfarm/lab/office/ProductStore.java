@@ -29,7 +29,7 @@ final class ProductStore implements ModelledStore {
   private static final int NARROW_GROUP = 12;
 
   private static final int OUTPUTS_OF_A_FIRST_NIGHT = 3;
-private static final String OUTPUT = "/risk";
+  private static final String OUTPUT = "/risk";
 
   private final StorageOffice office;
   private final Catalogue catalogue;
@@ -77,14 +77,14 @@ private static final String OUTPUT = "/risk";
   }
 
   /** The first nights leave several outputs each, so that a short run counts all that is kept. */
-@Override
-public void publish(long storedBytes, boolean byBand) {
-do {
-publishOne(storedBytes, byBand);
-} while (published < scenario.earlierOutputs() && published % OUTPUTS_OF_A_FIRST_NIGHT != 0);
-}
+  @Override
+  public void publish(long storedBytes, boolean byBand) {
+    do {
+      publishOne(storedBytes, byBand);
+    } while (published < scenario.earlierOutputs() && published % OUTPUTS_OF_A_FIRST_NIGHT != 0);
+  }
 
-private void publishOne(long storedBytes, boolean byBand) {
+  private void publishOne(long storedBytes, boolean byBand) {
     List<ObjectRef> chunks = writeBare(storedBytes, byBand);
     output = chunks;
     if (scenario.policy() == Scenario.Policy.DESKFARM) {

@@ -154,12 +154,14 @@ public record Scenario(
     return routine == Routine.COMPANY ? 7 : 1;
   }
 
-  /** How many of those a company has when a night begins, with the trash. Others start with none. */
-public int earlierOutputs() {
-return routine == Routine.COMPANY ? outputsKept() + 2 : 0;
-}
+  /**
+   * How many of those a company has when a night begins, with the trash. Others start with none.
+   */
+  public int earlierOutputs() {
+    return routine == Routine.COMPANY ? outputsKept() + 2 : 0;
+  }
 
-long storedHistoryBytes() {
+  long storedHistoryBytes() {
     return (long) (dataBytes / COMPRESSION);
   }
 

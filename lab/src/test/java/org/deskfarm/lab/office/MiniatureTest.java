@@ -17,14 +17,27 @@ class MiniatureTest {
   private static final long DATA = 10_000_000_000_000L;
   private static final Hardware HARDWARE =
       new Hardware(
-          1_000, new Processor(2, 1, 0), 100_000_000_000L, 100_000_000, 1_000_000_000, 5_000_000_000L);
+          1_000,
+          new Processor(2, 1, 0),
+          100_000_000_000L,
+          100_000_000,
+          1_000_000_000,
+          5_000_000_000L);
 
   @Test
   void aSampleOfThePcsEndsItsDayAsTheWholeOfficeDoes() {
     var job = new Scenario.Job(DATA, 9, Scenario.Start.COLD, 0, 0);
     var scenario =
         new Scenario(
-            HARDWARE, Scenario.Routine.SAME, new Trace(List.of()), Scenario.Policy.DESKFARM, DATA, 2_000, job, 1, 1);
+            HARDWARE,
+            Scenario.Routine.SAME,
+            new Trace(List.of()),
+            Scenario.Policy.DESKFARM,
+            DATA,
+            2_000,
+            job,
+            1,
+            1);
     List<Evening> evenings = new ArrayList<>();
 
     OfficeForecast whole = OfficeModel.run(scenario, (_, evening) -> evenings.add(evening.get()));
@@ -44,7 +57,9 @@ class MiniatureTest {
   private static double onBothFloors(Evening evening) {
     BitSet present = evening.presentAt(Evening.JOB_START);
     return evening.holders().stream()
-        .mapToLong(pcs -> pcs.intStream().filter(present::get).map(HARDWARE::floorOf).distinct().count() / 2)
+        .mapToLong(
+            pcs ->
+                pcs.intStream().filter(present::get).map(HARDWARE::floorOf).distinct().count() / 2)
         .average()
         .orElseThrow();
   }

@@ -15,7 +15,7 @@ public final class Attempt {
 
   private static final long LARGE_MAP_BYTES = 1_500_000_000;
 
-public final long id;
+  public final long id;
   public final long job;
   final long memory;
   public final TaskName task;
@@ -55,9 +55,9 @@ public final long id;
   public boolean foreign;
 
   /** If it is late, it is divided among many peers and not backed up. */
-public boolean divisible;
+  public boolean divisible;
 
-/** Why it ended, if it did so without a result. */
+  /** Why it ended, if it did so without a result. */
   public Span.Outcome setback = Span.Outcome.DROPPED;
 
   private long movedBytes;
@@ -116,11 +116,11 @@ public boolean divisible;
   }
 
   /** Whether it has so many splits that it takes many seconds to fetch, to map and to store. */
-public boolean isLargeMap() {
-return weight >= LARGE_MAP_BYTES && task.getSplitsCount() > 1;
-}
+  public boolean isLargeMap() {
+    return weight >= LARGE_MAP_BYTES && task.getSplitsCount() > 1;
+  }
 
-/** How much of its computing is done, from 0 to 1. */
+  /** How much of its computing is done, from 0 to 1. */
   public double computed() {
     return switch (stage) {
       case COMPUTING -> fraction;

@@ -271,7 +271,8 @@ public final class JobLeader implements SessionManager.Listener {
                 status,
                 status.getStall().getChunks() == 0
                     ? List.of()
-                    : JobStatusView.missingObjects(run, context.store), run.awaitsWokenPcs()));
+                    : JobStatusView.missingObjects(run, context.store),
+                run.awaitsWokenPcs()));
       }
     }
     return appetites;

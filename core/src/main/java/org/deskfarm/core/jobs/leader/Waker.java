@@ -31,10 +31,10 @@ import org.slf4j.LoggerFactory;
 public final class Waker {
   /** A running job, and the objects that it needs and can't reach. It may await every PC. */
   public record Appetite(JobStatus status, List<Long> missing, boolean awaitsAll) {
-public Appetite(JobStatus status, List<Long> missing) {
-this(status, missing, false);
-}
-}
+    public Appetite(JobStatus status, List<Long> missing) {
+      this(status, missing, false);
+    }
+  }
 
   private record Calls(int count, long lastAt) {}
 
@@ -121,7 +121,10 @@ this(status, missing, false);
       int holders = chosen.size();
       int slots = sessionManager.present().stream().mapToInt(peer -> peer.info().getSlots()).sum();
       double wanted =
-          running.stream().mapToDouble(job -> job.awaitsAll ? Double.MAX_VALUE : slotsWanted(job.status, slots)).max().orElse(0);
+          running.stream()
+              .mapToDouble(job -> job.awaitsAll ? Double.MAX_VALUE : slotsWanted(job.status, slots))
+              .max()
+              .orElse(0);
       long disks =
           sessionManager.present().stream().filter(peer -> !peer.info().getStoresNothing()).count();
       for (PeerInfo sleeper : List.copyOf(sleepers.values())) {

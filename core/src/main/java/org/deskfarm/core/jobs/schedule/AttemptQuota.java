@@ -53,17 +53,18 @@ final class AttemptQuota {
 
   boolean isFilled(WorkerState worker, boolean reducing) {
     long room = (reducing ? SHORT_ATTEMPTS_PER_SLOT : mapsPerSlot()) * worker.slots();
-    return (worker.attempts.size() >= room && counted(worker, reducing).count() >= room) || (!reducing && isBehindWithStoring(worker));
-}
+    return (worker.attempts.size() >= room && counted(worker, reducing).count() >= room)
+        || (!reducing && isBehindWithStoring(worker));
+  }
 
-/** Behind a full uplink it would go on taking splits that their other holders could store. */
-private boolean isBehindWithStoring(WorkerState worker) {
-int storing = 0;
-for (Attempt each : worker.attempts) {
-storing += each.job == job && each.stage == Stage.STORING && each.isLargeMap() ? 1 : 0;
-}
-return storing >= worker.slots() ;
-}
+  /** Behind a full uplink it would go on taking splits that their other holders could store. */
+  private boolean isBehindWithStoring(WorkerState worker) {
+    int storing = 0;
+    for (Attempt each : worker.attempts) {
+      storing += each.job == job && each.stage == Stage.STORING && each.isLargeMap() ? 1 : 0;
+    }
+    return storing >= worker.slots();
+  }
 
   boolean portIsBusy(WorkerState worker, boolean reducing) {
     return counted(worker, reducing)

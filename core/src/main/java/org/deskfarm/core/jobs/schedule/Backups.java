@@ -30,8 +30,8 @@ final class Backups {
   private final Crossings crossings;
   private final TaskCosts costs;
   private final Speculator speculator;
-private final DividedMaps divided;
-private List<Attempt> lateLargeMaps = List.of();
+  private final DividedMaps divided;
+  private List<Attempt> lateLargeMaps = List.of();
   private final List<Attempt> stragglers = new ArrayList<>();
 
   /** By task, an attempt whose rivals are all on suspected peers, and so count as no backups. */
@@ -50,7 +50,7 @@ private List<Attempt> lateLargeMaps = List.of();
     this.crossings = crossings;
     this.costs = costs;
     this.speculator = speculator;
-divided = new DividedMaps(job.spec);
+    divided = new DividedMaps(job.spec);
   }
 
   /** {@code doubled} are the tasks that have a backup already. */
@@ -62,9 +62,9 @@ divided = new DividedMaps(job.spec);
     stragglers.clear();
     Predicate<Attempt> needed = each -> each.replaces == 0 || lost.contains(each.task);
     findUnbacked(attempts, doubled);
-int peers = context.eligible.of(job).size();
-attempts.forEach(each -> each.divisible = divided.mayDivide(each, peers));
-// Reduces that wait for a map use nothing, and must leave the budget to it.
+    int peers = context.eligible.of(job).size();
+    attempts.forEach(each -> each.divisible = divided.mayDivide(each, peers));
+    // Reduces that wait for a map use nothing, and must leave the budget to it.
     stragglers.addAll(
         speculator.review(
             attempts,
@@ -78,20 +78,20 @@ attempts.forEach(each -> each.divisible = divided.mayDivide(each, peers));
             each ->
                 needed.test(each)
                     && !each.task.getSample()
-
                     && !each.reported
                     && (!doubled.test(each.task) || each.equals(unbacked.get(each.task))),
             excused,
-            peers, context.now()));
-lateLargeMaps = stragglers.stream().filter(each -> each.divisible).toList();
-stragglers.removeIf(each -> each.divisible);
-}
+            peers,
+            context.now()));
+    lateLargeMaps = stragglers.stream().filter(each -> each.divisible).toList();
+    stragglers.removeIf(each -> each.divisible);
+  }
 
-/** The late maps that are to be given up instead. */
-List<Attempt> toDivide() {
-lateLargeMaps.forEach(divided::divided);
-return lateLargeMaps;
-}
+  /** The late maps that are to be given up instead. */
+  List<Attempt> toDivide() {
+    lateLargeMaps.forEach(divided::divided);
+    return lateLargeMaps;
+  }
 
   private void findUnbacked(Collection<Attempt> attempts, Predicate<TaskName> doubled) {
     long now = context.now();

@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobExecution implements Winners.Listener {
   private static final long TALLY_MILLIS = 5_000;
   private static final long PAUSE_MILLIS = 1_000;
-private static final long LAST_MAPS_MILLIS = 1_000;
+  private static final long LAST_MAPS_MILLIS = 1_000;
 
   final LoggedJob job;
   final Planner planner;
@@ -180,10 +180,10 @@ private static final long LAST_MAPS_MILLIS = 1_000;
   }
 
   public boolean awaitsWokenPcs() {
-return planner.baseWait.waits();
-}
+    return planner.baseWait.waits();
+  }
 
-/** The attempts that have a slot or will need one. */
+  /** The attempts that have a slot or will need one. */
   int demand() {
     return attempts.demand();
   }
@@ -332,12 +332,14 @@ return planner.baseWait.waits();
     long now = context.now();
     commit.advance();
     stallDetector.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
-    stallDetector.idle(attempts.all().isEmpty() && JobStatusView.couldStart(this, context), now);
+    stallDetector.idle(
+        attempts.all().isEmpty() && !awaitsWokenPcs() && JobStatusView.couldStart(this, context),
+        now);
     if (awaitsWokenPcs() || (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS)) {
       losses.restart(now);
     }
     losses.review(now);
-planner.baseWait.review(now, losses.any());
+    planner.baseWait.review(now);
     attempts.discardAll(each -> each.replaces != 0 && losses.recovered(each.replaces));
     attempts.discardAll(each -> each.overtaken(now));
     Set<TaskName> overlong = planner.sizer.overlong(attempts.all());
@@ -345,8 +347,8 @@ planner.baseWait.review(now, losses.any());
       attempts.discardAll(each -> overlong.contains(each.task));
     }
     long slack = planner.slackMillis();
-    
-List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
+
+    List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
     boolean lossAwaitsLog = dueReruns(now, slack).size() > lost.size();
     Predicate<Attempt> excused = awaitsMaps(losses.anyNeeded());
     for (Attempt stuck : stalledFetches.review(attempts.all(), excused)) {
@@ -354,10 +356,10 @@ List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
       attempts.discard(stuck);
     }
     planner.review(attempts.all(), lost, excused);
-// Until the last maps there is other work, and a late one may yet end.
-if (slack < LAST_MAPS_MILLIS) {
-planner.backups.toDivide().forEach(attempts::discard);
-}
+    // Until the last maps there is other work, and a late one may yet end.
+    if (slack < LAST_MAPS_MILLIS) {
+      planner.backups.toDivide().forEach(attempts::discard);
+    }
     if ((attempts.all().isEmpty() && !planner.stranded().splits().isEmpty())
         || (context.sessionManager.settled() && !JobStatusView.obstacle(this, context).isEmpty())) {
       tally.setStalledMillis(tally.getStalledMillis() + now - tickedAt);
@@ -387,10 +389,10 @@ planner.backups.toDivide().forEach(attempts::discard);
   }
 
   private List<TaskName> dueReruns(long asOf, long slackMillis) {
-if (awaitsWokenPcs()) {
-return List.of();
-}
-return context.sessionManager.settled()
+    if (awaitsWokenPcs()) {
+      return List.of();
+    }
+    return context.sessionManager.settled()
         ? losses.due(asOf, slackMillis)
         : losses.dueUnderNewLeader(asOf, slackMillis);
   }

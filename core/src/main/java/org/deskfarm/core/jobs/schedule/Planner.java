@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.schedule;
 
-import org.deskfarm.core.jobs.shuffle.BaseWait;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -15,6 +14,7 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.Backlog;
 import org.deskfarm.core.jobs.shuffle.Bands;
+import org.deskfarm.core.jobs.shuffle.BaseWait;
 import org.deskfarm.core.jobs.shuffle.Crossings;
 import org.deskfarm.core.jobs.shuffle.LayoutPlanner;
 import org.deskfarm.core.jobs.shuffle.MapSizer;
@@ -73,7 +73,7 @@ final class Planner {
   final MapSizer sizer;
   final JobCrew crew;
   final SmallJobRules small;
-final BaseWait baseWait;
+  final BaseWait baseWait;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -126,7 +126,7 @@ final BaseWait baseWait;
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
     merges = new DueMerges(job);
-baseWait = new BaseWait(job, context, bands.influx);
+    baseWait = new BaseWait(job, context, bands.influx);
     reduces = new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
     startedAt = context.now();
@@ -512,8 +512,9 @@ baseWait = new BaseWait(job, context, bands.influx);
     reduces.review(attempts);
     rebuildLimit.review(attempts, context.slots(), context.store.storming());
     homes.review(!backlog.isEmpty());
-    
-if (job.winners.mapped() > 0 && !baseWait.waits()) { homes.settle(
+
+    if (job.winners.mapped() > 0 && baseWait.mayGather()) {
+      homes.settle(
           fit,
           crew.onDuty(fit).stream()
               .filter(worker -> !small.shuns(worker))

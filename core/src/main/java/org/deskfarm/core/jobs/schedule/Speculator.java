@@ -119,10 +119,10 @@ final class Speculator {
       double gain = excused.test(attempt) ? 0 : gainMillis(attempt, all.size(), alone, now);
       // A whole band waits for a rerun, so the loss of that attempt would cost the job its age.
       boolean hedged = ending && !attempt.divisible;
-if (attempt.replaces != 0
-|| (churning && hedged && inTransfer(attempt, now))
-|| (hedged && risksLoss(attempt, peers, now))
-|| (hedged && attempt.worker.session.overdueMillis(now) > MISSED_BEATS_MILLIS)) {
+      if (attempt.replaces != 0
+          || (churning && hedged && inTransfer(attempt, now))
+          || (hedged && risksLoss(attempt, peers, now))
+          || (hedged && attempt.worker.session.overdueMillis(now) > MISSED_BEATS_MILLIS)) {
         gain = Math.max(gain, (double) (1 + now - attempt.startedAt));
       }
       if (gain > 0) {

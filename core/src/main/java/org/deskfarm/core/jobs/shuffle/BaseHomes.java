@@ -23,7 +23,7 @@ final class BaseHomes {
   // What fetching a byte costs, over reducing it.
   private static final double FROM_OWN_FLOOR = 0.5;
   private static final double FROM_OWN_SITE = 4;
-private static final double FROM_AFAR = 40;
+  private static final double FROM_AFAR = 40;
 
   /** A holder with this many times its share takes no more: other peers fetch the rest. */
   private static final double OVERLOAD = 1.5;
@@ -33,8 +33,10 @@ private static final double FROM_AFAR = 40;
       if (holders.contains(peer)) {
         return 0;
       }
-      boolean afar = !holders.isEmpty() && holders.stream().noneMatch(holder -> holder.site().equals(peer.site()));
-return (double) bytes * (afar ? FROM_AFAR : onFloorOf(peer) ? FROM_OWN_FLOOR : FROM_OWN_SITE);
+      boolean afar =
+          !holders.isEmpty()
+              && holders.stream().noneMatch(holder -> holder.site().equals(peer.site()));
+      return (double) bytes * (afar ? FROM_AFAR : onFloorOf(peer) ? FROM_OWN_FLOOR : FROM_OWN_SITE);
     }
 
     boolean onFloorOf(Session peer) {

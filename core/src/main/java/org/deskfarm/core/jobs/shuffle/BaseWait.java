@@ -1,9 +1,9 @@
 package org.deskfarm.core.jobs.shuffle;
 
-import org.deskfarm.format.policy.OfficePolicy;
 import java.util.stream.IntStream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.ObjectRef;
 
@@ -15,10 +15,13 @@ public final class BaseWait {
   /** A slot's share of a disk, where each byte is the sum of up to 32. */
   private static final double REBUILT_BYTES_PER_SLOT_MILLI = 800;
 
+  /** Every reduce needs a piece of each recent run, which would else queue behind the base. */
+  private static final long GATHERING_MILLIS = 25_000;
+
   private final Influx influx;
-  private final long until;
+  private long until;
   private boolean waits;
-private boolean woken;
+  private boolean woken;
 
   public BaseWait(LoggedJob job, SchedulerContext context, Influx influx) {
     this.influx = influx;
@@ -28,7 +31,9 @@ private boolean woken;
             && job.winners.reduces().isEmpty()
             && new OfficePolicy(context.sessionManager.policy()).wakes()
             && context.sessionManager.settled()
-            && unheldBytes(job, context) / REBUILT_BYTES_PER_SLOT_MILLI / Math.max(1, context.slots())
+            && unheldBytes(job, context)
+                    / REBUILT_BYTES_PER_SLOT_MILLI
+                    / Math.max(1, context.slots())
                 > LayoutPlanner.WAKING_MILLIS;
   }
 
@@ -36,10 +41,17 @@ private boolean woken;
     return waits;
   }
 
-  /** Every reduce needs the kept days' runs, whose restoring would queue behind the base. */
-public void review(long now, boolean runsAreLost) {
-woken |= influx.waveHasPassed();
-waits = waits && now < until && (!woken || runsAreLost);
+  /** Homes are chosen among the holders, so only once those have come. */
+  public boolean mayGather() {
+    return !waits || woken;
+  }
+
+  public void review(long now) {
+    if (waits && !woken && (now >= until || influx.waveHasPassed())) {
+      woken = true;
+      until = now + GATHERING_MILLIS;
+    }
+    waits = waits && now < until;
   }
 
   private static long unheldBytes(LoggedJob job, SchedulerContext context) {

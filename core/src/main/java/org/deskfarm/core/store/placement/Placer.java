@@ -1,7 +1,5 @@
 package org.deskfarm.core.store.placement;
 
-import org.deskfarm.core.store.state.ObjectPurpose;
-import org.deskfarm.core.store.state.ObjectTable;
 import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.FULL;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
@@ -21,6 +19,8 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.state.Peers;
 import org.deskfarm.format.topology.Floors;
@@ -66,7 +66,7 @@ public final class Placer {
   public final Balance balance;
   public final Headroom headroom;
   private long looksBeyondSamples;
-private String lastRefusal = "";
+  private String lastRefusal = "";
   private long refusingUntil = Long.MIN_VALUE;
 
   public Placer(Loop loop, Catalogue catalogue, Members members, Depots depots) {
@@ -104,10 +104,10 @@ private String lastRefusal = "";
   }
 
   public static boolean isLargeRun(ObjectTable table, long id) {
-return table.kind(id) == ObjectPurpose.MAP_OUTPUT && table.size(id) >= LARGE_RUN_BYTES;
-}
+    return table.kind(id) == ObjectPurpose.MAP_OUTPUT && table.size(id) >= LARGE_RUN_BYTES;
+  }
 
-/** Why writes are being refused; empty if none has been lately. */
+  /** Why writes are being refused; empty if none has been lately. */
   public String writeRefusal() {
     return loop.now() < refusingUntil ? lastRefusal : "";
   }
@@ -133,12 +133,13 @@ return table.kind(id) == ObjectPurpose.MAP_OUTPUT && table.size(id) >= LARGE_RUN
     candidates.addAll(nominees);
     Member best = best(candidates, fits, rank, load);
     looksBeyondSamples += best == null ? members.reconciledCount() : 0;
-return best != null ? best : best(members.everyReconciled(), fits, rank, load); }
+    return best != null ? best : best(members.everyReconciled(), fits, rank, load);
+  }
 
-/** How many peers it has looked at so far, for want of one that fits in a sample. */
-public long looksBeyondSamples() {
-return looksBeyondSamples;
-}
+  /** How many peers it has looked at so far, for want of one that fits in a sample. */
+  public long looksBeyondSamples() {
+    return looksBeyondSamples;
+  }
 
   /** Notes that the peer got an object. The less room it has, the longer it waits for the next. */
   public void charge(Member member, Member.Load load) {

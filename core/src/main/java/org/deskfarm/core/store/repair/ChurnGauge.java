@@ -15,9 +15,9 @@ final class ChurnGauge {
   private static final long WINDOW_MILLIS = 10_000;
 
   /** An evening's exodus has lulls. */
-private static final long LULL_MILLIS = 60_000;
+  private static final long LULL_MILLIS = 60_000;
 
-private static final int FAST_AT_ONE_IN = 50;
+  private static final int FAST_AT_ONE_IN = 50;
 
   // The more runs there are, the rarer must each one's loss be, or some rerun is always under way.
   private static final int STEADY_DEPARTURES = 10;
@@ -27,8 +27,8 @@ private static final int FAST_AT_ONE_IN = 50;
   private final SequencedMap<PeerRecord, Long> recent = new LinkedHashMap<>();
 
   private boolean fast;
-private boolean latelyFast;
-private long fastAt = Long.MIN_VALUE / 2;
+  private boolean latelyFast;
+  private long fastAt = Long.MIN_VALUE / 2;
   private boolean storm;
 
   void stoppedAnswering(PeerRecord peer, long now) {
@@ -40,8 +40,8 @@ private long fastAt = Long.MIN_VALUE / 2;
     recent.values().removeIf(at -> now - at > WINDOW_MILLIS);
     boolean was = fast;
     fast = isFast(recent.size(), present);
-fastAt = fast ? now : fastAt;
-latelyFast = now - fastAt < LULL_MILLIS;
+    fastAt = fast ? now : fastAt;
+    latelyFast = now - fastAt < LULL_MILLIS;
     storm = recent.size() >= STEADY_DEPARTURES && recent.size() * FAST_AT_ONE_IN > present;
     return fast && !was ? List.copyOf(recent.keySet()) : List.of();
   }
@@ -57,10 +57,10 @@ latelyFast = now - fastAt < LULL_MILLIS;
   }
 
   boolean latelyFast() {
-return latelyFast;
-}
+    return latelyFast;
+  }
 
-boolean fast() {
+  boolean fast() {
     return fast;
   }
 }

@@ -27,17 +27,19 @@ import org.deskfarm.core.store.state.PeerRecord;
 final class Evictor {
   private static final int PEERS_PER_TICK = 4;
   private static final int OBJECTS_PER_PEER = 256;
-private static final long LONG_REST_MILLIS = 500;
+  private static final long LONG_REST_MILLIS = 500;
 
   /** The first report after a deletion was ordered may have been sent before the order came. */
   private static final int REPORTS_AWAITED = 2;
 
   private static final long TRASH_STAYS_SOUND_MILLIS = Duration.ofDays(1).toMillis();
 
-  /** A disk that has too little to give up is searched to its end, which is paid for with a rest. */
-private static final int SEARCHED_PER_MILLI = 5;
+  /**
+   * A disk that has too little to give up is searched to its end, which is paid for with a rest.
+   */
+  private static final int SEARCHED_PER_MILLI = 5;
 
-private final ObjectTable table;
+  private final ObjectTable table;
   private final Members members;
   private final Headroom headroom;
   private final PendingRepairs underway;
@@ -82,7 +84,7 @@ private final ObjectTable table;
         .filter(this::isKnown)
         .sorted(Comparator.comparingLong(member -> member.evictedAt))
         .limit(PEERS_PER_TICK)
-.takeWhile(_ -> restsUntil < now + LONG_REST_MILLIS)
+        .takeWhile(_ -> restsUntil < now + LONG_REST_MILLIS)
         .forEach(member -> evict(member, now));
   }
 
@@ -120,9 +122,12 @@ private final ObjectTable table;
                 group -> needsNoParity(group) && groupChecks.haveRoom(group))) {
           shortfall -= table.size(id);
           groupChecks.check(
-              requireNonNull(table.group(id)), dropIfSound(member, id, begin(member, id))); } } }
-restsUntil += held.length / SEARCHED_PER_MILLI;
-}
+              requireNonNull(table.group(id)), dropIfSound(member, id, begin(member, id)));
+        }
+      }
+    }
+    restsUntil += held.length / SEARCHED_PER_MILLI;
+  }
 
   /** Gives up a parity object that only the trash keeps. Returns false if that must wait. */
   boolean thinTrash(long id) {

@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.repair;
 
-import org.deskfarm.core.store.placement.Placer;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
@@ -18,6 +17,7 @@ import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Need;
+import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.state.AvailabilityHistory;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
@@ -326,7 +326,11 @@ public final class RedundancyMonitor {
       return Need.LOST_COPY;
     }
     // A part is lost with any one of its many chunks, and the job's end then waits for its reduce.
-    boolean renewed = kind == ObjectPurpose.UNCOMMITTED || live > COPIES || churn.fast() || (churn.latelyFast() && Placer.isLargeRun(table, id));
+    boolean renewed =
+        kind == ObjectPurpose.UNCOMMITTED
+            || live > COPIES
+            || churn.fast()
+            || (churn.latelyFast() && Placer.isLargeRun(table, id));
     if (need == null && present > 0 && present < live && renewed) {
       return Need.RENEWAL;
     }

@@ -95,15 +95,20 @@ final class RepairTargets {
     List<Member> present = locator.present(id);
     var sources = new Spread(present.stream().map(member -> member.peer).toList());
     if (Placer.isLargeRun(table, id)) {
-// Such runs fill the uplinks, which a copy within a source's switch doesn't use.
-return placer.choose(
-table.size(id),
-present.stream().flatMap(source -> members.sampleBeside(source.peer).stream()).toList(),
-member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
-member -> Spread.rank(holders.onMachine(member.peer), sources.distance(member.peer), sources.onSwitch(member.peer) > 0 ? 0 : 1, ready.test(member) ? 0 : 1),
-Member.Load.MAP_OUTPUT);
-}
-boolean coveredByDay = table.anyHolder(id, AvailabilityHistory::staysByDay);
+      // Such runs fill the uplinks, which a copy within a source's switch doesn't use.
+      return placer.choose(
+          table.size(id),
+          present.stream().flatMap(source -> members.sampleBeside(source.peer).stream()).toList(),
+          member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
+          member ->
+              Spread.rank(
+                  holders.onMachine(member.peer),
+                  sources.distance(member.peer),
+                  sources.onSwitch(member.peer) > 0 ? 0 : 1,
+                  ready.test(member) ? 0 : 1),
+          Member.Load.MAP_OUTPUT);
+    }
+    boolean coveredByDay = table.anyHolder(id, AvailabilityHistory::staysByDay);
     boolean enoughFloors = staying.floors() > 1 && table.kind(id) != ObjectPurpose.CODE;
     ToIntFunction<Member> placeCost =
         member -> {

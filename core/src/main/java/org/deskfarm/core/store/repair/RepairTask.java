@@ -1,16 +1,16 @@
 package org.deskfarm.core.store.repair;
 
-import org.deskfarm.core.store.placement.Spread;
-import org.deskfarm.core.store.placement.Placer;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.placement.Spread;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.format.wire.Acquire;
@@ -38,10 +38,10 @@ final class RepairTask {
     this.target = target;
     var reader = Locator.Reader.at(target);
     holders = locator.nearest(id, reader);
-if (Placer.isLargeRun(table, id)) {
-var beside = new Spread(List.of(target.peer));
-holders.sort(Comparator.comparingInt(holder -> -beside.onSwitch(holder.peer)));
-}
+    if (Placer.isLargeRun(table, id)) {
+      var beside = new Spread(List.of(target.peer));
+      holders.sort(Comparator.comparingInt(holder -> -beside.onSwitch(holder.peer)));
+    }
     terms = holders.isEmpty() ? locator.sources(id, reader) : List.of();
   }
 

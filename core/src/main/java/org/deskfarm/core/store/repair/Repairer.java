@@ -71,10 +71,11 @@ public final class Repairer {
   private static final int TRIES = 256;
 
   private static final int WAITS = 24;
-  /** Where few peers fit, a search looks at them all. A line ends its turn once past so many. */
-private static final int WIDE_LOOKS_PER_MILLI = 30;
 
-private static final int FEW_ZONES = 3;
+  /** Where few peers fit, a search looks at them all. A line ends its turn once past so many. */
+  private static final int WIDE_LOOKS_PER_MILLI = 30;
+
+  private static final int FEW_ZONES = 3;
 
   private static final int EARLY_PASSES_PER_TICK = 8;
 
@@ -83,7 +84,7 @@ private static final int FEW_ZONES = 3;
     MUST_WAIT,
     /** Only time can end this wait. */
     LINKS_BOOKED,
-NOT_POSSIBLE
+    NOT_POSSIBLE
   }
 
   private final Loop loop;
@@ -121,8 +122,8 @@ NOT_POSSIBLE
   private boolean shuffling;
   private long shuffledAt;
   private long lullAt;
-private long tickedAt;
-private long mostLooks;
+  private long tickedAt;
+  private long mostLooks;
 
   public Repairer(
       Recorder recorder,
@@ -161,7 +162,7 @@ private long mostLooks;
         new Evictor(table, members, placer.headroom, underway, trimmer, groupChecks, reconcilers);
     shuffledAt = loop.now();
     lullAt = shuffledAt;
-tickedAt = shuffledAt;
+    tickedAt = shuffledAt;
   }
 
   public void shuffling(boolean value) {
@@ -221,8 +222,8 @@ tickedAt = shuffledAt;
     monitor.tick(now, loop.wallClock(), shuffling);
     earlyPasses = 0;
     mostLooks = placer.looksBeyondSamples() + WIDE_LOOKS_PER_MILLI * (now - tickedAt);
-tickedAt = now;
-bookedOut.clear();
+    tickedAt = now;
+    bookedOut.clear();
     pass();
     seals.tick();
     if (!shuffling) {
@@ -261,7 +262,7 @@ bookedOut.clear();
   private void pass(RepairQueue.Line line) {
     int waits = 0;
     boolean linksAlone = true;
-long looked = placer.looksBeyondSamples();
+    long looked = placer.looksBeyondSamples();
     for (int tries = Math.min(TRIES, line.size()); tries > 0 && waits < WAITS; tries--) {
       long id = queue.take(line);
       if (underway.busy(id)) {
@@ -282,10 +283,10 @@ long looked = placer.looksBeyondSamples();
         waits++;
       }
       linksAlone &= outcome == Outcome.LINKS_BOOKED;
-if (placer.looksBeyondSamples() > Math.max(looked, mostLooks) && line.need.optional()) {
-bookedOut.add(line);
-return;
-}
+      if (placer.looksBeyondSamples() > Math.max(looked, mostLooks) && line.need.optional()) {
+        bookedOut.add(line);
+        return;
+      }
     }
     if (linksAlone && waits == WAITS) {
       bookedOut.add(line);
@@ -374,7 +375,7 @@ return;
     if (target == null) {
       monitor.trials.end(id, TrialCopies.Finding.NOT_COPIED, loop.now());
       underway.forgetFailures(id);
-return Outcome.NOT_POSSIBLE;
+      return Outcome.NOT_POSSIBLE;
     }
     if (!ready(target, id, need)) {
       return Outcome.MUST_WAIT;
@@ -522,8 +523,9 @@ return Outcome.NOT_POSSIBLE;
     }
     double share = !urgent ? routineShare() : need.urgent() ? URGENT_SHARE : borrowedShare(target);
     double millis = budget.book(repairTask.flows(), repairTask.deliveries.isEmpty(), share, now);
-    // Paced, a large run would lack its copy for 20 s. The booking still holds the mean to the share.
-repairTask.order(Placer.isLargeRun(table, id) ? 1 : millis);
+    // Paced, a large run would lack its copy for 20 s. The booking still holds the mean to the
+    // share.
+    repairTask.order(Placer.isLargeRun(table, id) ? 1 : millis);
     underway.started(repairTask, need.repair(), (long) millis);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;

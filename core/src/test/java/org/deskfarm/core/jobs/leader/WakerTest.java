@@ -24,6 +24,7 @@ class WakerTest {
   private final List<Long> input = new ArrayList<>();
   private final JobStatus.Builder job = JobStatus.newBuilder();
   private boolean jobRuns = true;
+  private boolean awaitsAll;
 
   @BeforeEach
   void eachPcHasASlotAndAJobRuns() {
@@ -38,7 +39,10 @@ class WakerTest {
             office.loop,
             office.term.sessionManager,
             office.leader(),
-            () -> jobRuns ? List.of(new Waker.Appetite(job.build(), missing())) : List.of());
+            () ->
+                jobRuns
+                    ? List.of(new Waker.Appetite(job.build(), missing(), awaitsAll))
+                    : List.of());
     office.loop.every(100, waker::tick);
   }
 
@@ -58,6 +62,16 @@ class WakerTest {
 
     office.run(10 * Waker.RISING_MILLIS);
     assertThat(called()).hasSize(3 * 5);
+  }
+
+  @Test
+  void aJobThatAwaitsTheHoldersOfItsBaseHasEveryPcCalled() {
+    office.peers.subList(0, 4).forEach(FakePeer::leave);
+    awaitsAll = true;
+
+    office.run(10_000);
+
+    assertThat(called()).containsExactlyInAnyOrder("0", "1", "2", "3");
   }
 
   @Test

@@ -1,14 +1,14 @@
 package org.deskfarm.core.store.repair;
 
-import org.deskfarm.format.wire.StoredObject;
-import org.deskfarm.format.ObjectIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.StoredObject;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,21 +148,22 @@ class RenewalTest {
   }
 
   @Test
-void aLargeRunIsRenewedWithoutCrossingAnUplink() {
-StoredObject.Builder run = office.write(ObjectIds.first(office.catalogue.openLease()), holders).toBuilder();
-run.getObjectBuilder().setSize(100_000_000);
-office.catalogue.add(run.build(), Purpose.MAP_OUTPUT);
-office.leader().keepLive(run.getObject().getId(), 3);
+  void aLargeRunIsRenewedWithoutCrossingAnUplink() {
+    StoredObject.Builder run =
+        office.write(ObjectIds.first(office.catalogue.openLease()), holders).toBuilder();
+    run.getObjectBuilder().setSize(100_000_000);
+    office.catalogue.add(run.build(), Purpose.MAP_OUTPUT);
+    office.leader().keepLive(run.getObject().getId(), 3);
 
-holders.getFirst().leave();
-office.run(200);
+    holders.getFirst().leave();
+    office.run(200);
 
-FakeOffice.Given given = office.acquires().getFirst();
-FakePeer source = office.peer(given.order().getAcquire().getSources(0).getName());
-assertThat(given.to().info.getSwitchName()).isEqualTo(source.info.getSwitchName());
-}
+    FakeOffice.Given given = office.acquires().getFirst();
+    FakePeer source = office.peer(given.order().getAcquire().getSources(0).getName());
+    assertThat(given.to().info.getSwitchName()).isEqualTo(source.info.getSwitchName());
+  }
 
-private long written(Purpose purpose, int liveCopies) {
+  private long written(Purpose purpose, int liveCopies) {
     long id = office.store(purpose, holders);
     office.leader().keepLive(id, liveCopies);
     return id;
