@@ -60,5 +60,5 @@ A two-floor coarse office (200 busy PCs, three nights) gave the same report, to 
 - **Parity crossed although its chunks were about to.** It waited only if a far *term* was queued to be copied, and a far parity object never is: 26 crossings for 24 chunks.
 - **A job's output was held back from a narrow link as a put is.** On real peers a site was killed a second after the commit, and a part was out of reach. The job already judges whether its output can cross in 10 s, so placement now leaves that to it.
 - **A wrong guess about missed nights.** In the modelled company, the chunks out of reach were of groups with no parity, and the disks were at their limit. Letting parity pass the limit saved neither night that was tried, so that was taken out again.
-  The likelier cause is that parity needs all 32 chunks in reach at once, which is rare with over half the PCs off. Waking PCs for a put's protection is the next thing to try.
+  The likelier cause is that parity needs all 32 chunks in reach at once, which is rare with over half the PCs off. [That was wrong too](dark-nights.md), for the most part.
 - The model of a night loaded one parity object a chunk, too few below 64 PCs. It looked like a scheduler stuck at 99.7%.

@@ -15,7 +15,7 @@ With 54% of the PCs off at night, a job waits for chunks that nobody present can
 A PC is taken to need 90 s, and is worth waking if it would then work as long. With `s` slots and `t` left, that is `s × (t / 90 s − 1)` slots in all, and never more than there are tasks.
 The forecast came too late for this: in one modelled night there was none until 60% was mapped. So the pace so far stands in for it, from 30 s on.
 
-The leader doesn't know which PCs can be woken, and logs nothing. It counts its calls, prefers those called least, and stops at three. A new leader starts afresh, which costs a few packets.
+The leader doesn't know which PCs can be woken, and logs nothing. It counts its calls, prefers those called least, and expects no more of a PC after three. A new leader starts afresh, which costs a few packets.
 
 ## How
 
@@ -33,3 +33,16 @@ In eight coarse nights of a twentieth of the company, waking took the median fro
 That formula wakes all that it can. The leader's own choice has been seen in one small night at full size: of 120 PCs, 28 were present until its calls were answered, and 45 at 90 s.
 
 It is off by default, because it switches on other people's PCs.
+
+## Beyond jobs
+
+With three copies, more than a job can lack a holder. `AwaitedObjects` lists what a client's read or a group's unbuilt parity has found out of reach, and the same cover wakes their holders.
+Parity asks for ten minutes in six hours. Otherwise one chunk in a dark site would have the rest of its group woken all night.
+
+The leader's half passed its tests and did nothing for a user: on nine real peers, `get`, `put` and a job with a new script all gave up after 7 s. Replies now say that PCs are being woken, and the client then waits 200 s.
+With eight of the nine off and 30 s to start, each of them woke two PCs and ended in 37 to 44 s. The price is that a read whose holders can't be woken fails that much later.
+
+- A PC that was in use at its three calls, and switched off a minute later, wasn't called for 20 minutes. It is now called for as long as slots are wanted.
+- A large input no longer waits 30 s to be judged: until then a slot is taken to map 200 MB/s.
+
+**Sleeping again.** With a stand-in for logind, all eight peers without a seat let go 300 to 302 s after a job's commit. Each was then frozen, and none was called again in the next six minutes.

@@ -22,6 +22,8 @@ The first fix also asked that the bookmark be exact, which it isn't after a powe
 | Shrink to the leader alone | The same window, for the leader's disk |
 | Leave it dormant, as a reserve | A put waits for three PCs |
 | Swap its old identity for a new one in one step | The old majority and the new need not overlap, so there could be two leaders |
-| Keep the old log dormant beside a new one, and go by way of four voters | It would work: the leader and the mover's two logs are a majority throughout. But a peer would run two seats, and all that counts disks, finds members by name or recovers takes it for one. Not built, for lack of time |
+| Keep the old log dormant beside a new one, and go by way of four voters | It would work: the leader and the mover's two logs are a majority throughout. But a peer would run two seats, and all that counts disks, finds members by name or recovers takes it for one. Not built |
+| Keep the member, and have the entry that readmits it name a new random mark in its log | It seems sound for three seats. Both others hold that entry before the mover votes, and ignore any twin without the mark; the mover is the same voter whether or not it commits. But marks must outlive snapshots and be checked in every vote, and a seat restored from before its mark could no longer help a dark office to start. Not built |
 
-With one log to a PC no fix is possible: each change of members passes through two or four voters, and either needs the third PC.
+No change of members can fix it: each passes through two or four voters, and either needs the third PC.
+Both cures put new rules into elections, where a mistake gives two leaders. What they would spare is one command that loses nothing, after three faults of which the last must fall within the move.
