@@ -29,7 +29,6 @@ final class PeerCommandLine {
             "-XX:TrimNativeHeapInterval=10000",
             // As for an installed peer: see tools/compiler.sh.
             "-XX:TieredStopAtLevel=1",
-            "-XX:Tier3InvocationThreshold=1500",
             // The JVM sizes its thread pools for the whole machine, which many peers share here.
             "-XX:ActiveProcessorCount=" + Math.max(2, slots)));
     String cache = System.getProperty(AOT_CACHE_PROPERTY);
