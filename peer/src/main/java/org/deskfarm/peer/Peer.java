@@ -146,11 +146,17 @@ public final class Peer implements Closeable {
           transport.receiveWith(started);
           started.start();
         });
+    // These wake every few seconds, and a virtual thread would wake two others each time.
     policyFollower =
-        Thread.startVirtualThread(
-            () ->
-                policy.keepUp(() -> officeSize(directory), (was, now) -> obey(started, was, now)));
-    releaseFollower = Thread.startVirtualThread(() -> follow(releases, started));
+        Thread.ofPlatform()
+            .name("policy")
+            .daemon()
+            .start(
+                () ->
+                    policy.keepUp(
+                        () -> officeSize(directory), (was, now) -> obey(started, was, now)));
+    releaseFollower =
+        Thread.ofPlatform().name("release").daemon().start(() -> follow(releases, started));
     renewal =
         Thread.startVirtualThread(
             new Renewal(credentials, transport, requests, renewed -> renewed.write(folder))

@@ -45,7 +45,10 @@ public final class PeerMain {
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> giveNotice(Objects.requireNonNull(running.get())), "notice"));
-    Thread.startVirtualThread(() -> followAddress(folder, limits, atWork, running, config));
+    Thread.ofPlatform()
+        .name("address")
+        .daemon()
+        .start(() -> followAddress(folder, limits, atWork, running, config));
   }
 
   /** Starts the peer in place of any that runs, and returns its settings. */

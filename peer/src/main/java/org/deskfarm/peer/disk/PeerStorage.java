@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerStorage implements Storage, Closeable {
   private static final Duration SHORTEST_SCRUB_REST = Duration.ofSeconds(30);
-  private static final Duration MEASURING_REST = Duration.ofMillis(200);
+
+  /** An idle peer reports no more often, and a write measures for itself. */
+  private static final Duration MEASURING_REST = Duration.ofSeconds(1);
 
   private final ObjectFolder folder;
   private final Holdings holdings;
