@@ -25,7 +25,7 @@ decides before the record's turn in the log; it still checks every admitted job'
 
 | Step | Why a repeat is safe |
 |---|---|
-| `put --replace --resume` | A day is swapped whole or not at all, and left alone if its files are the same. An interrupted put carries on. |
+| [`sync`](sync.md) | A day changes whole or not at all, and is left alone if its files are the same. An interrupted one carries on. |
 | `run --token --replace` | A repeat joins the job, if its code and input are the same and its output is in place. Otherwise the job runs again. |
 | `run --incremental` | It maps only the days that are new or corrected, and its [state](../docs/incremental.md) changes only when it commits. |
 | `job wait`, or else `job retry` | A job that fails gets one more try with more memory, and keeps the tasks that it finished. |
