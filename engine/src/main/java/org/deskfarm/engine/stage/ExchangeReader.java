@@ -1,6 +1,5 @@
 package org.deskfarm.engine.stage;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -20,47 +19,38 @@ import org.deskfarm.sql.block.BlockColumn;
 import org.deskfarm.sql.block.BlockStream;
 import org.deskfarm.sql.block.RowBlock;
 import org.deskfarm.sql.run.BlockSource;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A reduce's pieces. All their blocks are counted first, for the job's ledger, since a fragment may
- * stop reading early. Pieces are kept in memory as far as they fit, and otherwise read again.
+ * A reduce's pieces. All their blocks are counted for the job's ledger, even if the fragment stops
+ * reading early. None is kept: unsealing it again costs less than the collector's copying would.
  */
 final class ExchangeReader {
+  private static final int NO_FRAGMENT = -1;
+
   private final List<Extent> pieces;
   private final SqlProgram program;
   private final byte[] key;
   private final ExtentFiles files;
   private final TaskContext context;
 
-  /** The first pieces, unsealed. */
-  private final List<byte[]> kept = new ArrayList<>();
+  /** The pieces that have been read to their ends. */
+  private final BitSet counted = new BitSet();
 
-  /** For each map fragment, the pieces that have its blocks. */
-  private final List<BitSet> senders;
+  /** For each map fragment, those of them that have none of its blocks. */
+  private final List<BitSet> lacking;
 
   private long rows;
   private long digest;
-  private long rowsGiven;
+  private int piecesPassed;
 
-  ExchangeReader(Workload workload, ExtentFiles files, TaskContext context) throws IOException {
+  ExchangeReader(Workload workload, ExtentFiles files, TaskContext context) {
     this.files = files;
     this.context = context;
     pieces = workload.getExtentsList();
     program = workload.getTask().getProgram().getStage().getSql();
     key = workload.getTask().getKey().toByteArray();
-    senders = Stream.generate(BitSet::new).limit(program.getMapsCount()).toList();
-    var blocks = new BlockStream();
-    long room = ExchangeLayout.heldBytes(workload);
-    for (int piece = 0; piece < pieces.size(); piece++) {
-      if (room > 0) {
-        byte[] start = bytesOf(piece).readNBytes(Math.clamp(room, 0, Integer.MAX_VALUE / 2));
-        room = start.length == Integer.MAX_VALUE / 2 ? 0 : room - start.length;
-        if (room > 0) {
-          kept.add(start);
-        }
-      }
-      count(piece, blocks);
-    }
+    lacking = Stream.generate(BitSet::new).limit(program.getMapsCount()).toList();
   }
 
   /** What a map fragment sent, of the buckets from one number up to another. */
@@ -68,7 +58,13 @@ final class ExchangeReader {
     return new Arrivals(map, fromBucket, toBucket);
   }
 
-  TaskOutput.Builder report(TaskOutput.Builder output) {
+  TaskOutput.Builder report(TaskOutput.Builder output) throws IOException {
+    var blocks = new BlockStream();
+    for (int piece = counted.nextClearBit(0);
+        piece < pieces.size();
+        piece = counted.nextClearBit(piece)) {
+      var _ = new PieceReading(piece, blocks).advanceTo(NO_FRAGMENT);
+    }
     return output
         .setInputRecords(rows)
         .setRecordsRead(rows)
@@ -76,37 +72,49 @@ final class ExchangeReader {
         .setPiecesDigest(pieces.stream().mapToLong(Extent::getDigest).sum());
   }
 
-  private void count(int piece, BlockStream blocks) throws IOException {
-    InputStream in = bytesOf(piece);
-    try {
-      for (int map; (map = nextBlock(in, blocks)) >= 0; ) {
-        senders.get(map).set(piece);
-        rows += blocks.rows();
-        digest += blocks.digest();
+  /** One pass through a piece. The first that reaches its end counts it. */
+  private final class PieceReading {
+    private final int piece;
+    private final BlockStream blocks;
+    private final InputStream in;
+    private final BitSet senders = new BitSet();
+    private long rowsSeen;
+    private long digestSeen;
+
+    PieceReading(int piece, BlockStream blocks) {
+      this.piece = piece;
+      this.blocks = blocks;
+      in = files.open(pieces.get(piece), key, pieces.get(piece).getSection()).asStream();
+    }
+
+    /** Moves to the next block of a map fragment. Gives false at the piece's end. */
+    boolean advanceTo(int wanted) throws IOException {
+      try {
+        for (int low = in.read(); low >= 0; low = in.read()) {
+          context.alive();
+          int map = low | in.read() << Byte.SIZE;
+          MalformedException.unless(
+              map >= 0 && map < lacking.size() && blocks.next(in),
+              "a block is of no known fragment");
+          senders.set(map);
+          rowsSeen += blocks.rows();
+          digestSeen += blocks.digest();
+          if (map == wanted) {
+            return true;
+          }
+        }
+      } catch (MalformedException e) {
+        throw writtenWrong(piece, e);
       }
-    } catch (MalformedException e) {
-      throw writtenWrong(piece, e);
+      if (!counted.get(piece)) {
+        counted.set(piece);
+        rows += rowsSeen;
+        digest += digestSeen;
+        IntStream.range(0, lacking.size())
+            .forEach(map -> lacking.get(map).set(piece, !senders.get(map)));
+      }
+      return false;
     }
-  }
-
-  /** Gives the block's map fragment, or -1 at the piece's end. */
-  private int nextBlock(InputStream in, BlockStream blocks) throws IOException {
-    context.alive();
-    int low = in.read();
-    if (low < 0) {
-      return -1;
-    }
-    int map = low | in.read() << Byte.SIZE;
-    MalformedException.unless(
-        map >= 0 && map < senders.size() && blocks.next(in), "a block is of no known fragment");
-    return map;
-  }
-
-  private InputStream bytesOf(int piece) {
-    Extent extent = pieces.get(piece);
-    return piece < kept.size()
-        ? new ByteArrayInputStream(kept.get(piece))
-        : files.open(extent, key, extent.getSection()).asStream();
   }
 
   private TaskException writtenWrong(int piece, MalformedException cause) {
@@ -120,7 +128,7 @@ final class ExchangeReader {
     private final int toBucket;
     private final BlockStream blocks = new BlockStream();
     private final RowBlock unpacked;
-    private InputStream in = InputStream.nullInputStream();
+    private @Nullable PieceReading reading;
     private int piece = -1;
 
     Arrivals(int map, int fromBucket, int toBucket) {
@@ -134,12 +142,11 @@ final class ExchangeReader {
     public boolean next(RowBlock into) throws IOException {
       try {
         while (true) {
-          int sender = nextBlock(in, blocks);
-          if (sender == map && take(into)) {
-            rowsGiven += into.rows();
-            context.progress(Math.min(1, (double) rowsGiven / rows));
-            return true;
-          } else if (sender < 0 && !openNextPiece()) {
+          if (reading != null && reading.advanceTo(map)) {
+            if (take(into)) {
+              return true;
+            }
+          } else if (!openNextPiece()) {
             return false;
           }
         }
@@ -149,12 +156,18 @@ final class ExchangeReader {
     }
 
     private boolean openNextPiece() {
-      int next = senders.get(map).nextSetBit(piece + 1);
-      if (next >= 0) {
-        piece = next;
-        in = bytesOf(piece);
-      }
-      return next >= 0;
+      int next = Math.min(lacking.get(map).nextClearBit(piece + 1), pieces.size());
+      piecesPassed += (next - piece) * (toBucket - fromBucket);
+      context.progress(
+          Math.min(
+              1,
+              piecesPassed
+                  / (pieces.size() + 1.0)
+                  / lacking.size()
+                  / ExchangeLayout.buckets(program)));
+      piece = next;
+      reading = piece < pieces.size() ? new PieceReading(piece, blocks) : null;
+      return reading != null;
     }
 
     /** Gives whether the block has any row of these buckets. */

@@ -6,7 +6,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.wire.Band;
@@ -29,7 +32,11 @@ final class ExchangeWriter implements BlockSink {
   private final Workload workload;
   private final SqlProgram program;
   private final long heldLimit;
-  private final ByteArrayOutputStream[] pieces;
+
+  /** Each reduce's blocks. One growing array would be copied over and over. */
+  private final List<List<byte[]>> pieces;
+
+  private final ByteArrayOutputStream packed = new ByteArrayOutputStream();
   private final long[] rows;
   private final long[] digests;
   private final TaskOutput.Builder output = TaskOutput.newBuilder();
@@ -44,10 +51,12 @@ final class ExchangeWriter implements BlockSink {
     this.workload = workload;
     program = workload.getTask().getProgram().getStage().getSql();
     heldLimit = ExchangeLayout.heldBytes(workload);
-    pieces = new ByteArrayOutputStream[workload.getTask().getReducers()];
-    Arrays.setAll(pieces, _ -> new ByteArrayOutputStream());
-    rows = new long[pieces.length];
-    digests = new long[pieces.length];
+    pieces =
+        Stream.<List<byte[]>>generate(ArrayList::new)
+            .limit(workload.getTask().getReducers())
+            .toList();
+    rows = new long[pieces.size()];
+    digests = new long[pieces.size()];
   }
 
   @Override
@@ -65,8 +74,8 @@ final class ExchangeWriter implements BlockSink {
       batch = open;
     }
     // Sorted while the block is in the cache, a reduce's rows later lie in stretches.
-    open.rows.append(block, byRange(block, new int[pieces.length + 1]));
-    if (open.rows.rows() >= pieces.length * (RowBlock.MOST_ROWS * 7 / 8)
+    open.rows.append(block, byRange(block, new int[pieces.size() + 1]));
+    if (open.rows.rows() >= pieces.size() * (RowBlock.MOST_ROWS * 7 / 8)
         || open.rows.heapBytes() >= heldLimit / 2) {
       deal();
     }
@@ -87,7 +96,7 @@ final class ExchangeWriter implements BlockSink {
     if (open == null) {
       return;
     }
-    int[] ends = new int[pieces.length + 1];
+    int[] ends = new int[pieces.size() + 1];
     int[] byRange = byRange(open.rows, ends);
     // A row's bucket takes the place of its route.
     long[] routes = open.rows.columns().getLast().low;
@@ -95,7 +104,7 @@ final class ExchangeWriter implements BlockSink {
     for (int row = 0; row < byRange.length; row++) {
       routes[row] = ObjectIds.hash(routes[row]) & (buckets - 1);
     }
-    for (int range = 0, from = 0; range < pieces.length; from = ends[range++]) {
+    for (int range = 0, from = 0; range < pieces.size(); from = ends[range++]) {
       for (int at = from; at < ends[range]; at += RowBlock.MOST_ROWS) {
         pack(
             open,
@@ -114,7 +123,7 @@ final class ExchangeWriter implements BlockSink {
     for (int row = 0; row < ranges.length; row++) {
       // DuckDB's tables go by the same hash, so a reduce's rows mustn't share any of its bits.
       long mixed = ObjectIds.hash(routes[row]) >>> Integer.SIZE;
-      ranges[row] = (int) (numbered ? routes[row] : (mixed * pieces.length) >>> Integer.SIZE);
+      ranges[row] = (int) (numbered ? routes[row] : (mixed * pieces.size()) >>> Integer.SIZE);
       ends[ranges[row] + 1]++;
     }
     for (int range = 1; range < ends.length; range++) {
@@ -130,14 +139,14 @@ final class ExchangeWriter implements BlockSink {
   private void pack(RoutedBatch open, int[] places, int range) throws IOException {
     open.block.clear();
     open.block.append(open.rows, places);
-    ByteArrayOutputStream piece = pieces[range];
-    heldBytes -= piece.size();
-    piece.write(open.map);
-    piece.write(open.map >>> Byte.SIZE);
-    digests[range] += open.codec.write(open.block, piece);
+    packed.reset();
+    packed.write(open.map);
+    packed.write(open.map >>> Byte.SIZE);
+    digests[range] += open.codec.write(open.block, packed);
     rows[range] += places.length;
     hasProse |= open.codec.wroteProse();
-    heldBytes += piece.size();
+    pieces.get(range).add(packed.toByteArray());
+    heldBytes += packed.size();
   }
 
   private void writeRuns() throws IOException {
@@ -165,12 +174,14 @@ final class ExchangeWriter implements BlockSink {
    */
   private void writePiece(int range, ObjectWriter object, MapOutput.Builder run)
       throws IOException {
-    object.write(pieces[range].toByteArray(), 0, pieces[range].size());
+    for (byte[] block : pieces.get(range)) {
+      object.write(block, 0, block.length);
+    }
     run.addSectionBytes(object.endSection())
         .setRecords(run.getRecords() + rows[range])
         .setRecordsHash(run.getRecordsHash() + digests[range])
         .setDigest(ObjectIds.hash(run.getDigest() + 1) + digests[range]);
-    pieces[range] = new ByteArrayOutputStream();
+    pieces.get(range).clear();
     rows[range] = 0;
     digests[range] = 0;
   }
