@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.StageProgram;
 
 /** The tables and intermediates that a stage reads. */
 public final class StageSources {
@@ -20,6 +21,20 @@ public final class StageSources {
   /** The source whose rows are shared out among the runs of a map fragment, if it has one. */
   public static Optional<SqlSource> shared(SqlFragment map) {
     return map.getSourcesList().stream().filter(source -> !source.getBroadcast()).findFirst();
+  }
+
+  /** The largest part of a source's columns that a map fragment reads. */
+  public static double shareRead(StageProgram stage) {
+    return stage.getSql().getMapsList().stream()
+        .flatMap(map -> shared(map).stream())
+        .mapToDouble(
+            source ->
+                source.hasTable()
+                    ? (double) source.getColumnsCount()
+                        / stage.getTables(source.getTable()).getColumnsCount()
+                    : 1)
+        .max()
+        .orElse(1);
   }
 
   /** That under which each of a broadcast's files is shipped. */

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 public final class Currencies {
   private static final Set<String> NAMES =
       Stream.concat(
-              Currency.availableCurrencies().map(Currency::getCurrencyCode),
+              Currency.getAvailableCurrencies().stream().map(Currency::getCurrencyCode),
               Stream.of("kr", "kr.", "zł", "Kč", "Ft", "lei", "Fr.", "Rs", "Rs.", "R$", "US$"))
           .collect(Collectors.toUnmodifiableSet());
 

@@ -14,6 +14,7 @@ import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.query.StageSources;
 
 /** How much input a job's next map should have, going by what its earlier maps did. */
 public final class MapSizer {
@@ -35,7 +36,10 @@ public final class MapSizer {
   /** What kept state lacks is mapped in a few hundred: their runs are read on many nights. */
   private static final int MOST_SMALL_NEW_MAPS = 150;
 
+  /** Of the columns that a query reads. */
   private static final long STAGE_BYTES = 500_000_000;
+
+  private static final double LEAST_SHARE_READ = 0.25;
   private static final long LEAST_STAGE_BYTES = 2_000_000;
 
   private static final int COLD_SLOWDOWN = 3;
@@ -58,6 +62,7 @@ public final class MapSizer {
   public boolean crowded;
 
   private final LoggedJob job;
+  private final long stageBytes;
   private final SchedulerContext context;
   private final Map<Session, Integer> finishedOn = new HashMap<>();
   private double sampledExpansion = USUAL_EXPANSION;
@@ -72,6 +77,11 @@ public final class MapSizer {
   public MapSizer(LoggedJob job, SchedulerContext context) {
     this.job = job;
     this.context = context;
+    stageBytes =
+        (long)
+            (STAGE_BYTES
+                / Math.max(
+                    LEAST_SHARE_READ, StageSources.shareRead(job.spec.getProgram().getStage())));
   }
 
   public static long usualBytes(long inputBytes, int slots) {
@@ -157,7 +167,7 @@ public final class MapSizer {
    */
   private long ofStage(Backlog backlog) {
     long each = backlog.totalWeight() / Math.max(1, context.slots());
-    double most = (double) Math.max(Math.max(STAGE_BYTES, each / WAVES), leastBytes(backlog));
+    double most = (double) Math.max(Math.max(stageBytes, each / WAVES), leastBytes(backlog));
     most = millis > 0 ? Math.min(most, LONGEST_SECONDS * 1000 * inputBytes / millis) : most;
     return (long)
         Math.min(most, Math.max(LEAST_STAGE_BYTES, each / Math.max(1, Math.ceil(each / most))));
