@@ -26,6 +26,7 @@ final class FedColumn {
   private static final int TEXT_SLACK = 2 * Long.BYTES;
 
   private static final byte[] NO_TEXT = {};
+  private static final int RECENT_TEXTS = 128;
 
   final TypedColumn type;
 
@@ -206,12 +207,23 @@ final class FedColumn {
   void addStrings(ParquetBatch batch, int from, int count) {
     int first = values.count;
     int firstByte = values.textBytes;
+    // A dictionary gives the same array again and again, and its bytes are needed only once.
+    byte[][] recent = new byte[RECENT_TEXTS][];
+    int[] starts = new int[RECENT_TEXTS];
     for (int at = 0; at < count; at++) {
       boolean isNull = batch.isNull(from + at);
       byte[] text = isNull ? NO_TEXT : batch.bytes(from + at);
       values.nulls[first + at] = isNull ? 1 : 0;
       values.low[first + at] = text.length;
-      values.high[first + at] = keep(text, 0, text.length);
+      int slot =
+          text.length == 0
+              ? 0
+              : (text[0] + 31 * text[text.length - 1] + 7 * text.length) & (RECENT_TEXTS - 1);
+      if (recent[slot] != text) {
+        recent[slot] = text;
+        starts[slot] = keep(text, 0, text.length);
+      }
+      values.high[first + at] = starts[slot];
     }
     values.count += count;
     if (!Words.areAscii(values.text, firstByte, values.textBytes)) {
