@@ -46,3 +46,21 @@ Making tables is over a quarter of the rest, reading them back against bad memor
 ## A wrong guess
 
 That a client is given a pattern's files in a job's order. With `a.csv` beside a folder `a`, it isn't. The leader's check of the files' hash turned what would have been a wrong answer into a refusal, and the client now sorts them.
+
+## Planning without listing the table
+
+A query on one day of ten years still listed every chunk. Reading the leader's side showed worse: to check the table's version it unpacked every chunk again, in one action, and every seat then pinned them all.
+
+Now a table of over 1,000 chunks comes as an outline, with each file's first chunk. The client lists only the files that their ranges leave in doubt, 256 at a time. Files that are skipped whole are neither logged nor pinned.
+
+| One file of 3,650, with 1.1 million chunks in all | Before | After |
+|---|---|---|
+| Listing: the leader's CPU; bytes | 210 to 380 ms; 27 MB | 8 to 11 ms; 0.3 MB |
+| Admitting the query | 127 to 138 ms | 15 to 23 ms |
+| Its record in the log | 29 kB | 216 bytes |
+| Applying that and its end | 14 to 18 ms, with more pinning to come | 1 to 2 ms |
+
+These are three calls each, on the catalogue alone, with no schemas, on a busy machine. The new code had 57 calls to warm up and the old two.
+What is left goes by files and not by chunks, so it should hold for 11 million; that wasn't run. Twenty such queries a second would take half a core.
+
+**No second level was built.** One filter for a day's 600 million rows could take a gigabyte of the put's memory, and larger carriers still leave 170,000 reads for a look-up in 250 TB. The peers must do those reads, as a stage.

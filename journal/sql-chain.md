@@ -45,6 +45,5 @@ A query of 31 stages was right though every object on every disk was deleted fou
 
 ## What is left
 
-- The client lists every chunk of a table to plan a query on it, which is slow for tens of terabytes.
 - All intermediates are kept until the query ends, so a long chain needs room for them all.
 - Each stage still makes the scheduler look at every peer a few times.

@@ -204,6 +204,7 @@ final class FedColumn {
   }
 
   /** Adds a Parquet batch's strings, and checks them as {@link #addBytes} does. */
+  @SuppressWarnings("ReferenceEquality")
   void addStrings(ParquetBatch batch, int from, int count) {
     int first = values.count;
     int firstByte = values.textBytes;
