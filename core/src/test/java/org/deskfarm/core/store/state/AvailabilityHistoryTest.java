@@ -15,6 +15,8 @@ import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AvailabilityHistoryTest {
   private static final long HOUR = Duration.ofHours(1).toMillis();
@@ -40,6 +42,36 @@ class AvailabilityHistoryTest {
         .noneMatch(set -> set.contains(laptop));
     assertThat(Catalogue.restore(office.catalogue.snapshot()).snapshot())
         .isEqualTo(office.catalogue.snapshot());
+  }
+
+  @Test
+  void aSiteThatMissesEveryJobKeepsItsCopies() {
+    var office = new FakeOffice(0, 1);
+    office.floors = List.of("/a/1", "/b/1", "/late/1");
+    office.add(24);
+    office.run(4_000);
+    List<Long> ids = office.putProtected("/claims", 24);
+    List<FakePeer> late = office.peers.subList(16, 24);
+
+    for (int day = 0; day < 7; day++) {
+      night(office, ids, late);
+    }
+    office.run(SETTLING);
+
+    assertThat(ids).allSatisfy(id -> assertThat(office.holders(id)).containsAnyElementsOf(late));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13, false", "16, true"})
+  void aNightWithManyPcsOffIsNoWorkingDay(int awayOfTwenty, boolean workingDay) {
+    var office = new FakeOffice(20, 1);
+    office.peers.subList(0, awayOfTwenty).forEach(FakePeer::leave);
+    office.run(30_000);
+
+    office.skip(13 * HOUR);
+
+    assertThat(AvailabilityHistory.staysByDay(office.catalogue.peers.named("19")))
+        .isEqualTo(workingDay);
   }
 
   @Test
