@@ -48,10 +48,49 @@ That error shows something true: nothing sheds heartbeats, so a leader that can'
 **250 TB has not been played to its end.** It fits in a heap of 12 GB at first, and each second takes the simulator nearly three. After 90 s it had mapped 7.8%, and 6.8% without the change to inventories,
 which cut them from 277 MB to 2 in the last 30 s. In those 90 s the leader took **1.6 cores**, and its longest action was **1.7 s**.
 
-## Open
+### What that left open
 
 - **Memory.** By arithmetic 11 million chunks take about 2 GB, and the two snapshots that a seat holds 0.9 GB more. The next step is to keep those on disk. `Footprint` has not been lowered, so it asks for 4 GB.
 - **Dealing** is half of the leader's time at 250 TB. A map's splits are strewn over all files, so each costs a dozen cache misses, and its own key and path in the order.
 - Every peer is sent the boundaries: 291 MB at 250 TB. They could be relayed as editions are. Every run reports the size of every range.
 - The job's first ticks, its commit, a snapshot and a doubling of the row index are each one long action.
 - Loading 250 TB takes the simulator three minutes, and the coarse model's days far longer. Two fifths of those go on choosing targets for parity.
+
+## 10,000 stand-ins on real seats
+
+`bench/coordinator company` has real seats, with TLS, the log, the quick compiler and the serial collector in 2 GB. They begin with 23 million objects, and a job reads all 11.5 million chunks.
+Six or seven seats' hosts and ten processes of stand-ins shared ten cores, on a machine with a load of 60 to 100. Each column is one run, and each ended after about 3% of the job.
+
+| | At first | With [the smaller catalogue](catalogue-snapshots.md#eleven-million-chunks) and huge pages | At the end, without huge pages |
+|---|---|---|---|
+| Heap after a full collection, in the job | 2,490 MiB before any job | 1,095 to 1,273 | 1,056 to 1,156 |
+| The leader's cores in the job | Stopped by us, with 3,100 joined | 1.6 | 1.4 |
+| Its longest action, collections aside | 53 s | 0.42 s; 1.8 s as a new leader | 0.34 s; 1.4 s as a new leader |
+| Its longest collection | 1.1 s | 1.6 s | 1.6 s |
+| After a kill in the job: longest wait for a commit; all back | | About 50 s; never, and two more leaders gave up | 4.3 s; 20 s |
+
+The last column also has [heirs](heirs.md) and a lane for the seats' messages, which probably did most for the last row. **The leader's thread was full in both jobs,** and after two minutes had work on only 5,000 of 20,000 slots.
+So the cores are what it could get, and not what it needs. The model doesn't show this, since it charges only for messages.
+
+| Finding | Change | Gain by itself, where a profile shows it |
+|---|---|---|
+| A departure read every row of its peer, twice, to find the few runs | Runs and uncommitted chunks have lists of their own | 53 s to 0.35 s, for a leader that finds nobody |
+| A new leader looked at each object once for each copy, at random | One sweep in order | Not timed. Peers that come after its first tick still go one by one |
+| A status examined the parity of every stranded split | 1,500 at a time | It had been 30% of a modelled leader |
+| Dealing looked each split up three times, and a map's splits outgrow the cache | Sizes and holders are remembered, and what a file's splits share is made once | Starting an attempt cost 1.2 times as much as choosing it, and now 0.55 |
+| Adopting a map cost as much | It is judged by eight splits | It had been 65% of a new leader's thread |
+| 10,000 heartbeats a second said nothing, and receipts crossed them | One in 5 s, unless there is news | Sending and receipts fell from 0.21 of a core to 0.10 |
+| By reading: all desktops were sorted every second, and weighed for each vacancy | Keys are read once, and a shortlist is weighed | Not measured: no stand-in may hold a seat |
+
+**No gain:** passing over peers that have no room, and choosing who is on duty only after a change. The model of the Fleet took 2,591 samples before and 2,527 after. Its peers share no cores, and those were 7% of the real Fleet's leader.
+
+Not built: relaying the boundaries, which are 2 s of one port in a night; and a directory of the shuffle on other PCs, since the feed was in no profile's first rows.
+
+### Open
+
+- **The commit** is three long actions: the audit and the manifests, the draft that is tagged, and the record itself. On the modelled night of 60 TB they take 0.35, 0.50 and 0.45 s, and the last 1.4 s with kept state. Each part's manifest could be built as it wins.
+- **Full collections** stop the leader for 1 to 1.6 s, about once a minute in a job. A concurrent collector would have to be chosen when a peer starts, for all peers. None was tried.
+- In the job the survey takes a quarter of the thread, and dealing over a third, nearly all in cache misses. Dealing runs of neighbouring chunks would end that, but needs placement to keep them together.
+- A review passes over all attempts some fifteen times, in one action: up to 0.8 s here.
+- No snapshot fell due in these runs, only audits, which freeze the state in the same way. `admin recover` has not been tried at this size.
+- The first join took 47 to 145 s, and a commit waited up to 83 s in it, while the first keepers were sent their copies.
