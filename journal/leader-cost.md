@@ -82,7 +82,7 @@ So the cores are what it could get, and not what it needs. The model doesn't sho
 | 10,000 heartbeats a second said nothing, and receipts crossed them | One in 5 s, unless there is news | Sending and receipts fell from 0.21 of a core to 0.10 |
 | By reading: all desktops were sorted every second, and weighed for each vacancy | Keys are read once, and a shortlist is weighed | Not measured: no stand-in may hold a seat |
 
-**No gain:** passing over peers that have no room, and choosing who is on duty only after a change. The model of the Fleet took 2,591 samples before and 2,527 after. Its peers share no cores, and those were 7% of the real Fleet's leader.
+**No gain:** passing over peers that have no room, and choosing who is on duty only after a change. The model of the Fleet took 2,591 samples before and 2,527 after. Its peers share no cores, and choosing among those that do was 7% of the real Fleet's deciding thread.
 
 Not built: relaying the boundaries, which are 2 s of one port in a night; and a directory of the shuffle on other PCs, since the feed was in no profile's first rows.
 
