@@ -17,7 +17,7 @@ final class RemoteSum implements Summand {
   private final Contact peer;
   private final BulkStream stream;
 
-  RemoteSum(Holders holders, Contact peer, List<Term> terms, long start, long length)
+  RemoteSum(Holders holders, Contact peer, List<Term> terms, long start, long length, boolean hasty)
       throws IOException {
     this.holders = holders;
     this.peer = peer;
@@ -25,7 +25,7 @@ final class RemoteSum implements Summand {
         SumTerms.newBuilder()
             .setRecipe(Recipe.newBuilder().addAllTerms(terms))
             .setStart(start)
-            .setLength(length);
+            .setLength(length).setHasty(hasty);
     try {
       stream = holders.open(peer, TransferRequest.newBuilder().setSum(sum));
       // If any one of a rebuild's sources leaves, what all the others have sent ahead is lost.
@@ -40,7 +40,7 @@ final class RemoteSum implements Summand {
     stream.narrow();
     byte[] allWell = new byte[0];
     try {
-      new Sum(holders, request.getRecipe(), request.getStart(), request.getLength())
+      new Sum(holders, request.getRecipe(), request.getStart(), request.getLength()).hasty(request.getHasty())
           .compute(
               (block, length) -> {
                 stream.sendMessage(allWell);

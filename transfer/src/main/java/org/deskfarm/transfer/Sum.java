@@ -35,6 +35,7 @@ final class Sum implements Bytes {
   private final Recipe recipe;
   private final long start;
   private final long length;
+  private boolean hasty;
 
   /** Gives the bytes from {@code start} up to {@code length}. */
   Sum(Holders holders, Recipe recipe, long start, long length) {
@@ -42,6 +43,12 @@ final class Sum implements Bytes {
     this.holders = holders;
     this.recipe = recipe;
     this.length = length;
+  }
+
+  /** For a caller that can carry on with other terms, and so gives up soon on a silent holder. */
+  Sum hasty(boolean value) {
+    hasty = value;
+    return this;
   }
 
   /** Takes each block of the sum in turn, and must not keep it. */
@@ -94,7 +101,7 @@ final class Sum implements Bytes {
     Map<Contact, List<Term>> shares = SumPlan.shares(holders.chooser(), elsewhere.values());
     holders.prepare(shares.keySet());
     for (Map.Entry<Contact, List<Term>> share : shares.entrySet()) {
-      summands.add(new RemoteSum(holders, share.getKey(), share.getValue(), start, length));
+      summands.add(new RemoteSum(holders, share.getKey(), share.getValue(), start, length, hasty));
     }
   }
 

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * its own. New parity has none.
  */
 public final class Resumption {
+  private static final int MANY_TERMS = 24;
+
   private final long object;
   private final List<String> failed;
   private final Set<String> gone = new LinkedHashSet<>();
@@ -32,6 +34,11 @@ public final class Resumption {
 
   public Recipe recipe() {
     return recipe;
+  }
+
+  /** So wide a recipe often has a sleeper among its sources, and its group has blocks to spare. */
+  public boolean hasty() {
+    return recipe.getTermsCount() >= MANY_TERMS;
   }
 
   /** False if a copy was bad, since the bytes so far may then be wrong. */
