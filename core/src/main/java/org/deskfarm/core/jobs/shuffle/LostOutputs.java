@@ -145,6 +145,12 @@ public final class LostOutputs {
    */
   public void wanted(Winner map, int band, boolean trusted, long now) {
     wantedUntil.put(map.getAttempt(), now + NEED_LASTS_MILLIS);
+    Loss known = losses.get(map.getAttempt());
+    if (trusted && known != null) {
+      // Every reader names it several times a second. The next review sees whether it is back.
+      known.neededUntil.put(band, now + NEED_LASTS_MILLIS);
+      return;
+    }
     if (trusted || Tasks.objects(map.getOutput()).stream().anyMatch(id -> absent(map, id))) {
       needed(map, band, now);
     }

@@ -51,6 +51,7 @@ public final class Depots {
 
   private static final int NOMINEES = 12;
 
+  private static final long RECOUNT_MILLIS = 1_000;
   private static final long STOCK_MILLIS = 10_000;
 
   /** A slow pair has been given least, so it would otherwise be everybody's next choice. */
@@ -106,6 +107,8 @@ public final class Depots {
   private final Map<String, Member> firstHolders = new HashMap<>();
   private final Set<String> recruited = new HashSet<>();
   private final Map<String, Stock> stocks = new HashMap<>();
+  private final Map<String, Integer> mostPairs = new HashMap<>();
+  private long countedMachinesAt;
 
   /** The bytes that each peer has been given as a depot. */
   private final Object2LongOpenHashMap<String> given = new Object2LongOpenHashMap<>();
@@ -282,7 +285,11 @@ public final class Depots {
             .thenComparingLong(each -> Math.max(each.shunnedUntil, now))
             .thenComparingLong(Pair::load);
     Pair best = pairs.stream().filter(usable).min(order).orElse(null);
-    if ((best == null || best.bytes >= PEERS_PER_PAIR * size) && pairs.size() < mostPairs(floor)) {
+    if (now - countedMachinesAt > RECOUNT_MILLIS) {
+      mostPairs.clear();
+      countedMachinesAt = now;
+    }
+    if ((best == null || best.bytes >= PEERS_PER_PAIR * size) && pairs.size() < mostPairs.computeIfAbsent(floor, this::mostPairs)) {
       var opened = new Pair();
       pairs.add(opened);
       fill(floor, opened, pairs, holders);
