@@ -127,3 +127,13 @@ The seats were now safe: a change took 50 ms, an heir won every election that we
 ## 7. What does a storm cost the leader?
 
 The model's leader has a flat profile in a storm, but it has no seats and no sockets. So, on the same machines, a throw-away thread samples the real leader's stack through storm 1, with the depots mended.
+
+`f250046a`. With the sixth question, 98 core-hours. Storm 1 was **cancelled at 90** again, after two changes of leader, with 287 maps run again.
+The profile was flat: 22% in ticks, 10% in gatherers' questions, 9% each in placing and dealing, and 8% in choosing repair's targets.
+
+By our estimate, a storm that has lasted takes 145 of the 175 cores: 35 for rebuilds, 30 for peers that start, 21 for renewal, 20 for cold workers, 15 for idle peers, 14 for handshakes and 10 for gathering again.
+Its last 28 s went on rebuilds alone. Their median was 8 s and their least 1.1, since each sleeper among the sources cost 2 to 3 s, or 16 just after a change of leader.
+
+## 8. With cheaper starts and fewer rebuilds?
+
+A peer now starts on a third of the CPU, a rebuild gives up on a sleeper after 1.25 s, and the last copy of input that is still to be mapped is rescued. Only this bed is short enough of cores to show whether that is enough.

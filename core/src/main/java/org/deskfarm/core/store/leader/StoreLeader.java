@@ -396,6 +396,11 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
+  public void lastCopyIsUnread(long object) {
+    replicaReports.repairer.monitor.lastCopyIsUnread(object);
+  }
+
+  @Override
   public boolean storming() {
     return replicaReports.repairer.monitor.storming();
   }

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.repair;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
@@ -58,6 +60,7 @@ public final class RedundancyMonitor {
   private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
   private final LinkedHashSet<PeerRecord> suspectPeers = new LinkedHashSet<>();
   final TrialCopies trials = new TrialCopies();
+  private final LongSet unread = new LongOpenHashSet();
   private final ChurnGauge churn = new ChurnGauge();
   private final LinkedHashSet<PeerRecord> justLeft = new LinkedHashSet<>();
   private final LinkedHashSet<ParityGroup> weakened = new LinkedHashSet<>();
@@ -117,6 +120,13 @@ public final class RedundancyMonitor {
   void stoppedAnswering(PeerRecord peer, long now) {
     churn.stoppedAnswering(peer, now);
     suspectWork(peer);
+  }
+
+  /** A job has yet to read this chunk. In a storm, its last copy is as urgent as a run's. */
+  public void lastCopyIsUnread(long id) {
+    if (churn.storm() && unread.size() < LOOKS_PER_TICK && unread.add(id)) {
+      work.add(id);
+    }
   }
 
   public boolean storming() {
@@ -189,6 +199,9 @@ public final class RedundancyMonitor {
   }
 
   private void inspectWork(long now) {
+    if (!churn.storm()) {
+      unread.clear();
+    }
     churn.review(members.reconciledCount(), now).forEach(this::suspectWork);
     for (int i = 0; i < LOOKS_PER_TICK && !work.isEmpty(); i++) {
       inspect(work.removeFirstLong());
@@ -319,7 +332,10 @@ public final class RedundancyMonitor {
     Need need =
         new Health(kind, demand, present, holders.size(), fewest, wanted, cover).need(jobsDue);
 
-    if (need == null && present > 0 && trials.pending(id)) {
+    if (present != 1) {
+      unread.remove(id);
+    }
+    if (need == null && present > 0 && (trials.pending(id) || unread.contains(id))) {
       return Need.LAST_MAP_OUTPUT;
     }
     if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
