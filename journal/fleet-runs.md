@@ -76,7 +76,7 @@ Spark took 56.1 s cold, and then 75.2, 52.1 and 60.0, on 98 machines, with right
 Relaying costs a calm job nothing that shows.
 
 **A wrong guess:** that the flood, or a change of leader in the exodus, was the stall. Storm 2 kept one leader for 67 s. It finished 8,200 attempts in its first 17 s, and then 50 to 70 a second, mostly reruns,
-each of which fetched for 2 s and stored for 2 more. The four sampled machines were 45% idle over the first 45 s. The model loses 340 runs in such a storm, and the real one 1,500. Standbys still took a median of 10 s to catch up.
+each of which fetched for 2 s and stored for 2 more. The four sampled machines were 45% idle over the first 45 s. The model loses 340 runs in such a storm, and the real one 1,500.
 
 What we would try next, none of it measured:
 

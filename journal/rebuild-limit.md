@@ -21,7 +21,8 @@ So slower rebuilds wasted more, which made all slower. Alone, one takes 2 to 4 s
 | Option | Verdict |
 |---|---|
 | Fetch 32 raw blocks, and decode at the end | Not built. Nothing is wasted, but half cross the trunk, and it is a second mechanism |
-| Rescue the input's last copies | [Tried before](resuming-rebuilds.md). A last copy is already mapped first, since the other floor lacks it |
+| **Rescue the last copies of unmapped input** | Added later. We had thought it needless, since such a chunk is mapped first. But slow stores fill the workers' queues, and 3% of the pending splits still lost their last holder. [Rescuing all input](resuming-rebuilds.md) had lost |
+| **Give up on a silent source after 1.25 s** | Added later. Only for recipes of 24 terms or more, since a small office may have no other block |
 | **A window of 512 kB for a sum's streams** | A quarter of the waste, and of the memory |
 | **The same sources again after a failure** | They had been shuffled, so each try made new connections |
 | **One rebuild for five slots, in a storm** | Below. With one for eight, the machines were 45% idle while the last orphans waited |
@@ -29,4 +30,4 @@ So slower rebuilds wasted more, which made all slower. Alone, one takes 2 to 4 s
 Half of the absent peers are back within 16 s, so most orphans get a holder again sooner than a crowded rebuild ends, and for nothing. The limit lets that happen, and keeps the cores for maps, renewal and the peers that are starting.
 It holds only while ten peers, and one in 50, have gone in 10 s. A night's orphans have holders that stay off, and there every slot should rebuild.
 
-The three went to the Fleet together, so their shares are not known.
+They went to the Fleet together, so their shares are not known.

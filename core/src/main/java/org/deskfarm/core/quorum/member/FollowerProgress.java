@@ -200,7 +200,7 @@ final class FollowerProgress {
     long now = loop.now();
     if (consensus.acknowledged(member) >= seen.goal) {
       long behindMillis = now - Math.max(seen.currentAt, seen.followedAt);
-      if (behindMillis > LOADING_MILLIS) {
+      if (!seen.everReady && behindMillis > LOADING_MILLIS) {
         LOG.info("Member {} has caught up after {} ms", member.getName(), behindMillis);
       }
       seen.goal = consensus.commitIndex();

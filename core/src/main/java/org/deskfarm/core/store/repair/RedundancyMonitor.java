@@ -334,8 +334,10 @@ public final class RedundancyMonitor {
 
     if (present != 1) {
       unread.remove(id);
+    } else if (unread.contains(id) && (need == null || !need.urgent())) {
+      return Need.LAST_MAP_OUTPUT;
     }
-    if (need == null && present > 0 && (trials.pending(id) || unread.contains(id))) {
+    if (need == null && present > 0 && trials.pending(id)) {
       return Need.LAST_MAP_OUTPUT;
     }
     if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
