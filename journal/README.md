@@ -117,6 +117,9 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [How long to wait for a run that no holder gives](lost-runs.md)
 - [What a job still waited for in a storm](storm-waits.md)
 - [What only 100 machines could say](fleet-runs.md)
+- [Rebuilds in a storm](rebuild-limit.md)
+- [A change of leader in the exodus](heirs.md)
+- [A small job beside a large one](small-jobs.md)
 - [Rebuilds that outlast their sources](resuming-rebuilds.md)
 - [Peers that share a machine's cores](sharing-cores.md)
 - [When both floors should map a split](mapping-twice.md)
@@ -156,6 +159,8 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Feeding stored tables to DuckDB](feeding-tables.md)
 - [Reading only the chunks that a query needs](skipping-chunks.md)
 - [How fast SQL is, and why](sql-speed.md)
+- [What actuaries ask, and what was refused](actuaries-queries.md)
+- [Answers and functions in Python](python-client.md)
 
 ## Cold JVMs
 
@@ -188,3 +193,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Snapshots of folders](folder-snapshots.md)
 - [Backup and restore](backup.md)
 - [Waking PCs](waking.md)
+- [Nights with a building dark](dark-nights.md)
+- [Loading with sync](sync.md)
+- [The loading PC's processor](loading-speed.md)
+- [Quotas and alerts](quotas.md)

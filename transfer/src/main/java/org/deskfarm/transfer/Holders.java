@@ -153,7 +153,12 @@ public final class Holders {
   }
 
   BulkStream open(Contact peer, TransferRequest.Builder request, boolean hasty) throws IOException {
-    BulkStream stream = hasty ? streams.open(peer, hastyPatience(peer)) : request.getSum().getHasty() ? streams.open(peer, streams.learnedPatience()) : streams.open(peer);
+    BulkStream stream =
+        hasty
+            ? streams.open(peer, hastyPatience(peer))
+            : request.getSum().getHasty()
+                ? streams.open(peer, streams.learnedPatience())
+                : streams.open(peer);
     try {
       stream.sendMessage(request.build().toByteArray());
       if (hasty) {

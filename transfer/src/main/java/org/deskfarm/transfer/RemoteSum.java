@@ -25,7 +25,8 @@ final class RemoteSum implements Summand {
         SumTerms.newBuilder()
             .setRecipe(Recipe.newBuilder().addAllTerms(terms))
             .setStart(start)
-            .setLength(length).setHasty(hasty);
+            .setLength(length)
+            .setHasty(hasty);
     try {
       stream = holders.open(peer, TransferRequest.newBuilder().setSum(sum));
       // If any one of a rebuild's sources leaves, what all the others have sent ahead is lost.
@@ -40,7 +41,8 @@ final class RemoteSum implements Summand {
     stream.narrow();
     byte[] allWell = new byte[0];
     try {
-      new Sum(holders, request.getRecipe(), request.getStart(), request.getLength()).hasty(request.getHasty())
+      new Sum(holders, request.getRecipe(), request.getStart(), request.getLength())
+          .hasty(request.getHasty())
           .compute(
               (block, length) -> {
                 stream.sendMessage(allWell);

@@ -26,7 +26,8 @@ final class ResumedSum implements Bytes {
   public void writeTo(BulkStream.Sink sink) throws IOException {
     while (true) {
       try {
-        new Sum(holders, resumption.recipe(), reached, length).hasty(resumption.hasty())
+        new Sum(holders, resumption.recipe(), reached, length)
+            .hasty(resumption.hasty())
             .countedBy(count -> reached += count)
             .writeTo(sink);
         return;

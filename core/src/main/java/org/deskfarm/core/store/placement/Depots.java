@@ -289,7 +289,8 @@ public final class Depots {
       mostPairs.clear();
       countedMachinesAt = now;
     }
-    if ((best == null || best.bytes >= PEERS_PER_PAIR * size) && pairs.size() < mostPairs.computeIfAbsent(floor, this::mostPairs)) {
+    if ((best == null || best.bytes >= PEERS_PER_PAIR * size)
+        && pairs.size() < mostPairs.computeIfAbsent(floor, this::mostPairs)) {
       var opened = new Pair();
       pairs.add(opened);
       fill(floor, opened, pairs, holders);
