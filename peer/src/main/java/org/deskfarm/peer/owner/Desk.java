@@ -10,7 +10,7 @@ interface Desk {
     return System.getProperty("os.name").startsWith("Windows")
         ? new WindowsDesk()
         : new LinuxDesk(
-            new Logind(SystemBus.addressOnThisPc()), Path.of("/sys/class/power_supply"));
+            new Logind(SystemBus.addressOnThisPc(), CommandResult.LIMIT_MILLIS), Path.of("/sys/class/power_supply"));
   }
 
   /** Whether everyone is logged off or idle. */

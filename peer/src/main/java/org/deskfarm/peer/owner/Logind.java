@@ -22,14 +22,16 @@ final class Logind {
   private static final String SESSION = "org.freedesktop.login1.Session";
 
   private final String address;
+  private final long limitMillis;
   private final ExecutorService asker =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("logind").daemon().factory());
 
   private @Nullable Future<Boolean> question;
   private @Nullable SystemBus bus;
 
-  Logind(String address) {
+  Logind(String address, long limitMillis) {
     this.address = address;
+    this.limitMillis = limitMillis;
   }
 
   /** Whether everyone is logged off or idle. */
@@ -40,9 +42,9 @@ final class Logind {
         throw new TimeoutException();
       }
       question = asker.submit(this::ask);
-      return question.get(CommandResult.LIMIT_MILLIS, MILLISECONDS);
+      return question.get(limitMillis, MILLISECONDS);
     } catch (TimeoutException e) {
-      throw new IOException("logind gave no answer in " + CommandResult.LIMIT_MILLIS + " ms", e);
+      throw new IOException("logind gave no answer in " + limitMillis + " ms", e);
     } catch (ExecutionException e) {
       String cause = requireNonNull(e.getCause()).getMessage();
       throw new IOException("logind can't be asked at " + address + ": " + cause, e);

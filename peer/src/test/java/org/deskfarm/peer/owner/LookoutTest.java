@@ -23,6 +23,9 @@ class LookoutTest {
   @TempDir private Path folder;
   private FakeLogind logind;
 
+  /** On a busy machine, an answer may take longer than a real look waits. */
+  private long limitMillis = 60_000;
+
   @BeforeEach
   void startLogind() throws Exception {
     logind = new FakeLogind(folder);
@@ -50,6 +53,9 @@ class LookoutTest {
   @CsvSource({"error, errno", "words, errno", "nothing, no answer"})
   void unknownCountsAsBusy(String answer, String reason) throws Exception {
     logind.say(answer);
+    if (answer.equals("nothing")) {
+      limitMillis = CommandResult.LIMIT_MILLIS;
+    }
     var verdict = lookout("").look(LATER);
     assertThat(verdict.duty()).isEqualTo(Duty.NONE);
     assertThat(verdict.reason()).contains("can't tell", reason);
@@ -127,7 +133,7 @@ class LookoutTest {
 
   private Lookout lookout(String settings) throws IOException {
     Files.writeString(folder.resolve(PeerConfig.FILE), "version = 1\n" + settings);
-    var desk = new LinuxDesk(new Logind(logind.address), folder.resolve("power"));
+    var desk = new LinuxDesk(new Logind(logind.address, limitMillis), folder.resolve("power"));
     return new Lookout(OwnerPolicy.read(folder), desk, Duration.ZERO);
   }
 
