@@ -10,7 +10,8 @@ interface Desk {
     return System.getProperty("os.name").startsWith("Windows")
         ? new WindowsDesk()
         : new LinuxDesk(
-            new Logind(SystemBus.addressOnThisPc(), CommandResult.LIMIT_MILLIS), Path.of("/sys/class/power_supply"));
+            new Logind(SystemBus.addressOnThisPc(), CommandResult.LIMIT_MILLIS),
+            Path.of("/sys/class/power_supply"));
   }
 
   /** Whether everyone is logged off or idle. */

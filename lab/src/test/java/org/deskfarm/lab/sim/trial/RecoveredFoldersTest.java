@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Requests;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreRequest;
@@ -102,7 +103,18 @@ class RecoveredFoldersTest {
     var scene = new Scene(seed, PCS);
     Office office = scene.office;
     List<Long> all = new ArrayList<>(output(scene, "/output0"));
-    List<Pc> late = office.contents.holders(all.getLast());
+    List<String> seats =
+        office.history.seating().getSeatsList().stream().map(Contact::getName).toList();
+    // The put that follows needs most of the seats.
+    List<Pc> late =
+        all.reversed().stream()
+            .map(office.contents::holders)
+            .filter(
+                holders ->
+                    2 * holders.stream().map(Pc::name).filter(seats::contains).count()
+                        < seats.size())
+            .findFirst()
+            .orElseThrow();
     late.forEach(Pc::crash);
     office.runFor(2_000);
     all.addAll(put(scene, "/output0/_NOTE", 1));
