@@ -45,5 +45,5 @@ At first such a peer logged a warning and ran jobs anyway, seat or not. Under Wi
 
 Older kernels don't count: their Landlock lets a job truncate any file.
 
-At each start, a peer has a confined child try to read, write, truncate and delete a decoy beside its
+At its first start [after a boot](starts-in-a-storm.md), a peer has a confined child try to read, write, truncate and delete a decoy beside its
 key, and to open its memory. It offers slots only if all of that is refused.

@@ -39,6 +39,8 @@ process its own copy of the pages. With `ArchiveRelocationMode=0` and the one ja
 cluster of 12 went from 96 to 99 MB (PSS) to 66 MB. The price is that class metadata lies at a known
 address. Such a peer used 0.6% of a core two minutes after its start, and 0.4% a little later.
 
+Installed peers and workers have since been given [caches of their own](starts-in-a-storm.md).
+
 ## The price
 
 A build from a fresh clone took 57 s on two cores, 21 s of it for the cache. Checking that the build is
