@@ -93,7 +93,7 @@ and the leader told only peers that had tasks. Since cores are shared, four in f
 
 Now all are told, and copies are ordered and logged in batches. Does the storm commit, and what does it wait for next? The build has a throw-away patch that logs the leader's queues each second.
 
-`90914114`, for 63 core-hours. Its renewals had half of each link, where they now have the usual fifth.
+A draft of `eca78c7a`, for 63 core-hours. Its renewals had half of each link, where they now have the usual fifth.
 
 | Run | Seconds | CPU s/GB: workers, peers, machines | New connections | Repair, GB | Maps run again | Leader changes |
 |---|---|---|---|---|---|---|
@@ -109,7 +109,7 @@ So a storm can now commit, and its reruns fell from 2,083 to 22. The three stall
 
 Both of those are mended, as far as one machine can show, which isn't far: it has neither 700 handshakes for one core, nor 600 orphans. So the storms that stalled are played again, with an early one, the exodus and the small jobs.
 
-`7e170883`. Every answer that committed was right.
+A draft of `c36dea3b`. Every answer that committed was right.
 
 | Run | Seconds | CPU s/GB: workers, peers, machines | Repair, GB | Maps run again | Leader changes |
 |---|---|---|---|---|---|
@@ -128,7 +128,7 @@ The seats were now safe: a change took 50 ms, an heir won every election that we
 
 The model's leader has a flat profile in a storm, but it has no seats and no sockets. So, on the same machines, a throw-away thread samples the real leader's stack through storm 1, with the depots mended.
 
-`f250046a`. With the sixth question, 98 core-hours. Storm 1 was **cancelled at 90** again, after two changes of leader, with 287 maps run again.
+A draft of `31c2d3d0`. With the sixth question, 98 core-hours. Storm 1 was **cancelled at 90** again, after two changes of leader, with 287 maps run again.
 The profile was flat: 22% in ticks, 10% in gatherers' questions, 9% each in placing and dealing, and 8% in choosing repair's targets.
 
 By our estimate, a storm that has lasted takes 145 of the 175 cores: 35 for rebuilds, 30 for peers that start, 21 for renewal, 20 for cold workers, 15 for idle peers, 14 for handshakes and 10 for gathering again.
@@ -137,3 +137,22 @@ Its last 28 s went on rebuilds alone. Their median was 8 s and their least 1.1, 
 ## 8. With cheaper starts and fewer rebuilds?
 
 A peer now starts on a third of the CPU, a rebuild gives up on a sleeper after 1.25 s, and the last copy of input that is still to be mapped is rescued. Only this bed is short enough of cores to show whether that is enough.
+
+A draft of `2f0461b6`, for 59 core-hours, with the limit raised from 90 s to 130. Its peers still had a compiler option that was undone afterwards. **All three storms committed,** with right answers.
+
+| Run | Seconds | CPU s/GB: workers, peers, machines | Repair, GB | Maps run again | Chunks that needed a rebuild | New leaders, by the logs |
+|---|---|---|---|---|---|---|
+| Cold; the second job; warm | 27.2; 19.8; 18.8 | 4.6, 4.3, 12.7 at best | 0 | 0 | | 0 |
+| Storm 1 | 79.0 | 8.4, 22.3, 47.2 | 88 | 114 | 173 | 3, of which the report counted 1 |
+| Storm 2 | 67.4 | 7.1, 19.2, 40.1 | 82 | 141 | 89 | 1 |
+| Storm 3 | 92.6 | 7.1, 24.2, 48.5 | 92 | 583 | 113 | 3 |
+| 200 MB alone; beside the big job | 1.7 to 1.9; 2.0 to 9.3 | | | | | |
+
+Storm 3 had taken 39.7 s in the fifth run, when it kept its leader and renewal had half of each link. This time its first leader went as the exodus began.
+
+What is in the way, largest first:
+
+- **A change of leader** still takes about 7 s, in which nothing is renewed. The reduces then wait for hundreds of reruns. A holder could renew its runs by itself, or runs could get a fourth copy in a storm.
+- **Slow stores.** In storm 1 the last 260 maps had been storing for 8 s on average, so the depots' handicap did not end that. Renewals also go to depots, twelve at a time, which we have not tried to change.
+- **Rebuilds.** The rescue of unmapped input took storm 1 from 213 chunks to 173, and an earlier run without it had 174. So it has shown no gain. The shorter wait for sleepers took the mean from 9.0 s to 7.3.
+- **The small job** gained little from keeping away from the depots, though the model had it at 3 to 4 s.
