@@ -150,8 +150,9 @@ class PrincipalRegistryTest {
     apply(AccessRequest.newBuilder().setRevoke(bob), "admin", NOW);
 
     assertThat(register.revocations())
-        .hasSize(3)
-        .allMatch(revocation -> revocation.getGeneration() > forgotten);
+        .allMatch(revocation -> revocation.getGeneration() > forgotten)
+        .map(revocation -> revocation.getRole() + " " + revocation.getName())
+        .containsExactly("PEER pc", "USER bob", "ADMIN bob", "MONITOR bob");
     assertThat(enrol("other", guest, NOW).getGeneration()).isLessThan(NOW + 100);
     long barred = register.revocations().getFirst().getGeneration();
     long again = enrol("pc", guest, NOW).getGeneration();
