@@ -31,7 +31,8 @@ The client decides, and the submit logs runs of skipped chunks. The leader can't
 | A policy with no rows; with 1; 5; 8; 20 | 0; 1.1%; 5.4%; 7.6%; 16% |
 
 The median policy has nine rows in about as many chunks, so **3% is missed at this size.** It would take about 6 GB, or smaller chunks. `SkippingIT` has 3% with tiny ones.
-At this size the command takes about a second either way. The gain is in the peers' work, and grows with the table.
+On 7 GB in seven files, three months read 0.9 to 1.2%. Eleven policies, chosen by their hash, read 2.2% at the median. The three with 15 to 60 rows read 4 to 15%.
+At 2 GB the command takes about a second either way. The gain is in the peers' work, and grows with the table.
 
 A put of that file took 25.7 to 29.3 CPU seconds, and 28.3 to 31.3 with `--index policy_id`, in three alternating runs. It took 6.0 to 6.9 s, and 7.7 to 9.2, since one thread judges a file.
 

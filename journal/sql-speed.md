@@ -36,5 +36,61 @@ but only a stage before can also change the shuffle's key, and so save the secon
 ## Where the time goes
 
 In TPC-H, workers have three quarters of the CPU. Of theirs, DuckDB has a third, Java 40% and the kernel an eighth, and no function has over 8%.
-The cores are about 55% busy, since 95 stages each wait for their last task and for several rounds of the log. That is the next thing to work on.
-The risk query shuffles 20 bytes a row, with its policy as text.
+The cores are about 55% busy, since 95 stages each wait for their last task and for several rounds of the log.
+
+## At 2 GB a core
+
+`bench/sql --scale 8 --peers 4 --slots 1`, on four cores of a machine whose other cores were overloaded. Each row is one run, and they were not alternated, so a tenth is noise. Every answer of ours was checked.
+
+| 22 queries | Cold, s | Warm, s | Warm, CPU s | Attempts | Shuffled, MB |
+|---|---|---|---|---|---|
+| Stored CSV, as above | 70.1 | 57.6 | 195 | 723 | 746 |
+| Bloom filters on joins, packed short texts, stored partial totals, and one memory test for a query. Made together | 67.9 | 53.1, 54.5 | 180, 182 | 727 | 369 |
+| And samples from chunks' first rows, and no large filter on a side that has been joined | 68.6 | 53.4 | 178 | 727 | 374 |
+| And maps of 2 GB instead of 500 MB | 61.5 | 48.5 | 162 | 420 | 375 |
+| Parquet, with maps of 500 MB of the columns that are read, and a footer read once for a task | 96.0 | 81.9 | 270 | 442 | 372 |
+| Spark SQL, Parquet | 219 | 230 | | | |
+| DuckDB in one process, Parquet | | 19 to 21 | | | |
+
+Spark's second figure ran beside our Parquet, on four other cores, after a warm-up with only the first eleven queries. That took 15% off those, so fully warm it would be about 210 s, or 185 in the hour of its first figure.
+The maps' final rule was not timed on CSV. The roofline is DuckDB's 80 CPU s, so we are at 2.4 times its time from CSV and 4 from Parquet.
+
+**Wrong guesses.**
+
+- That idle cores were the gap. At this size they are 85% busy, and CPU is what counts.
+- That halving the shuffle would give a quarter. Queries 3 and 10 gained that, but every map builds its filter anew, which cost query 21 all that it saved until large filters were held back.
+- That a 64th of a chunk, from its middle, makes a cheap sample. Query 3's took three quarters as long as its real scan.
+- Huge pages for `malloc`. DuckDB's tables come from its own jemalloc, which was built without them.
+
+**What is left.** From CSV, opening a split costs 1 ms, or 6% of all. From Parquet, workers spend 10% in snappy, 8% in the collector and 6% in the store's zstd.
+
+## The risk query
+
+| CPU s, warm | Query | Java job | Ratio |
+|---|---|---|---|
+| 3.3 GB on five peers, before | 54.8, 47.2 | 26.2, 23.0 | 2.1 |
+| With short texts packed, and each key sent once and not twice | 46.4, 45.8 | 26.8, 23.0 | 1.7, 2.0 |
+| And no pieces kept on the heap; 2 GB on three peers, on overloaded cores | 29.0, 28.6, 24.0 | 14.6, 12.4, 14.9 | 1.6 to 2.3 |
+
+So it is at about twice the job's, and the gain is within the noise. Sending keys once took the shuffle from 725 to 487 MB; the job's is 380.
+DuckDB's two groupings are a quarter of the whole, mostly cache misses. Given rows in 64 clusters they took a third less in a trial, but with many reducers no block is that narrow. 30 or 80 reducers gained nothing.
+
+## Small queries
+
+`bench/small-queries --gb 3.3 --peers 5 --seconds 30`, on ten cores: five a second from one user, of eight kinds, on tables of 20 to 900 MB. One run of each, with 150 queries beside the job.
+
+| | Before | With partial totals stored, and finished by one task |
+|---|---|---|
+| Alone: median; worst | 0.23 s; 0.68 s | 0.22 s; 0.97 s |
+| Cores that they use; attempts each | 3.6; 4.7 | 3.2; 4.0 |
+| Beside the risk job: median; 99th percentile | 0.54 s; 1.9 s | 0.68 s; 1.9 s |
+| The job's time beyond their own CPU | -9% | +5% |
+
+The job alone took from 1.8 to 3.7 s, so the last row can't tell 10% from nothing. The change shows no gain in time, and is kept for its fewer tasks.
+
+After 1,200 tiny queries a seat's folder had 0.6 MB, against 0.5 before, and there were no more files. Its heap grew by 3 to 4 MB, in the log's tail, the timeline and remembered answers.
+A tiny query costs all processes 0.2 CPU s, and the task is under a tenth of that.
+
+The command takes 1.1 to 1.3 s on the loaded machine, where `ls` takes 0.64, and no part of its profile stands out.
+A user's first query starts a worker: 1.9 CPU s in one run, and 1.5 to 1.7 in four with a query's tasks in the start-up cache. Nearly half is the compilers'.
+**Workers are for one user and stay two minutes, so most of 500 analysts would pay that each time.** That is the next thing to work on.
