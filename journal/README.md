@@ -120,6 +120,11 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Rebuilds in a storm](rebuild-limit.md)
 - [A change of leader in the exodus](heirs.md)
 - [A small job beside a large one](small-jobs.md)
+- [The night across three buildings](night-across-buildings.md)
+- [What a night waits for](night-tails.md)
+- [Playing a company's night](quick-nights.md)
+- [What starts cost in a storm](starts-in-a-storm.md)
+- [Real peers behind capped and delayed links](three-sites-bed.md)
 - [Rebuilds that outlast their sources](resuming-rebuilds.md)
 - [Peers that share a machine's cores](sharing-cores.md)
 - [When both floors should map a split](mapping-twice.md)
