@@ -3,6 +3,11 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job of short maps keeps several queued for each slot. */
 class QueuedTasksTest {
@@ -39,7 +44,28 @@ class QueuedTasksTest {
 
   @EverySeed
   void aSmallJobInAFullOfficeTakesTheSlotsAtItsInput(long seed) {
-    var scene = new Scene(seed, new Office.Plan(20, 1, 1, 0), 1);
+    assertMappedAtHolders(seed, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5})
+  void soDoesOneOfTwoChunks(long seed) {
+    assertMappedAtHolders(seed, 2);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "small_job_fetches_short_chunk",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "In a full office, a small job may map a short chunk on a PC that must fetch it, which costs only time.",
+      failsWith = "but was: 2800000L")
+  void evenIfOneOfThemIsShort() {
+    assertMappedAtHolders(1, 2);
+  }
+
+  private static void assertMappedAtHolders(long seed, int chunks) {
+    var scene = new Scene(seed, new Office.Plan(20, 1, 1, 0), chunks);
     scene.submit(scene.generator(600_000, 40));
     scene.office.runFor(6_000);
 
