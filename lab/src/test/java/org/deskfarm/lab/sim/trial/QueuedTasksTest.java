@@ -58,7 +58,8 @@ class QueuedTasksTest {
       slug = "small_job_fetches_short_chunk",
       rank = Rank.BROKEN_PROMISE,
       summary =
-          "In a full office, a small job may map a short chunk on a PC that must fetch it, which costs only time.",
+          "In a full office, a small job may map a short chunk on a PC that must fetch it, which"
+              + " costs only time.",
       failsWith = "but was: 2800000L")
   void evenIfOneOfThemIsShort() {
     assertMappedAtHolders(1, 2);
