@@ -33,3 +33,8 @@ took a running PC for gone or ran a finished map again.
 
 The Evening, by its median, is 3.7 times as fast as the release's better run, where the target is 2. The release's roofline is higher because it keeps three copies, not four,
 so its floors lack more. Its Exodus and All in were not timed here. The `night` shape and the Exodus miss the target of 4.3 bytes written.
+
+## Release 0.4.0
+
+**The question.** Commits, renewal, bands and pacing have all changed since the bed last ran. Is the Evening, or the next night, slower than in 0.3.0?
+One machine can't say: it can't cap 64 disks, and with 12 PCs hardly a chunk lacks a holder. The new build opens a copy of 0.3.0's store, which also tries the upgrade on 384 GB.
