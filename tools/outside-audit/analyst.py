@@ -6,10 +6,9 @@ from pathlib import Path
 from typing import Any
 
 import risk
-from client import Answer, Client, wait_until
+from client import UNKNOWN, Answer, Client, wait_until
 from days import FORMATS, make_day, tally
 from samples import fetch, lines, write
-from storm import UNKNOWN
 
 EXACT = "2, 5: an incremental job gives a full run's lines, of its input at the start"
 

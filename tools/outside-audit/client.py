@@ -1,5 +1,6 @@
 """The command line, and the record of what it answered."""
 import collections
+import copy
 import json
 import os
 import subprocess
@@ -7,7 +8,11 @@ import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Self
+
+UNKNOWN = 3
+# The refusals that the manual allows while PCs are away.
+EXCUSES = ["can't be read now"]
 
 
 def wait_until(seconds: float, condition: Callable[[], object]) -> bool:
@@ -36,6 +41,7 @@ class Client:
         self.command, self.folder, self.profile = command, folder, profile
         self.counts: collections.Counter[str] = collections.Counter()
         self.violations: list[str] = []
+        self.recoveries: list[float] = []
         self.lock = threading.Lock()
         self.began = time.monotonic()
         folder.mkdir(parents=True)
@@ -72,13 +78,53 @@ class Client:
             self.check("every command ends", False, words)
         answer = Answer(process.returncode, out, error.decode(errors="replace"), start, self.now())
         self.note(f"call {words[2 if words[0] == '--profile' else 0]} -> {answer.status}",
-                  f"from {start:.2f} {' '.join(map(str, words))} | {len(out)} bytes | {answer.error[-400:]!r}")
+                  f"from {start:.2f} {self.profile.stem}: {' '.join(map(str, words))} | {len(out)} bytes"
+                  f" | {answer.error[-400:]!r}")
         return answer
 
     def must(self, *words: object) -> Answer:
         answer = self.call(*words)
         self.check("a sound request succeeds", answer.status == 0, f"{words} {answer.error[-600:]}")
         return answer
+
+    def served(self, answer: Answer) -> bool:
+        """Whether a sound request succeeded. If it didn't, the faults must explain that."""
+        if answer.status:
+            recovered = any(answer.start <= each <= answer.end for each in self.recoveries)
+            self.check("a sound request fails only for want of PCs, or in a recovery",
+                       answer.status == UNKNOWN or recovered or any(each in answer.error for each in EXCUSES),
+                       answer.error[-600:])
+        return answer.status == 0
+
+    def insist(self, *words: object, done_if: str | None = None) -> Answer:
+        """Repeats a request until it succeeds, or its refusal shows that an unanswered try had."""
+        start, unanswered = self.now(), False
+        while True:
+            answer = self.call(*words, "--timeout", "30s" if unanswered else "2s")
+            answer.start = start
+            if unanswered and done_if and done_if in answer.error or self.served(answer):
+                return answer
+            if not self.check("a request that is repeated gets through", answer.end < start + 200, words):
+                return answer
+            unanswered |= answer.status == UNKNOWN
+            time.sleep(1)
+
+    def interrupt(self, seconds: float, *words: object) -> None:
+        self.note("fault a command is killed", words)
+        with self.launch(*words) as process:
+            time.sleep(seconds)
+            process.kill()
+
+    def using(self, profile: Path) -> Self:
+        """Another user or cluster, with the same record."""
+        other = copy.copy(self)
+        other.profile = profile
+        return other
+
+    def add_user(self, name: str) -> Self:
+        profile = self.profile.with_name(f"{name}.profile")
+        self.must("user", "add", name, "--out", profile)
+        return self.using(profile)
 
     def status(self) -> Any:
         answer = self.call("status", "--json")

@@ -6,14 +6,18 @@ import time
 from pathlib import Path
 from typing import Callable
 
-from client import Answer, Client
+from client import UNKNOWN, Answer, Client
 from office import Office
 from reruns import judge
-from storm import UNKNOWN, Storm
+from storm import Storm
 
 Words = tuple[str, ...]
 Call = Callable[..., Answer]
 Lie = Callable[[Call, Words], Answer]
+
+
+def truth(call: Call, words: Words) -> Answer:
+    return call(*words)
 
 
 def doctored_get(name: str, file: str, change: Callable[[bytes], bytes | None]) -> Lie:
@@ -120,7 +124,7 @@ def verdicts(office: Office, draw: random.Random, name: str, lie: Lie) -> set[st
 
 
 def run(office: Office, draw: random.Random) -> None:
-    found = verdicts(office, draw, "the truth", lambda call, words: call(*words))
+    found = verdicts(office, draw, "the truth", truth)
     office.check("the checker believes the truth", not found, found)
     for name, lie, verdict in LIES:
         found = verdicts(office, draw, name, lie)

@@ -52,7 +52,9 @@ class Writers:
 def members(office: Office) -> tuple[int, list[int]]:
     """The leader, and all the seats and standbys."""
     wait_until(90, lambda: len((status := office.status()).get("seats", [])) + len(status.get("standbys", [])) == 9)
-    status = office.status()
+    while not (status := office.status()).get("leader"):
+        if not await_recovery(office):
+            raise RuntimeError("there is no leader")
     return int(status["leader"]), [int(peer) for peer in status["seats"] + status["standbys"]]
 
 
@@ -67,12 +69,18 @@ def disaster(office: Office, draw: random.Random, writers: Writers, after_failov
     wait_until(10, lambda: len(writers.puts) > acknowledged)
     cut_power(office, office.peers)
     writers.stop.set()
+    recover_without_logs(office, held)
+
+
+def recover_without_logs(office: Office, held: list[int]) -> None:
+    """The power has been cut, and those peers were the seats and standbys."""
     logs = [peer for peer in office.peers if (office.disk(peer) / "seat" / "log").exists()]
     office.note("fault blackout, and every log destroyed", f"{logs}; the members were {held}")
     for peer in logs:
         shutil.rmtree(office.disk(peer) / "seat")
     office.start(office.peers)
     office.check("no empty cluster appears", office.call("ls", "/", "--timeout", "8s").status == 3, logs)
+    office.recoveries.append(office.now())
     office.note("recovery says", office.must("admin", "recover").out)
     await_recovery(office)
 

@@ -6,10 +6,10 @@ from dataclasses import dataclass
 from typing import Any, Callable
 
 import risk
-from client import Client, wait_until
+from client import UNKNOWN, Client
+from roles import Roles
 from samples import Tree, expect, fetch, lines, table, tiny_files, write
 
-UNKNOWN = 3
 LEDGER_PARTS, RISK_PARTS = 7, 17
 # Each run of a map sends its records to other reducers, so outputs of two runs can't be mixed unnoticed.
 MAPPER = r"""import os, sys, time
@@ -41,7 +41,7 @@ class Job:
 
 class Storm:
     def __init__(self, client: Client, draw: random.Random, peers: int):
-        self.client, self.draw, self.raging = client, draw, True
+        self.client, self.draw, self.roles = client, draw, Roles(client, draw)
         self.maps = max(30, peers)
         self.top = f"/storm{draw.getrandbits(20)}"
         self.local = client.folder / "local" / self.top[1:]
@@ -57,26 +57,12 @@ class Storm:
         self.risk = risk.answer(self.local / "claims")
 
     def run(self, faults: Callable[[], object]) -> None:
-        roles: list[Callable[[random.Random], object]] = [
-            self.keep_folder, self.keep_folder, self.race, self.run_ledger, self.read_ledger, self.run_risk]
-        with ThreadPoolExecutor(len(roles)) as pool:
-            work = [pool.submit(self.repeat, role, random.Random(self.draw.random())) for role in roles]
-            try:
-                faults()
-            finally:
-                self.raging = False
-            for each in work:
-                each.result()
-        self.client.check("1: protection is restored", wait_until(120, self.client.protected), "not after 120 s")
-        self.client.must("fsck")
+        self.roles.play(faults, [
+            self.keep_folder, self.keep_folder, self.race, self.run_ledger, self.read_ledger, self.run_risk])
         self.client.check("1, 5: both jobs have committed, and their output lasts",
                           self.read_ledger(self.draw) and self.read_risk(), self.top)
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(self.read_at_last, self.folders))
-
-    def repeat(self, role: Callable[[random.Random], object], draw: random.Random) -> None:
-        while self.raging:
-            role(draw)
 
     def change(self, folder: Folder, place: str | None, draw: random.Random, *words: object) -> bool:
         status = self.client.call(*words, "--timeout", draw.choice(["1s", "30s"])).status
@@ -138,7 +124,7 @@ class Storm:
             answer = self.client.call(*words, "--replace", "--token", token, "--json")
             if answer.out:
                 break
-            if not self.raging:
+            if self.roles.over.is_set():
                 return False
         report = answer.json()
         if not self.client.check("5: a job outlasts every fault", report["state"] == "committed", report):
