@@ -46,9 +46,15 @@ final class DeletionCheck {
     requireReadSince(office.now(), object, peer + " deleted its copy of");
     Parity gone = parity.get(object);
     // An absent peer deletes a dissolved group's parity long after the reading.
-    if (gone != null && office.contents.copies(object) == 0) {
+    if (gone != null && office.contents.copies(object) == 0 && !rottedSinceRead(object)) {
       gone.sources.forEach(id -> requireReadSince(gone.builtAt, id, peer + " deleted parity of"));
     }
+  }
+
+  /** Whether another copy was just found sound, and is still there. */
+  private boolean rottedSinceRead(long object) {
+    return lastVouchedFor(object) >= office.now() - JUST_READ_MILLIS
+        && office.pcs.stream().anyMatch(pc -> pc.disk.holds(object));
   }
 
   private void requireReadSince(long time, long object, String deed) {

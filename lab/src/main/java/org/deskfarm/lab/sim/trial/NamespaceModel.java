@@ -106,6 +106,13 @@ final class NamespaceModel {
     create(name, trash.remove(newest).chunks);
   }
 
+  void unshare(String name, String principal) {
+    sharedWith(name).remove(principal);
+    trash.stream()
+        .filter(item -> item.name.equals(name))
+        .forEach(item -> item.sharedWith.remove(principal));
+  }
+
   void unshareAll(String principal) {
     shares.values().forEach(each -> each.remove(principal));
     trash.forEach(item -> item.sharedWith.remove(principal));

@@ -92,7 +92,7 @@ final class RightsModel {
     if (allowed) {
       switch (change.getKind()) {
         case SHARE -> principals.add(change.getName());
-        case UNSHARE -> principals.remove(change.getName());
+        case UNSHARE -> names.unshare(name, change.getName());
         default -> ownerOfDeed = change.getName();
       }
     }
