@@ -1,5 +1,8 @@
 package org.deskfarm.core.roster;
 
+import org.deskfarm.format.wire.Departure;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.Peers;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +46,16 @@ final class Arrivals {
     this.loop = loop;
     this.log = log;
     openedAt = loop.now();
+  }
+
+  /** Those that have only just left don't make it an office that is mostly away, unless most did. */
+  void expect(Peers logged) {
+    long lately = loop.wallClock() - Timing.NAP_MILLIS;
+    long justLeft =
+        logged.all().stream().filter(peer -> peer.departure != Departure.NOT_KNOWN && peer.leftMillis > lately).count();
+    expect(
+        logged.all().stream().filter(PeerRecord::present).map(PeerRecord::name).toList(),
+        (int) Math.max(logged.members() - justLeft, logged.members() / 2));
   }
 
   /** An office that was mostly away may be starting up, and then everybody is on the way. */

@@ -157,9 +157,7 @@ public final class SessionManager {
   /** From the log, a new leader knows whom to expect, and who could be called. */
   public void recall(Peers logged) {
     this.logged = logged::named;
-    arrivals.expect(
-        logged.all().stream().filter(PeerRecord::present).map(PeerRecord::name).toList(),
-        logged.members());
+    arrivals.expect(logged);
   }
 
   /** The peer's copies count, so a new leader no longer waits for it. */
