@@ -157,7 +157,7 @@ public final class Session {
   /** Whether the next heartbeat would say more than that the leader lives. */
   boolean hasNews() {
     return !jobOrders.isEmpty()
-        || (busy && !silentPeers.isEmpty())
+        || !silentPeers.isEmpty()
         || policyVersion != sessionManager.policy.getVersion()
         || (busy && !allowances().equals(toldAllowances));
   }
