@@ -63,6 +63,12 @@ public final class Depots {
   /** An output that has not won by then was a backup's, or its writer has gone. */
   private static final long ABANDONED_MILLIS = 5_000;
 
+  /** A writer that has not asked for so long has no write left at its pair. */
+  private static final long WRITER_MILLIS = 10_000;
+
+  /** A pair takes no further writer while it has more than this many above the mean. */
+  private static final int EXTRA_WRITERS = 1;
+
   private record Stock(int outputs, long bytes, long countedAt) {}
 
   private static final class Pair {
@@ -77,7 +83,11 @@ public final class Depots {
     /** When it was given each output that has yet to win, as if they won in order. */
     final LongArrayFIFOQueue unfinished = new LongArrayFIFOQueue();
 
+    /** When it was last given to each writer. */
+    final Object2LongOpenHashMap<String> writers = new Object2LongOpenHashMap<>();
+
     void empty() {
+      writers.clear();
       bytes = 0;
       handicap = 0;
     }
@@ -168,6 +178,7 @@ public final class Depots {
       return List.of();
     }
     byWriter.put(writer.name(), pair);
+    pair.writers.put(writer.name(), now);
     pair.bytes += size;
     pair.unfinished.enqueue(now);
     pair.members.forEach(member -> given.addTo(member.name(), size));
@@ -198,8 +209,12 @@ public final class Depots {
 
   private long toleratedMillis(List<Pair> pairs) {
     long now = loop.now();
-    long[] delays = pairs.stream().mapToLong(pair -> pair.delayMillis(now)).sorted().toArray();
-    return BEHIND_MILLIS + (delays.length == 0 ? 0 : 2 * delays[delays.length / 2]);
+    return BEHIND_MILLIS + 2 * median(pairs.stream().mapToLong(pair -> pair.delayMillis(now)));
+  }
+
+  private static long median(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }
 
   /** A new leader's machine may have had depots under the last. */
@@ -277,9 +292,14 @@ public final class Depots {
     long now = loop.now();
     long least = pairs.stream().filter(usable).mapToLong(Pair::load).min().orElse(0);
     long tolerated = toleratedMillis(pairs);
+    pairs.forEach(each -> each.writers.values().removeIf((long at) -> now - at > WRITER_MILLIS));
+    int writers = pairs.stream().mapToInt(each -> each.writers.size()).sum();
+    int fairWriters = writers / Math.max(1, pairs.size()) + EXTRA_WRITERS;
+    // All the other signs lag, so every writer that moved would otherwise choose the same pair.
     // With half the leeway, so that a writer is not sent where it would soon have to leave.
     Comparator<Pair> order =
-        Comparator.comparing((Pair each) -> each.delayMillis(now) > tolerated)
+        Comparator.comparingInt((Pair each) -> Math.max(each.writers.size(), fairWriters))
+            .thenComparing(each -> each.delayMillis(now) > tolerated)
             .thenComparing(each -> lopsided(each, least, size / 2))
             .thenComparing(exposure)
             .thenComparingLong(each -> Math.max(each.shunnedUntil, now))
@@ -321,8 +341,11 @@ public final class Depots {
         pair.members.add(recruit);
         recruited.add(recruit.name());
         // Or all writers would move to it at once, until it had caught up with the whole job.
-        long[] loads = pairs.stream().mapToLong(Pair::load).sorted().toArray();
-        pair.raiseLoadTo(loads[loads.length / 2] - MOST_CAUGHT_UP_BYTES);
+        pair.raiseLoadTo(
+            median(pairs.stream().filter(other -> !other.equals(pair)).mapToLong(Pair::load))
+                - MOST_CAUGHT_UP_BYTES);
+        // What was on its way to the peer that left will never win.
+        pair.unfinished.clear();
       }
     }
   }
