@@ -33,6 +33,7 @@ public final class Session {
   long sentAt;
   long beatMillis;
   boolean busy;
+  long busyAt = Long.MIN_VALUE;
   long nextSilentCallAt;
   long calledSilentAt = Long.MIN_VALUE / 2;
   DiskState disk;
@@ -97,6 +98,11 @@ public final class Session {
   /** As {@link Link#expiryMillis}. */
   public long expiryMillis() {
     return link.expiryMillis();
+  }
+
+  /** When it last had an attempt. */
+  public long busyAt() {
+    return busyAt;
   }
 
   /** As of the last report. */

@@ -349,6 +349,7 @@ public final class SessionManager {
     session.heardAt = loop.now();
     session.disk = report.getDisk();
     session.busy = report.getBusyBeatMillis() > 0;
+    session.busyAt = session.busy ? loop.now() : session.busyAt;
     session.beatMillis =
         session.busy ? report.getBusyBeatMillis() : Timing.idleBeatMillis(log.seating().getSize());
     session.dueAt = session.heardAt + session.beatMillis;

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.placement;
 
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -388,19 +390,42 @@ public final class Depots {
                     all.onMachine(each.peer) + partner.onMachine(each.peer) == 0
                         && !spared.test(each));
     List<Member> candidates = willDo ? sample : members.everyOn(floor);
+    Predicate<Member> eligible =
+        each ->
+            each.stores()
+                && all.onPeer(each.peer) + partner.onMachine(each.peer) == 0
+                && !spared.test(each);
+    Comparator<Member> byTurns =
+        Comparator.comparingLong(each -> given.getLong(each.name()) / FULL_BYTES);
     return candidates.stream()
-        .filter(each -> each.stores() && all.onPeer(each.peer) == 0)
-        .filter(each -> partner.onMachine(each.peer) == 0 && !spared.test(each))
+        .filter(eligible)
         .min(
-            Comparator.comparingLong((Member each) -> given.getLong(each.name()) / FULL_BYTES)
-                .thenComparingInt(each -> veteran(each) ? 0 : all.onMachine(each.peer))
+            byTurns
+                .thenComparingInt(each -> all.onMachine(each.peer))
                 .thenComparingInt(each -> partner.onSwitch(each.peer))
-                .thenComparingLong(
-                    each ->
-                        Spread.rank(
-                            veteran(each) ? 0 : 1,
-                            all.onMachine(each.peer),
-                            all.onSwitch(each.peer))))
+                .thenComparing(each -> !veteran(each))
+                .thenComparingInt(each -> all.onSwitch(each.peer)))
+        .flatMap(
+            chosen ->
+                onMachineOf(chosen)
+                    .filter(eligible)
+                    .min(byTurns.thenComparing(leastLikelyToWork())))
         .orElse(null);
+  }
+
+  private Stream<Member> onMachineOf(Member member) {
+    long machine = member.peer.placeKeys().machine();
+    return members.everyOn(member.floor()).stream()
+        .filter(each -> each.peer.placeKeys().machine() == machine);
+  }
+
+  /**
+   * A peer's bytes all pass through one thread or few, which its tasks' transfers would share with
+   * the depot's. Where peers share cores, the last names are called up for tasks first.
+   */
+  private Comparator<Member> leastLikelyToWork() {
+    return Comparator.comparingLong((Member each) -> each.session.busyAt())
+        .thenComparing(each -> !veteran(each))
+        .thenComparing(Member::name);
   }
 }
