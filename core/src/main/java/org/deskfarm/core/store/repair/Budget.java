@@ -51,8 +51,15 @@ public final class Budget {
   /** How far ahead the links that many peers share may be booked. */
   long sharedLookaheadMillis = LOOKAHEAD_MILLIS;
 
+  private long receiverLookaheadMillis = LOOKAHEAD_MILLIS;
+
   Budget(Zones zones) {
     this.zones = zones;
+  }
+
+  /** A busy leader ticks seldom, and its orders must last until it does. */
+  void nextTickIn(long millis) {
+    receiverLookaheadMillis = Math.clamp(millis, LOOKAHEAD_MILLIS, SENDER_LOOKAHEAD_MILLIS);
   }
 
   /** The bytes a second at which a transfer takes the time that was booked for it. */
@@ -120,7 +127,7 @@ public final class Budget {
     double lookahead =
         switch (lane.tier) {
           case MACHINE ->
-              lane.outward ? Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis) : LOOKAHEAD_MILLIS;
+              lane.outward ? Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis) : (double) receiverLookaheadMillis;
           case SWITCH -> Math.max(uplinkMillis, (double) sharedLookaheadMillis);
           // Within a site, a rebuild reads from many floors at once.
           case FLOOR ->

@@ -220,10 +220,7 @@ public final class Repairer {
         members.everyReconciled().stream().anyMatch(each -> placer.headroom.hasSpare(each, 0));
     demands.tick(now);
     monitor.tick(now, loop.wallClock(), shuffling);
-    earlyPasses = 0;
-    mostLooks = placer.looksBeyondSamples() + WIDE_LOOKS_PER_MILLI * (now - tickedAt);
-    tickedAt = now;
-    bookedOut.clear();
+    beginPasses(now);
     pass();
     seals.tick();
     if (!shuffling) {
@@ -235,6 +232,7 @@ public final class Repairer {
   public void renewEarly(Stream<PeerRecord> absent) {
     underway.giveUpOnHopeless();
     monitor.inspectWorkEarly(absent, loop.now());
+    beginPasses(loop.now());
     queue.lines().stream()
         .filter(line -> line.need == Need.LAST_MAP_OUTPUT || line.need == Need.RENEWAL)
         .forEach(this::pass);
@@ -245,6 +243,16 @@ public final class Repairer {
     if (earlyPasses++ < EARLY_PASSES_PER_TICK) {
       pass();
     }
+  }
+
+  private void beginPasses(long now) {
+    earlyPasses = 0;
+    mostLooks = placer.looksBeyondSamples() + WIDE_LOOKS_PER_MILLI * (now - tickedAt);
+    long gap = monitor.storming() ? now - tickedAt : 0;
+    urgentBudget.nextTickIn(gap);
+    routineBudget.nextTickIn(gap);
+    tickedAt = now;
+    bookedOut.clear();
   }
 
   /** Starts whatever can be started. */
@@ -532,7 +540,8 @@ public final class Repairer {
   }
 
   private double routineShare() {
-    return shuffling ? SHUFFLING_SHARE : IDLE_SHARE;
+    // In a storm, renewal is the job's own work.
+    return shuffling && !monitor.storming() ? SHUFFLING_SHARE : IDLE_SHARE;
   }
 
   /** While that share is idle, and one order at a time, for protection that has to cross zones. */
