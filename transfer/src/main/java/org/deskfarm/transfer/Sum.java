@@ -98,7 +98,7 @@ final class Sum implements Bytes {
         throw new IOException("a recipe names object " + ObjectIds.name(id) + " twice");
       }
     }
-    Map<Contact, List<Term>> shares = SumPlan.shares(holders.chooser(), elsewhere.values());
+    Map<Contact, List<Term>> shares = SumPlan.shares(holders.chooser(), elsewhere.values(), hasty);
     holders.prepare(shares.keySet());
     for (Map.Entry<Contact, List<Term>> share : shares.entrySet()) {
       summands.add(new RemoteSum(holders, share.getKey(), share.getValue(), start, length, hasty));

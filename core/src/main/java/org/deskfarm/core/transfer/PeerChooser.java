@@ -1,5 +1,6 @@
 package org.deskfarm.core.transfer;
 
+import org.deskfarm.format.ObjectIds;
 import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.List;
@@ -21,6 +22,7 @@ public final class PeerChooser {
   private volatile String floor;
   private volatile double leniency = 1;
   final Suspects suspects;
+  private long salt;
 
   /**
    * For one process, with its clock and dice.
@@ -94,6 +96,14 @@ public final class PeerChooser {
   public long hastyPatienceMillis(String peer, long learnedMillis) {
     double times = suspects.remembers(peer) ? 1 : leniency;
     return Math.max((long) (learnedMillis * times), grace.millis());
+  }
+
+  /** A random number for the peer, which this process always draws alike. */
+  synchronized long lot(Contact peer) {
+    if (salt == 0) {
+      salt = random.nextLong();
+    }
+    return ObjectIds.hash(salt + peer.getName().hashCode());
   }
 
   /** Whom to read each object from, given its holders. */

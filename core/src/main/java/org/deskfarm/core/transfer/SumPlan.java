@@ -1,5 +1,6 @@
 package org.deskfarm.core.transfer;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,15 +21,19 @@ import org.deskfarm.format.wire.Term;
  * has.
  */
 public final class SumPlan {
+  /** A reader that would have over twice as many streams from its own floor has only these. */
+  private static final int BRANCHES = 5;
+
   private SumPlan() {}
 
   /**
-   * Whom to ask for what. A holder on this floor is told of no other holders, and the one that
-   * speaks for another floor or site only of those there, so requests go at most three deep.
+   * Whom to ask for what. One that speaks for others is told only of those, so requests end.
    *
    * @param terms of different objects, each with a holder other than this peer
+   * @param branching whether a few holders may speak for this floor's too. As many bytes move, but
+   *     not all through one port, so the sum ends sooner and fewer of its sources leave meanwhile
    */
-  public static Map<Contact, List<Term>> shares(PeerChooser peers, Collection<Term> terms) {
+  public static Map<Contact, List<Term>> shares(PeerChooser peers, Collection<Term> terms, boolean branching) {
     Map<Long, Term> byObject = new HashMap<>();
     Map<Long, List<Contact>> choices = new LinkedHashMap<>();
     for (Term term : terms) {
@@ -39,21 +44,42 @@ public final class SumPlan {
     }
     Map<Contact, List<Term>> shares = new LinkedHashMap<>();
     Map<String, Contact> speakers = new HashMap<>();
-    peers
-        .cover(choices)
-        .forEach(
-            (holder, objects) -> {
-              String floor = holder.getFloor();
-              boolean near = floor.equals(peers.floor());
-              String place = Floors.sameSite(floor, peers.floor()) ? floor : Floors.sitePath(floor);
-              Contact asked = near ? holder : speakers.computeIfAbsent(place, _ -> holder);
-              List<Term> share = shares.computeIfAbsent(asked, _ -> new ArrayList<>());
-              for (long id : objects) {
-                Term term = Objects.requireNonNull(byObject.get(id));
-                share.add(keeping(term, each -> !near && each.getFloor().equals(floor)));
-              }
-            });
+    Map<Contact, List<Long>> cover = peers.cover(choices);
+    Predicate<Contact> near = holder -> holder.getFloor().equals(peers.floor());
+    Map<Contact, Contact> nearSpeakers =
+        branching ? branches(peers, cover.keySet().stream().filter(near).toList()) : Map.of();
+    cover.forEach(
+        (holder, objects) -> {
+          String floor = holder.getFloor();
+          String place = Floors.sameSite(floor, peers.floor()) ? floor : Floors.sitePath(floor);
+          Contact asked =
+              near.test(holder)
+                  ? nearSpeakers.getOrDefault(holder, holder)
+                  : speakers.computeIfAbsent(place, _ -> holder);
+          Predicate<Contact> told =
+              near.test(holder)
+                  ? each -> each.equals(holder) && !each.equals(asked)
+                  : each -> each.getFloor().equals(floor);
+          List<Term> share = shares.computeIfAbsent(asked, _ -> new ArrayList<>());
+          for (long id : objects) {
+            share.add(keeping(Objects.requireNonNull(byObject.get(id)), told));
+          }
+        });
     return shares;
+  }
+
+  /** Who speaks for each holder. A sum that is resumed keeps its branches, and their connections. */
+  private static Map<Contact, Contact> branches(PeerChooser peers, List<Contact> holders) {
+    Map<Contact, Contact> speakers = new HashMap<>();
+    if (holders.size() > 2 * BRANCHES) {
+      Map<Integer, Contact> byBranch = new HashMap<>();
+      for (Contact holder :
+          holders.stream().sorted(Comparator.comparingLong(peers::lot)).toList()) {
+        int branch = Math.floorMod(peers.lot(holder), BRANCHES);
+        speakers.put(holder, byBranch.computeIfAbsent(branch, _ -> holder));
+      }
+    }
+    return speakers;
   }
 
   /** What to try after a failure. If it is the same recipe, nothing is left to try. */

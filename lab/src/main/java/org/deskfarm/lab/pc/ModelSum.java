@@ -77,7 +77,7 @@ final class ModelSum {
       long length,
       Runnable summed,
       Consumer<HolderFailure> failed) {
-    var attempt = new Try(length);
+    var attempt = new Try(length, resumption != null && resumption.hasty());
     recipe = resumption == null ? recipe : resumption.recipe();
     attempt.run(
         summed,
@@ -118,9 +118,11 @@ final class ModelSum {
   private final class Try {
     private final ModelTransfer transfer = new ModelTransfer(activity);
     private final long length;
+    private final boolean hasty;
     private @Nullable HolderFailure failure;
 
-    Try(long length) {
+    Try(long length, boolean hasty) {
+      this.hasty = hasty;
       this.length = length;
     }
 
@@ -170,7 +172,7 @@ final class ModelSum {
       for (List<Term> some :
           oneByOne ? elsewhere.stream().map(List::of).toList() : List.of(elsewhere)) {
         if (!some.isEmpty()) {
-          SumPlan.shares(adder.chooser, some).forEach((peer, share) -> ask(adder, peer, share));
+          SumPlan.shares(adder.chooser, some, hasty).forEach((peer, share) -> ask(adder, peer, share));
         }
       }
     }
