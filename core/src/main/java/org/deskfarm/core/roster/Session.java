@@ -1,5 +1,6 @@
 package org.deskfarm.core.roster;
 
+import org.deskfarm.core.env.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Link;
@@ -120,6 +121,11 @@ public final class Session {
   /** Whether it has missed two heartbeats, or more in a large or busy office. */
   public boolean silent(long now) {
     return now - dueAt > sessionManager.silenceLimit.millis();
+  }
+
+  /** Long before it is silent. That is enough to prefer a peer that would do as well. */
+  public boolean late(long now) {
+    return overdueMillis(now) > 2 * Timing.BUSY_BEAT_MILLIS;
   }
 
   /** How late its next heartbeat is; negative if that isn't due yet. */

@@ -35,9 +35,6 @@ final class Speculator {
 
   private static final long SLOW_TRANSFER_MILLIS = 2_000;
 
-  /** Long before a peer is suspected, but a backup then costs only a slot that is idle anyway. */
-  private static final long MISSED_BEATS_MILLIS = 2 * Timing.BUSY_BEAT_MILLIS;
-
   private record Late(Attempt attempt, double gainMillis) {}
 
   final TaskDurations maps = new TaskDurations();
@@ -122,7 +119,7 @@ final class Speculator {
       if (attempt.replaces != 0
           || (churning && hedged && inTransfer(attempt, now))
           || (hedged && risksLoss(attempt, peers, now))
-          || (hedged && attempt.worker.session.overdueMillis(now) > MISSED_BEATS_MILLIS)) {
+          || (hedged && attempt.worker.session.late(now))) {
         gain = Math.max(gain, (double) (1 + now - attempt.startedAt));
       }
       if (gain > 0) {

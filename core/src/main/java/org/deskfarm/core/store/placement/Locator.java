@@ -154,6 +154,12 @@ public final class Locator {
         Comparator.comparingLong(
             source -> ObjectIds.hash(source.id + id + reader.name.hashCode())));
     sources.sort(Comparator.comparing(source -> source.holders.getFirst(), nearer));
+    // One sleeper holds up the whole sum.
+    long now = loop.now();
+    sources.sort(
+        Comparator.comparing(
+            source -> source.holders.getFirst(),
+            Comparator.comparing(holder -> holder.doubtful(now) || holder.session.late(now))));
     return sources.size() < group.width() ? List.of() : sources.subList(0, group.width());
   }
 
@@ -234,7 +240,9 @@ public final class Locator {
   private Comparator<Member> nearestTo(Reader reader) {
     long now = loop.now();
     return Comparator.comparingInt(
-        holder -> 2 * distance(holder, reader, now) + (holder.onLeadersMachine ? 1 : 0));
+        holder ->
+            2 * distance(holder, reader, now)
+                + (holder.onLeadersMachine || holder.session.late(now) ? 1 : 0));
   }
 
   private static int distance(Member holder, Reader reader, long now) {
