@@ -335,9 +335,6 @@ public final class SplitIndex {
       holder.held.add(Math.min(rivals, MOST_RIVALS) << SPLIT_BITS | split);
       reach |= holder.zone;
     }
-    if (holders.size() == 1) {
-      context.store.lastCopyIsUnread(job.splits.object(split));
-    }
     // Only a split that has given trouble is worth the look at the other chunks that it needs.
     note(split, reach, (reach != 0 && !stranded.get(split)) || readable(split));
   }

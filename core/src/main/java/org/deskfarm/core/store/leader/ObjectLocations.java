@@ -87,9 +87,6 @@ public interface ObjectLocations {
   /** Whether peers are going so fast that a rebuild is likely to lose a source. */
   boolean storming();
 
-  /** A job has yet to read this chunk, and would have to rebuild it if one more holder left. */
-  void lastCopyIsUnread(long object);
-
   /** Whether this peer's copies count yet. */
   boolean reconciled(Session peer);
 

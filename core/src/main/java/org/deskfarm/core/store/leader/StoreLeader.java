@@ -396,11 +396,6 @@ public final class StoreLeader implements ObjectLocations, SessionManager.Listen
   }
 
   @Override
-  public void lastCopyIsUnread(long object) {
-    replicaReports.repairer.monitor.lastCopyIsUnread(object);
-  }
-
-  @Override
   public boolean storming() {
     return replicaReports.repairer.monitor.storming();
   }

@@ -60,7 +60,6 @@ public final class RedundancyMonitor {
   private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
   private final LinkedHashSet<PeerRecord> suspectPeers = new LinkedHashSet<>();
   final TrialCopies trials = new TrialCopies();
-  private final LongSet unread = new LongOpenHashSet();
   private final ChurnGauge churn = new ChurnGauge();
   private final LinkedHashSet<PeerRecord> justLeft = new LinkedHashSet<>();
   private final LinkedHashSet<ParityGroup> weakened = new LinkedHashSet<>();
@@ -120,13 +119,6 @@ public final class RedundancyMonitor {
   void stoppedAnswering(PeerRecord peer, long now) {
     churn.stoppedAnswering(peer, now);
     suspectWork(peer);
-  }
-
-  /** A job has yet to read this chunk. In a storm, its last copy is as urgent as a run's. */
-  public void lastCopyIsUnread(long id) {
-    if (churn.storm() && unread.size() < LOOKS_PER_TICK && unread.add(id)) {
-      work.add(id);
-    }
   }
 
   public boolean storming() {
@@ -199,9 +191,6 @@ public final class RedundancyMonitor {
   }
 
   private void inspectWork(long now) {
-    if (!churn.storm()) {
-      unread.clear();
-    }
     churn.review(members.reconciledCount(), now).forEach(this::suspectWork);
     for (int i = 0; i < LOOKS_PER_TICK && !work.isEmpty(); i++) {
       inspect(work.removeFirstLong());
@@ -332,11 +321,6 @@ public final class RedundancyMonitor {
     Need need =
         new Health(kind, demand, present, holders.size(), fewest, wanted, cover).need(jobsDue);
 
-    if (present != 1) {
-      unread.remove(id);
-    } else if (unread.contains(id) && (need == null || !need.urgent())) {
-      return Need.LAST_MAP_OUTPUT;
-    }
     if (need == null && present > 0 && trials.pending(id)) {
       return Need.LAST_MAP_OUTPUT;
     }

@@ -163,28 +163,6 @@ class RenewalTest {
     assertThat(given.to().info.getSwitchName()).isEqualTo(source.info.getSwitchName());
   }
 
-  @Test
-  void theLastCopyOfUnreadInputIsRescuedInAStormAndNotBefore() {
-    office.add(96);
-    office.run(4_000);
-    long chunk = office.putProtected("/claims", 32).getFirst();
-    office.leader().shuffling(true);
-    List<FakePeer> all = office.holders(chunk);
-    all.subList(1, all.size()).forEach(FakePeer::leave);
-    office.run(2_000);
-    office.leader().lastCopyIsUnread(chunk);
-    office.run(1_000);
-    assertThat(office.holders(chunk)).isEqualTo(all);
-
-    office.peers.stream().filter(peer -> !all.contains(peer)).limit(10).forEach(FakePeer::leave);
-    office.run(2_000);
-    assertThat(office.holders(chunk)).isEqualTo(all);
-    office.leader().lastCopyIsUnread(chunk);
-    office.run(1_000);
-
-    assertThat(office.holders(chunk)).hasSize(all.size() + 1);
-  }
-
   private long written(Purpose purpose, int liveCopies) {
     long id = office.store(purpose, holders);
     office.leader().keepLive(id, liveCopies);
