@@ -139,7 +139,7 @@ public final class JobExecution implements Winners.Listener {
     }
     MapOutputFeed feed = feeds.get(request.getBand());
     boolean trusted = planner.crew.trusted(reader, context.now());
-    feed.noteWanted(request)
+    feed.noteWanted(request, trusted)
         .forEach(winner -> losses.wanted(winner, request.getBand(), trusted, context.now()));
     if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
       losses.allNeeded(request.getBand(), context.now());

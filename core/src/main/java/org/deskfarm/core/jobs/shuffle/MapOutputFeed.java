@@ -1,5 +1,8 @@
 package org.deskfarm.core.jobs.shuffle;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -63,6 +66,7 @@ public final class MapOutputFeed {
   private final List<ByteString> editions = new ArrayList<>();
   private final Map<Long, Listing> listings = new HashMap<>();
   private final Map<Long, Listing> byObject = new HashMap<>();
+  private final LongSet noted = new LongOpenHashSet();
   private final Set<Long> unpublished = new LinkedHashSet<>();
   private final Map<String, Integer> numbers = new HashMap<>();
   private final Set<String> away = new LinkedHashSet<>();
@@ -122,10 +126,17 @@ public final class MapOutputFeed {
     }
   }
 
-  /** Takes in the runs that a reader could not fetch, and returns their maps. */
-  public List<Winner> noteWanted(ListMapOutputs request) {
+  /**
+   * Takes in the runs that a reader could not fetch, and returns their maps. Hundreds of readers
+   * want the same, so those that a trusted one has named since the last tick are left out.
+   */
+  public List<Winner> noteWanted(ListMapOutputs request, boolean trusted) {
     List<Winner> maps = new ArrayList<>();
-    for (long digest : request.getWantedList()) {
+    for (int i = 0; i < request.getWantedCount(); i++) {
+      long digest = request.getWanted(i);
+      if (trusted ? !noted.add(digest) : noted.contains(digest)) {
+        continue;
+      }
       Listing listing = listings.get(digest);
       if (listing != null) {
         maps.add(listing.map);
@@ -141,10 +152,14 @@ public final class MapOutputFeed {
 
   /** The objects of those runs. */
   public List<Long> wantedObjects(ListMapOutputs request) {
-    return request.getWantedList().stream()
-        .flatMap(digest -> Stream.ofNullable(listings.get(digest)))
-        .map(listing -> listing.run.getObject().getId())
-        .toList();
+    var objects = new LongArrayList(request.getWantedCount());
+    for (int i = 0; i < request.getWantedCount(); i++) {
+      Listing listing = listings.get(request.getWanted(i));
+      if (listing != null) {
+        objects.add(listing.run.getObject().getId());
+      }
+    }
+    return objects;
   }
 
   /** Answers when there is news. A reader that may lack something soon asks again sooner. */
@@ -164,6 +179,7 @@ public final class MapOutputFeed {
   }
 
   public void tick() {
+    noted.clear();
     for (String name : List.copyOf(away)) {
       Session back = context.sessionManager.session(name);
       if (back != null && context.store.reconciled(back)) {
