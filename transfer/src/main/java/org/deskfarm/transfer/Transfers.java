@@ -174,6 +174,10 @@ public final class Transfers {
     }
   }
 
+  public boolean isSuspect(String peer) {
+    return holders.chooser().isSuspect(peer);
+  }
+
   /** A peer tells it of its attempts. */
   public Grace grace() {
     return holders.chooser().grace();

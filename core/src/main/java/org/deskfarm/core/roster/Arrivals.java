@@ -1,8 +1,5 @@
 package org.deskfarm.core.roster;
 
-import org.deskfarm.format.wire.Departure;
-import org.deskfarm.core.store.state.PeerRecord;
-import org.deskfarm.core.store.state.Peers;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +7,9 @@ import java.util.Set;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.state.Peers;
+import org.deskfarm.format.wire.Departure;
 
 /**
  * Whether the peers have found a new leader yet. That is certain once all are back that the log has
@@ -48,11 +48,15 @@ final class Arrivals {
     openedAt = loop.now();
   }
 
-  /** Those that have only just left don't make it an office that is mostly away, unless most did. */
+  /**
+   * Those that have only just left don't make it an office that is mostly away, unless most did.
+   */
   void expect(Peers logged) {
     long lately = loop.wallClock() - Timing.NAP_MILLIS;
     long justLeft =
-        logged.all().stream().filter(peer -> peer.departure != Departure.NOT_KNOWN && peer.leftMillis > lately).count();
+        logged.all().stream()
+            .filter(peer -> peer.departure != Departure.NOT_KNOWN && peer.leftMillis > lately)
+            .count();
     expect(
         logged.all().stream().filter(PeerRecord::present).map(PeerRecord::name).toList(),
         (int) Math.max(logged.members() - justLeft, logged.members() / 2));

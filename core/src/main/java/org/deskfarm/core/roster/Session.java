@@ -1,9 +1,9 @@
 package org.deskfarm.core.roster;
 
-import org.deskfarm.core.env.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Dial;

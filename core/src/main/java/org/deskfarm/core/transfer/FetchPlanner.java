@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Contact;
@@ -98,6 +99,7 @@ public final class FetchPlanner<P> {
   }
 
   private final Contact self;
+  private final Predicate<String> suspected;
   private final RandomGenerator random;
   private final ListMapOutputs.Builder question;
   private final Map<String, Holder> holdersByName = new HashMap<>();
@@ -115,12 +117,14 @@ public final class FetchPlanner<P> {
   private final Set<Holder> queued = new LinkedHashSet<>();
   private final List<Read> reads = new ArrayList<>();
 
-  /** The runs' digests, until a run comes or goes. */
   private boolean complete;
 
   private double usualGapMillis;
 
-  public FetchPlanner(long job, int band, Contact self, RandomGenerator random) {
+  /** {@code suspected} are the peers that this process has been warned of, or has seen fail. */
+  public FetchPlanner(
+      long job, int band, Contact self, Predicate<String> suspected, RandomGenerator random) {
+    this.suspected = suspected;
     this.self = self;
     this.random = random;
     question = ListMapOutputs.newBuilder().setJob(job).setBand(band);
@@ -379,6 +383,7 @@ public final class FetchPlanner<P> {
       return 0;
     }
     return (now - holder.failedAt < SUSPICION_MILLIS
+                || suspected.test(holder.contact.getName())
                 || (holder.read != null && holder.read.overtaken)
             ? 16
             : 0)

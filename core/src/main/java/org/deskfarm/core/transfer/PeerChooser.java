@@ -1,6 +1,5 @@
 package org.deskfarm.core.transfer;
 
-import org.deskfarm.format.ObjectIds;
 import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Contact;
 
 /** What one process's transfers have learned of other peers, and so whom they prefer. */
@@ -78,6 +78,10 @@ public final class PeerChooser {
   public void complainOf(String peer) {
     suspects.add(peer);
     complaints.accept(peer);
+  }
+
+  public boolean isSuspect(String peer) {
+    return suspects.contains(peer);
   }
 
   /** The order in which to try the sources of a copy. */

@@ -1,8 +1,8 @@
 package org.deskfarm.core.transfer;
 
-import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +33,8 @@ public final class SumPlan {
    * @param branching whether a few holders may speak for this floor's too. As many bytes move, but
    *     not all through one port, so the sum ends sooner and fewer of its sources leave meanwhile
    */
-  public static Map<Contact, List<Term>> shares(PeerChooser peers, Collection<Term> terms, boolean branching) {
+  public static Map<Contact, List<Term>> shares(
+      PeerChooser peers, Collection<Term> terms, boolean branching) {
     Map<Long, Term> byObject = new HashMap<>();
     Map<Long, List<Contact>> choices = new LinkedHashMap<>();
     for (Term term : terms) {
@@ -68,7 +69,9 @@ public final class SumPlan {
     return shares;
   }
 
-  /** Who speaks for each holder. A sum that is resumed keeps its branches, and their connections. */
+  /**
+   * Who speaks for each holder. A sum that is resumed keeps its branches, and their connections.
+   */
   private static Map<Contact, Contact> branches(PeerChooser peers, List<Contact> holders) {
     Map<Contact, Contact> speakers = new HashMap<>();
     if (holders.size() > 2 * BRANCHES) {

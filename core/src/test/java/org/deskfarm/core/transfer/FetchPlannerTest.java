@@ -19,7 +19,7 @@ class FetchPlannerTest {
   private static final int FAR = 1;
 
   private final FetchPlanner<Long> planner =
-      new FetchPlanner<>(1, 0, contact("self", "up"), new SplittableRandom(1));
+      new FetchPlanner<>(1, 0, contact("self", "up"), _ -> false, new SplittableRandom(1));
 
   @BeforeEach
   void gatherOneRange() {

@@ -172,7 +172,8 @@ final class ModelSum {
       for (List<Term> some :
           oneByOne ? elsewhere.stream().map(List::of).toList() : List.of(elsewhere)) {
         if (!some.isEmpty()) {
-          SumPlan.shares(adder.chooser, some, hasty).forEach((peer, share) -> ask(adder, peer, share));
+          SumPlan.shares(adder.chooser, some, hasty)
+              .forEach((peer, share) -> ask(adder, peer, share));
         }
       }
     }

@@ -39,7 +39,7 @@ public final class Station {
   public final @Nullable ModelStorage storage;
 
   final World world;
-  final PeerChooser chooser;
+  public final PeerChooser chooser;
 
   // The transfers that it began; the streams that it has opened, by the hash of the peer's name;
   // and those that it serves.

@@ -93,7 +93,9 @@ final class Gathering implements AutoCloseable {
     this.band = band;
     this.requests = requests;
     this.folder = folder;
-    planner = new FetchPlanner<>(job, band.getNumber(), self, new SplittableRandom());
+    planner =
+        new FetchPlanner<>(
+            job, band.getNumber(), self, transfers::isSuspect, new SplittableRandom());
     reader =
         transfers.runReader(
             piece -> onDisk(fileNumber(piece)),

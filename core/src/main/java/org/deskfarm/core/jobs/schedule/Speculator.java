@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.shuffle.MapSizer;
 import org.deskfarm.format.wire.Stage;

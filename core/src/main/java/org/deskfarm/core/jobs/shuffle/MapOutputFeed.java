@@ -1,11 +1,11 @@
 package org.deskfarm.core.jobs.shuffle;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.roster.Session;
@@ -70,6 +69,7 @@ public final class MapOutputFeed {
   private final Set<Long> unpublished = new LinkedHashSet<>();
   private final Map<String, Integer> numbers = new HashMap<>();
   private final Set<String> away = new LinkedHashSet<>();
+  private final Set<String> silent = new HashSet<>();
   private final Edition.Builder draft = Edition.newBuilder();
   private final List<Reader> waiting = new ArrayList<>();
   private final FeedFanOut fanOut = new FeedFanOut(this::answers);
@@ -113,16 +113,34 @@ public final class MapOutputFeed {
     if (number != null && away.add(peer)) {
       draft.addDeparted(number);
       corrections = true;
-      // Renewal has moved them, and a new home would otherwise have to ask for each.
-      context
-          .store
-          .taskOutputsOn(peer)
-          .mapToObj(byObject::get)
-          .filter(listing -> listing != null && away.containsAll(listing.holders))
-          .filter(listing -> !listing.holders.isEmpty())
-          .mapToLong(listing -> listing.run.getDigest())
-          .sorted()
-          .forEach(unpublished::add);
+      relistRunsOn(peer);
+    }
+  }
+
+  /** Renewal has moved them, and a new home would otherwise have to ask for each. */
+  private void relistRunsOn(String peer) {
+    context
+        .store
+        .taskOutputsOn(peer)
+        .mapToObj(byObject::get)
+        .filter(listing -> listing != null && !listing.holders.isEmpty())
+        .filter(listing -> listing.holders.stream().allMatch(this::awayOrSilent))
+        .mapToLong(listing -> listing.run.getDigest())
+        .sorted()
+        .forEach(unpublished::add);
+  }
+
+  private boolean awayOrSilent(String holder) {
+    return away.contains(holder) || silent.contains(holder);
+  }
+
+  private void reviewSilence() {
+    for (Session peer : context.sessionManager.present()) {
+      if (!peer.silent(context.now())) {
+        silent.remove(peer.name());
+      } else if (numbers.containsKey(peer.name()) && silent.add(peer.name())) {
+        relistRunsOn(peer.name());
+      }
     }
   }
 
@@ -180,6 +198,11 @@ public final class MapOutputFeed {
 
   public void tick() {
     noted.clear();
+    if (context.store.storming()) {
+      reviewSilence();
+    } else {
+      silent.clear();
+    }
     for (String name : List.copyOf(away)) {
       Session back = context.sessionManager.session(name);
       if (back != null && context.store.reconciled(back)) {

@@ -1,7 +1,5 @@
 package org.deskfarm.core.store.placement;
 
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;

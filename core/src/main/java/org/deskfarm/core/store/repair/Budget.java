@@ -127,7 +127,9 @@ public final class Budget {
     double lookahead =
         switch (lane.tier) {
           case MACHINE ->
-              lane.outward ? Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis) : (double) receiverLookaheadMillis;
+              lane.outward
+                  ? Math.max(SENDER_LOOKAHEAD_MILLIS, senderMillis)
+                  : (double) receiverLookaheadMillis;
           case SWITCH -> Math.max(uplinkMillis, (double) sharedLookaheadMillis);
           // Within a site, a rebuild reads from many floors at once.
           case FLOOR ->

@@ -40,7 +40,9 @@ final class ModelGathering implements ModelTasks.Gatherer {
     this.band = band;
     this.station = station;
     this.contents = contents;
-    planner = new FetchPlanner<>(job, band.getNumber(), self, station.loop.random());
+    planner =
+        new FetchPlanner<>(
+            job, band.getNumber(), self, station.chooser::isSuspect, station.loop.random());
     station.loop.execute(this::follow);
     station.loop.execute(this::tick);
   }
