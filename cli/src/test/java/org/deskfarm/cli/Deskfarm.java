@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.deskfarm.testing.LeftoverProcesses;
 
 /** One run of {@code ./deskfarm}, as a user's script would start it. */
 final class Deskfarm {
@@ -63,7 +64,7 @@ final class Deskfarm {
     Path logs = Files.createDirectories(folder.resolve("commands"));
     out = Files.createTempFile(logs, "", ".out");
     err = Files.createTempFile(logs, "", ".err");
-    var builder = new ProcessBuilder(command).directory(folder.toFile());
+    var builder = LeftoverProcesses.mark(new ProcessBuilder(command).directory(folder.toFile()));
     // Or a test's peer would keep this very machine awake.
     builder.environment().put("DBUS_SYSTEM_BUS_ADDRESS", "unix:path=" + logs.resolve("no-bus"));
     builder.environment().putAll(environment);

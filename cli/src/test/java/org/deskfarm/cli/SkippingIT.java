@@ -95,10 +95,12 @@ final class SkippingIT extends OnOneFarm {
 
   @Test
   void aTableOfManyChunksIsPlannedFromItsOutline() throws Exception {
-    twins.plain.run(
-        "COPY (SELECT *, year(day) AS y FROM years) TO '"
-            + folder
-            + "/many' (FORMAT csv, PARTITION_BY y)");
+    // PARTITION_BY would write the rows in whatever order DuckDB's threads reach them.
+    for (int year = 2015; year < 2025; year++) {
+      twins.plain.run(
+          "COPY (FROM years WHERE year(day) = %d ORDER BY id) TO '%s/data_0.csv'"
+              .formatted(year, Files.createDirectories(folder.resolve("many/y=" + year))));
+    }
     farm.ok("put", "many", "/many", "--chunk-size=10kB");
 
     try (Cluster cluster = farm.connect()) {
