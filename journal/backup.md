@@ -41,3 +41,55 @@ The risk job gave the same digest afterwards.
 - I expected restored files to have their tags within seconds. With 200,000 names they had none after 45 s, since a sweep takes a minute and two are needed. With three names they had them after 20 s. A restore doesn't wait for that.
 - The last record builds the whole tree in one step, and the command has the whole catalogue in memory. Neither was tried at 60 TB.
 - Reading back may be served from the system's cache. `--verify` on a later day reads the disk.
+
+## Finer rules and figures
+
+[The manual](../docs/backup.md) has the common case. Figures that name no release may be from one before 0.4.0.
+
+With an administrator's profile, to any folder, such as a mounted share in another building:
+
+    deskfarm admin backup /mnt/offsite/deskfarm
+
+It copies the chunks that the folder lacks, packed and encrypted as they are stored, and then one **moment** of the catalogue.
+Each chunk's checksums and seals are tried, and it is read back once written. If it is interrupted, run it again.
+
+**Only `authority.pem` opens a backup.** The command doesn't need that file. Keep it safe, and apart from the backup.
+
+| Option | |
+|---|---|
+| `--verify` | Also reads all that earlier runs wrote for this moment, and replaces what is damaged |
+| `--prune` | Then deletes the earlier moments, and the chunks that only they need. Without it nothing is deleted, so purged data stays in the backup |
+
+A backup exits 1, and writes no moment, if a chunk is out of reach. So run it at night. A file that has lost a chunk for good must be removed or replaced first.
+
+### Restore
+
+[Found a new cluster](../docs/running-an-office.md), join enough PCs, and before anything is stored or run there:
+
+    deskfarm admin restore /mnt/offsite/deskfarm --authority old/authority.pem
+    deskfarm user add ann
+
+Nothing appears until all has arrived. If it is interrupted, run it again. Each user who is added under their old name has their files and rights.
+
+| Comes back | Doesn't |
+|---|---|
+| Files, with their schemas, reading options, owners and dates | The trash, and kept states: the next night is a full one |
+| [Rights and groups](../docs/sharing.md), [quotas](../docs/quotas.md) and [snapshots](../docs/snapshots.md) | Profiles, PCs and the policy |
+| The reports and logs of jobs that had ended | Unfinished jobs, job code, and the records of changes and reads |
+
+`--moment NAME` takes an earlier file of `catalogues/`. If the backup has lost a chunk, the restore stops and names its file.
+`--allow-damaged` then restores all the rest and exits 1, and `fsck` lists the files that can't be read.
+
+It ends once each file has three copies and its tags, as a put does. Parity, and the tags of files that only snapshots have, follow in the background.
+
+### Speed
+
+`bench/loading`, once, on a busy server. The command had two cores, and three local peers two more. Each row adds to the one above.
+
+| Seconds | Backup | With nothing new | Restore | `snapshot create` |
+|---|---|---|---|---|
+| One small file | 1.3 | 1.1 | 1.4 | 0.9 |
+| 10,000 small files | 1.6 | 1.5 | 3.7 | 0.9 |
+| 2 GB of claims | 7.1 | 1.7 | 10.5 | 0.9 |
+
+All passes through the PC that runs the command. 60 TB of claims are about 14 TB as stored, or 31 hours at 1 Gb/s.

@@ -84,7 +84,7 @@ and needed 70 s to have everyone back. A frozen one cost 3.5 s.
 | Five seconds into its term, a leader sealed a copy of the catalogue: 4 CPU-seconds of the JDK's AES-GCM, amid the handshakes | BoringSSL again, and the first copy waits |
 | The count of peers was published every 30 s, and an earlier first join had dropped 1,522 sessions meanwhile | At once, on a change of a quarter. Each seating goes to every peer, so not at every hundred |
 
-With these, on one core each, everyone was back 8 to 14 s after each of six failovers; [the manual](../docs/coordinator.md#4000-peers)
+With these, on one core each, everyone was back 8 to 14 s after each of six failovers; [the manual](seat-rules.md#4000-peers)
 has the run. The changes went in together, and the cores were quiet, so we can't say which did most. The price of one core is
 in the puts: 586 s, against 386. Unpinned, the deciding thread took 0.6 of a core there, 45% of it in placement.
 

@@ -62,3 +62,78 @@ killed if it is still there 1.3 s after the owner was last seen away. Its tasks 
 and don't count as failures. Only a small caretaker process stays, which
 starts the peer again when the PC is free. If the peer stops by itself, `peer run` exits 1, for the
 service manager to restart it, or 4 if it has been revoked.
+
+## Finer rules and figures
+
+[The manual](../docs/owners.md) has the common case. Figures that name no release may be from one before 0.4.0.
+
+`deskfarm peer run` lends a PC only while its owner is logged off or idle and it is on mains power.
+Whatever can't be told counts as busy, and the log says why.
+
+| The PC is | By default | With `serve_while_busy = true` |
+|---|---|---|
+| Free, for `owner_idle_seconds` without a break | The peer works | The same |
+| In use, or unknown | There is no peer | The peer has no slots, and runs at `nice` 10 |
+| On battery | There is no peer | The same |
+
+When the owner returns, the peer kills its tasks, hands over any seat and exits, [within 2 s](#measured). Its tasks run again elsewhere.
+Only a small caretaker process stays, which starts the peer again when the PC is free.
+
+A busy PC that serves data also takes new copies, and may hold a seat. That keeps files readable
+through the working day. An office whose PCs all vanish has no leader until enough seats are back.
+
+### Settings
+
+Each is an optional line in the peer's `peer.properties`, read when `peer run` starts. [The policy](../docs/policy.md) sets most for all PCs.
+
+| Key | Default | Meaning |
+|---|---|---|
+| `owner` | `desktop` | `none` is for a server, which always works |
+| `owner_idle_seconds` | 60 | Counted from when the system, or the command, first says that the PC is free |
+| `owner_command` | none | Asked instead of the system whether the owner is away. Power is still checked. |
+| `serve_while_busy` | `false` | See above |
+| `memory_allowance_bytes` | Half the PC's memory | See below |
+
+### How it tells
+
+| | The owner is away if | It is on mains if |
+|---|---|---|
+| Linux | logind's `IdleHint` for the whole PC is `yes`: there is no session, or all are idle. Or the only busy one is a login screen | `/sys/class/power_supply` has no battery of the PC's own, or a supply that is online |
+| Windows | Every session is logged off, disconnected or locked | `GetSystemPowerStatus` says so |
+
+On Linux the desktop sets the hint, usually when the screen blanks, and a terminal session is judged
+by its last use. A desktop that never sets it lends its PC only when logged off. A Windows service
+can't see the keyboard, so have idle PCs lock themselves.
+
+**The Windows side has been [run only under Wine](../docs/windows.md#what-has-been-run).** The Linux
+side asks through `libsystemd.so.0`. It has been run against a stand-in for logind on a real D-Bus, and against made-up
+power supplies, but not with logind itself, a graphical desktop or a real battery. Other systems need
+`owner_command`, which must then check the power too.
+
+#### A site's own command
+
+    owner_command = /usr/local/bin/desk-is-free --after 18:00
+
+Exit status 0 means that the owner is away, and 1 that the PC is in use. Any other status, or no answer
+in 1 s, is unknown. The line is split into words, with quotes to keep one together, and is never given
+to a shell. Double each backslash, as everywhere in the file. It runs under the peer's account, every 0.4 to 2 s,
+which [costs more](../docs/owners.md#an-idle-peer) than asking the system does.
+
+### Sleep
+
+A lent PC is kept awake while it takes part in a job, holds a seat or serves stored data, and for five minutes more.
+Otherwise it follows its power plan, so start the night's job before the plan's time-out, or [have PCs woken](../docs/policy.md#waking-pcs).
+On Linux this takes the package's polkit rule, which has not been run against polkit. The log says if the system refuses.
+
+### Allowances
+
+| | Setting | How it is kept |
+|---|---|---|
+| Disk | `disk_allowance_bytes`, `disk_reserve_bytes` | The peer refuses objects beyond the allowance, or that would eat into the owner's reserve. Running tasks' scratch files come on top. So do the pieces gathered for reduces, which Linux keeps in `/dev/shm`: up to half of this or a quarter of the PC's memory, and only while another quarter is available. The rest go to the disk. |
+| Cores | `slots` | At most so many tasks compute at once, at `nice` 10 (19 on Linux). A task that starts threads of its own can use more cores. |
+| Memory | `memory_allowance_bytes` | Tasks wait until their `--memory` caps add up to no more than this; a Streaming task counts twice. One that can never fit is left to other PCs; its job waits if those are away, and fails if there are none. The peer itself, each worker's JVM and [idle workers](../docs/workers.md) come on top. |
+
+### Measured
+
+In 46 returns to six loaded peers on one server, with an `owner_command`, the peer and its tasks were gone within 1.47 s, or 1.69 s if it was frozen or the command hung
+([the runs](outside-audit.md)). The system's own delay in noticing the owner comes on top.

@@ -118,3 +118,151 @@ leaves out parity, extra copies and moves.
 Of 10,336 seeds at `394bbb5`, in all four ranges, one failed: 2,000,542. Repair was still copying and building parity when its 120 s ended, with 84 of 150 objects
 not yet fully protected. Nothing was lost. [The cause was the trash](bugs/repair_unfinished_on_narrow_trunk.md).
 The slowest seeds after that had three floors, where [chunks crossed twice](bugs/copies_cross_twice_and_stall_on_three_floors.md).
+
+## Finer rules and figures
+
+[The manual](../docs/store.md) has the common case. Figures that name no release may be from one before 0.4.0.
+
+Files are cut into chunks, which are copied to several PCs. The coordinator keeps the **catalogue**: the names, and who holds each chunk.
+
+### Stated times
+
+| What | Time |
+|---|---|
+| A peer that is away becomes lost | 3 days |
+| [The trash](../docs/commands.md#rm-and-trash) keeps what was removed, and a name's last two replaced outputs | 3 days |
+| An interrupted put can be resumed | 1 day after it was last heard from, unless the disks fill up |
+| Job code is kept | 7 days after its last use |
+
+These count only time in which the coordinator works. A wrong clock, or a week with the office dark, expires nothing.
+
+### Names and owners
+
+Paths start from the top of the store, with or without the first `/`. Names are case-sensitive. A
+folder's files are read in the order of their whole paths, so `a.csv` comes before `a/z`.
+
+| Limit | |
+|---|---|
+| A name | 255 bytes of UTF-8; no control characters; not `.` or `..` |
+| A path | 4,096 bytes and 64 names |
+| One put | 1,000,000 files |
+| Peer names, over a cluster's life | 65,535 |
+
+Files and folders are [private to their owner](../docs/sharing.md) until they are shared. Anyone can add to the top, and to folders that
+0.1.0 made on the way.
+
+A running job reserves its output's name, and those above and below it. Folders that it will have to make on the way are kept for its owner. An administrator may write in them, and what is written belongs to that owner.
+Of two puts to one name, the first to commit wins. A name that differs from one in use only in how its accents are composed means that one.
+
+### Memory
+
+Every [seat](../docs/coordinator.md) keeps the catalogue in a heap of up to 2 GB. A put or a job that wouldn't fit is refused at once.
+Allow 150 MB, 12 kB a PC, 100 bytes a chunk and 450 a file or folder, the trash included: 1.4 GB for 250 TB on 10,000 PCs, and 400 MB more for a job over all of it.
+A file's [ranges and verdict](../docs/formats/schemas.md) take about 150 bytes more for claims. Its `--columns` take three times their length, and a running job about 1.5 kB for each map and 40 bytes for each of a map's counters; twice that with `--incremental`.
+A job whose results turn out not to fit fails. After a very large change, the next may be refused for a few minutes, while the seats shorten their logs.
+To raise the limit, set `DESKFARM_PEER_MEMORY=4g` in the service's environment on the PCs that may hold a seat, and restart their peers.
+
+### Placement
+
+A write is acknowledged when three peers have synced it, and is refused if three can't be had. Copies go to different machines, sites, floors and switches where they can,
+in proportion to free space. The store learns which PCs are usually away when jobs run, and between jobs moves copies off those and off crowded disks.
+[The journal](habits.md#in-detail) has the rules.
+
+### Full disks
+
+Parity and extra copies go only to disks with 15% of their room free, and a disk under 10% gives them up. `fsck` counts those chunks as unprotected until there is room again.
+If that is not enough, a put is refused, and a job waits and says why. An interrupted put that has been silent for 30 s is then given up too, and can't be resumed.
+
+### Parity and extra copies
+
+After a commit, a put or an output gets more copies in the background, and **parity**, from which a chunk is rebuilt when none of its holders is present.
+
+| Peers, present or away | Copies | Parity | On disk |
+|---|---|---|---|
+| 3 to 6 | one on each peer, 5 at most | none | 3 to 5 |
+| 7 to 11 | 4 | 6 to 10 objects for 4 to 7 chunks | 5.5 |
+| 12 to 23 | 4 | 12 for 8 | 5.5 |
+| 24 to 63 | 4 | 18 for 12 | 5.5 |
+| 64 or more | 4 | 32 for 32 | 5 |
+
+A put's four copies lie two on each of two floors, or [in several sites](../docs/places.md#where-data-goes). A put of one chunk gets five, and job code six. Until parity is built, and while it is rebuilt because the cluster
+has grown or part of a put was deleted, chunks have only their copies.
+
+With 7 of 12 or 14 of 24 peers away, none of 1,000 random draws left a chunk of 360 or 720 unreadable. With 9 of 12 or 18 of 24, most did, and a job then
+waits. [The journal](parity.md) has the method.
+
+#### Less disk
+
+Under `disk_copies=4.25`, a chunk has three copies and one parity object, and the trash only copies. That is the default [where PCs are woken](../docs/policy.md#waking-pcs).
+Stored data gives up its fourth copy, and gets it back if the limit is raised. Last copies and the newest outputs may pass the limit, and a put of one chunk keeps five. Below 64 peers, new data also gets less parity.
+
+These are 20 simulated nights each, all on time, of `sim --peers 500 --data 7.5TB --trunk-gbit 2.5`.
+
+| | The history on disk | Median minutes: `--office same` | `any` |
+|---|---|---|---|
+| Default | 5.0 | 6.0 | 5.8 |
+| `--wake` | 4.0 | 6.0 | 6.3 |
+| `--disk-copies 4.25` | 4.0 | 7.0 | 12.9 |
+
+In the last row, [up to one night in twenty](less-disk.md) would wait for the morning at 60 TB.
+
+### Repair
+
+A holder is present, away or lost. Away copies count again when they return, so one peer's absence copies no file. A copy that is damaged or unreadable, or whose peer comes back with
+a new disk, is lost at once. It is [kept aside](../docs/formats/objects.md#on-a-peers-disk) in case the fault passes. [`fsck`](../docs/commands.md#the-clusters-health) looks for damage, and so does each idle peer, at 8 MB/s.
+Between jobs the leader also has [each chunk's copies compared](../docs/formats/objects.md#on-a-peers-disk), and parity checked against its chunks, at 1 MB/s for each disk.
+
+| Repair, in this order | Its share of each link, while a job runs | Otherwise |
+|---|---|---|
+| Last copies that parity can't replace, and what is read by day | 30% | 30% |
+| Third copies, [a running job's output](../docs/scheduling.md#lost-output), a second site, other last copies, extra copies, parity, trimming and moves | 20% | 50% |
+
+The shares are of [each link's rate](../docs/places.md#links). Between jobs, extra copies and parity that cross floors or sites may use both.
+A copy keeps the pace at which it began, if a job starts or ends meanwhile. So repair takes as long as its bytes need: 450 MB from one floor need two minutes of a 40 Mb/s trunk.
+From the hour before the usual job, a chunk with one copy present gets another, on the floor that lacks it if the trunk can take it within 30 s.
+Only a third copy or the rescue of a last one may take the disks past six copies' worth of the data. Job code is counted apart.
+`repair_bytes` in `status` leaves out parity, extra copies and moves. [The journal](repair-order.md#in-detail) has the full order.
+
+### Reading by day
+
+When over two thirds of the PCs are in use, copies and parity no longer cover everything. Repair then keeps these in reach, in this order:
+
+| What | Stored bytes for each PC of the office | For 4,000 PCs |
+|---|---|---|
+| Job code | all | |
+| The newest outputs | 600 MB | 2.4 TB |
+| What clients have read most recently | 100 MB | 0.4 TB |
+| The newest puts | 100 MB | 0.4 TB |
+
+That costs about one more copy of them, until the PCs return. It [can still miss](mornings.md), in perhaps one morning of 50 if everyone arrives within a minute.
+
+`bench/morning --gb 1.2 --chunk-size 4MB` has a random 48 of 64 local peers leave over 60 s. In three mornings on a loaded machine, the last output was then read in 2.0 to 2.6 s,
+a new job took 2.4 to 2.6 s, and all 308 chunks of the history were in reach.
+
+### A PC that can't be called
+
+Behind a firewall or a VPN, a PC may reach the leader although nobody can reach it. So a seat dials each PC before it is let in, again every 20 s (200 s at 4,000 PCs), and whenever a transfer with it fails.
+If three fail, from as many floors as have seats, the PC is **uncallable**:
+
+- It gets no tasks and no copies, and a standby takes its seat. Its own log says what to check, and `status` and `peer list` name it.
+- The copies that it has don't count, in `fsck` or anywhere else, and repair replaces them at once. A chunk that has no other copy, and can't be rebuilt, waits for it.
+- It is dialled again for as long as it runs. Once it answers, its copies count again.
+
+### One ill PC
+
+A PC may send heartbeats and yet be hung, slow or firewalled. Transfers then turn to another peer, after 0.75 s, or up to 15 s during a long job. With five or more peers present,
+one that two others report gets no tasks and is the last choice for data, for 10 to 320 s. The leader's log names it.
+
+Seconds to get, run a job on and put 200 MB, on ten local peers with 1 Gb/s ports. The machine's load was 60 to 120, which hides small losses.
+
+| One PC | Before it fell ill | The worse of two rounds after |
+|---|---|---|
+| Has a 10 Mb/s port | 4.5, 2.4, 4.3 | 3.6, 3.4, 4.7 |
+| Takes no connections | 5.1, 4.1, 6.6 | 5.8, 4.8, 6.0 |
+| Makes none | 4.3, 3.6, 5.2 | 4.1, 3.8, 5.2 |
+| Has a frozen file system | 3.0, 2.0, 3.5 | 3.0, 2.8, 3.7 |
+
+### Deleting
+
+A copy is deleted only on a logged order, and a surplus one, or parity, only after the copies that stand in for it have been read and found sound. Present peers free purged data within seconds, and absent
+ones when they return. What a lost history may have committed is [deleted only on request](../docs/recovery.md#files-that-the-catalogue-lost).

@@ -17,7 +17,7 @@
 | A peer's connection closes, or it gives notice | Its attempts go back to the backlog at once. This never counts as a failure |
 | Others find a peer [hung or slow](../docs/store.md#one-ill-pc) | It gets no new work, and its attempts get backups |
 | A working peer is silent for 0.75 s | It gets no new work, its attempts get backups, and with five or more peers present the others stop waiting for its transfers |
-| It is silent for 1.75 s (an idle peer: 2.5 s) | It counts as away. If live peers have lately been late, the leader waits six times as long as the latest was, up to 6 s. [A large office](../docs/coordinator.md#in-a-large-office) waits longer for both |
+| It is silent for 1.75 s (an idle peer: 2.5 s) | It counts as away. If live peers have lately been late, the leader waits six times as long as the latest was, up to 6 s. [A large office](seat-rules.md#in-a-large-office) waits longer for both |
 | A home is away | Its ranges go to other peers after as long as gathering them again would take, or at once if the maps would end before that |
 | It returns | Attempts and gathered ranges that are still of use are adopted. The rest are dropped |
 | A holder is slow to give a piece | The reader asks another holder too, once the read has stood still for 1.5 s and a reduce waits for it |
@@ -94,7 +94,7 @@ A large output gets its first three copies on its writers' floors. Its copy on a
 |---|---|
 | A peer gives notice, or its connection closes | Its tasks run elsewhere at once |
 | A working peer is silent for 0.75 s, or [hung or slow](../docs/store.md#one-ill-pc) | It gets no new work, and its attempts get backups |
-| It is silent for 1.75 s (2.5 s if idle) | It counts as away. The leader waits longer if others have been late, and [in a large office](../docs/coordinator.md#in-a-large-office) |
+| It is silent for 1.75 s (2.5 s if idle) | It counts as away. The leader waits longer if others have been late, and [in a large office](seat-rules.md#in-a-large-office) |
 | A home is away | Its ranges wait as long as gathering them again would take, if the maps will last that long |
 | It returns | Attempts and gathered ranges that are still useful are kept |
 | The leader changes | Peers keep working, and keep their results until they are logged |
@@ -129,3 +129,107 @@ The first to finish wins. A range of over twice the mean size and over 1.5 GB ha
    of it from the band's `MapOutputFeed`, and fetch their sections as their `FetchPlanner` decides.
 
 [Scheduling](../docs/scheduling.md) goes on to the reduces and the commit.
+
+## Finer rules and figures
+
+[The manual](../docs/scheduling.md) has the common case. Figures that name no release may be from one before 0.4.0.
+
+[The glossary](../docs/architecture.md#glossary) has the terms.
+
+### From submit to commit
+
+1. **Submit** freezes the input and reserves the output's name.
+2. **Layout.** The leader cuts the keys into [**ranges**](../docs/java-jobs.md#key-ranges), one for each reduce, from a sample if need be.
+   Each floor gets a **band** of ranges.
+3. **Maps** run where their input is. Each writes a sorted **run** for each of its bands, and wins once
+   the band's floor has three copies.
+4. **Shuffle.** Each range has a **home**, a peer that fetches its piece of each run as maps win. This takes no slot. The leader tells homes where the runs are, and where that is much to send, [neighbours pass it on](relayed-editions.md).
+5. **Reduces** start when their band's maps cover the input. The segments of a [busy key](../docs/java-jobs.md#busy-keys) go first. Their summaries are kept in the log, so any PC can merge them.
+6. **Commit** checks that the maps cover the input exactly once, that the reduces read the records that the maps wrote (by count and hash),
+   and that the output has three copies, of which one must answer. The task of a part with no such holder runs again. Once [three PCs have each tag](../docs/coordinator.md#when-a-client-is-told), the folder appears in one step.
+
+### Defaults
+
+| | Without the option | Limit |
+|---|---|---|
+| `--maps` | About six for each slot, of 64 MB or more (4 MB for a small input). A map's output fits its memory, and it takes about 45 s, or one split's time. The first and last maps are smaller, and first maps that prove slow are split up after 15 s | 1,000,000 |
+| `--reducers` | One for [scripts](../docs/streaming.md#mappers-and-reducers) and jobs with `finishReduce`. Otherwise, and under `auto`, one for each 16 MB of input, up to three for each slot, or eight for a large input | 10,000 |
+
+### Sharing
+
+A free slot goes to the job with the highest `--priority`, and among equals to the one with the fewest attempts running.
+A job with less than its share takes slots and [memory](../docs/owners.md#allowances) from others' youngest attempts, so a small job starts within seconds. A slot has about 0.6 s of short tasks queued, and a small job goes ahead of those. In a full office it runs on the PCs that hold its input, and keeps off those that pass on a large job's map outputs. While one job can fill the office, those of lower priority share a sixteenth of the slots.
+
+1,000 jobs may run or wait at once. Large ones start by priority and age as the seats' memory allows, and the others say that they wait.
+
+### Peers that share a machine
+
+Where peers have more slots than the cores that they share, only enough of them to fill those cores are **on duty**, with one on each floor at least. They run the tasks and gather, and read the others' input straight from their files where they may.
+The others store and serve as usual, and start no worker. One of them steps in when a peer on duty leaves, falls silent or can't run a job, and while its tasks mostly sleep or wait.
+Defaults and shares count only the slots on duty.
+
+On Linux, peers share cores if they have the same CPU affinity, or are under one control group's quota, and have the same `host` or `machine` setting. So give containers of one machine the same `machine`.
+A peer reads its affinity and quotas when it starts.
+
+### When peers leave
+
+Departures and pre-emption never count as failures.
+
+| Event | What happens |
+|---|---|
+| A peer leaves | Its tasks run elsewhere at once |
+| A peer is silent, [hung or slow](../docs/store.md#one-ill-pc) | After 0.75 s its attempts get backups. After about 2 s of silence it counts as away, or later [in a large office](seat-rules.md#in-a-large-office) |
+| PCs answer the leader but pass no data | After a minute their tasks get backups on another floor, and runs that only they hold are made again, once other PCs have failed to copy those too. If the readers disagree about those, or seem ill themselves, that takes ten minutes. If a whole floor is like that, the job does without it for ten minutes at a time |
+| It returns, or the leader changes | Work that is still useful is kept |
+| No holder of a chunk is present | It is rebuilt from parity. Failing that, the job waits, and `job status` names the files and peers |
+
+An idle peer takes a waiting range from a home that is slow or has many. Late attempts get **backups** (speculative execution), and the first to finish wins. Among 32 peers or more, a late map of over 1.5 GB is divided among its splits' holders instead. What the others stored, and any work that is done again, is deleted while the job runs:
+at once if the disks are full, and otherwise within about two minutes.
+
+#### Lost output
+
+Only holders that answer count for a running job's runs and parts. A last copy is copied at once. A part is copied while two remain, and so is a run while more than one PC in 50 has gone within 10 s (or ten PCs, and one in 400), all within [repair's share](../docs/store.md#repair) of the links.
+In a storm, when ten PCs and one in 50 have gone within 10 s, these copies may take half of each link, and only one slot in five rebuilds from parity.
+
+A finished map never runs again while any copy of its run can be fetched. If none can and a reduce needs it, the job waits as long as the map took, or a second, and then runs it again.
+A holder that answers meanwhile is used instead. If the new output differs, the reduces that read the old one run again too. A lost part is made again in the same way.
+While other maps are still pending, waiting costs nothing, and lasts up to two minutes.
+
+| Option | Use it when |
+|---|---|
+| `--holder-wait 2m` | Running a map again costs more than time. The job then waits so long for holders that fell silent, though not for those that gave notice or crashed |
+| `--live-copies 4` | Many PCs often go in the same second. Each output then gets a fourth copy straight away, which costs half as much traffic again |
+| `--live-copies 2` | Cores or disks are too scarce for anything but last copies. A large output may then not commit until an exodus is over |
+
+### When tasks fail
+
+| Cause | The job fails after |
+|---|---|
+| Malformed input | A failure on each of two PCs |
+| The code throws, exits badly, hangs or runs out of memory | 4 failures of one task |
+| The PC can't run it: no interpreter, a full disk | 20 failures of one task |
+| An accident, such as a damaged spill or [a failed check](../docs/bad-memory.md) | 50 failures of one task |
+
+One peer makes up half of each count at most, unless it is the only one with slots and memory for the job. A failed task is retried first, and elsewhere. If another job occupies the only other PC, the retry waits for it 1.2 s, and three times as long after each further failure.
+A job avoids a peer for a minute after it fails three tasks in a row, or can't run one.
+
+Two kinds of failure don't count: finding a damaged copy, and that of a PC which can't run the job's maps, or its reduces, while another that is present has run one, is running one, or has yet to try. Up to 100 PCs try. A PC that has run the same kind of task, or was running one, is awaited for two minutes.
+
+### Floors
+
+The link between floors, the **trunk**, usually limits a large job. A byte of the shuffle crosses it once at most.
+
+- **Bands** are sized so that the floors' slots, their disks and the trunk finish soonest. A band moves if its floor empties.
+  With a wide trunk, or over eight floors, one band usually serves them all.
+- **With several sites,** each gets a band, sized by its own link, and all its floors reduce. What is said here of floors then holds for sites.
+  A site with under a quarter of the largest one's PCs doesn't bring that about.
+- **A [pure map](../docs/java-jobs.md#pure-maps)** may run on both floors, each keeping its own keys. It does when the trunk is full, or when mapping is quicker than storing. If the two disagree, the job maps each split once, so a wrong declaration costs only time.
+- **Pacing** holds bulk data to 92% of the trunk. Its speed is [what is stated](../docs/places.md#links), or less if the leader
+  sees a queue. Stating it saves the first job from finding it out.
+- **Each part** gets a copy on another floor as it is written. If the output would take the trunk over 10 s, that follows the commit.
+
+### In a large office
+
+On a floor of over 32 peers, small runs are copied to a few **depots**, so that a home needn't connect to every PC. Writers leave a depot that falls behind. From 64 peers on, the leader's machine runs no tasks. If it has several peers, gathering, repair and rebuilds read from other holders where they can.
+
+The journal has [the finer rules](scheduling-rules.md) and [the measurements](bands.md).

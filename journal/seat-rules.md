@@ -228,3 +228,142 @@ Timings grow with the number of peers, to spread out what they all do at once. C
 | A log whose synced part is damaged | It never votes, but `admin recover` can use what precedes the damage |
 | A disk restored from a backup | As a former seat. Nobody votes for a log that lacks a commit which a desktop that it asked has seen |
 | A clone of a running peer's disk | Only one of the two votes |
+
+## Finer rules and figures
+
+[The manual](../docs/coordinator.md) has the common case. Figures that name no release may be from one before 0.4.0.
+
+The coordinator keeps the list of files and runs the jobs. A few ordinary peers share its log through Raft ([MicroRaft](https://microraft.io) 0.9),
+and their seats move by themselves as PCs come and go.
+
+### Seats and standbys
+
+A **seat** votes. A **standby** (a Raft learner) keeps the log without voting. Both are **members**.
+
+| Peers that may hold a seat, present or away | Seats | Standbys |
+|---|---|---|
+| 1 or 2 | 1 | up to 1 |
+| 3 or 4 | 3 | up to 1 |
+| 5 to 8 | 5 | up to 2 |
+| 9 to 15 | 7 | 2 |
+| 16 or more | 9 | 2, and one for each 100 peers, up to 8 |
+
+Changes and reads need a majority of the seats. Without one everything waits, and `deskfarm status` names the missing seats.
+
+- A standby replaces a seat that leaves, is silent for 0.45 s (up to 2.1 s under load), [can't be called](../docs/store.md#a-pc-that-cant-be-called), or hasn't finished a sync for 10 s.
+  While no standby is ready, such seats are given up, down to five, so that the rest stay a majority.
+- New members are spread over machines, then [sites](../docs/places.md#a-dark-or-cut-off-site) if there are three, then floors, then switches, and PCs that tend to stay come first.
+- A former member erases its log, unless it is leaving and fewer than three other PCs have the catalogue. A PC whose disk takes no writes is not made a member.
+
+People who leave one after another stop nothing. Losing a majority at one instant does, until enough of those PCs return.
+With nine seats, the chance is 10% if a random 30% lose power together, so give seats to [PCs that stay on](mornings.md#seats).
+
+#### A dark floor
+
+Of two floors, one has most of the seats, and the office stops while it is dark. `status` names it as the `vital floor`. The cure is a **witness**: a PC in a third place that only holds a seat.
+
+    deskfarm peer join TOKEN --witness
+
+The token must be from `admin invite --seats`. Like any seat, a witness has every file's key, so lock it away.
+With three or more floors, a witness's included, none keeps a majority if the others have enough desktops on to hold one.
+
+### Failover
+
+Members elect a new leader when its connection breaks, or after 0.6 to 2 s of silence. A leader that is only busy keeps
+its place for up to 15 s. Peers and clients find the new one and repeat their requests.
+
+Running tasks carry on meanwhile. The log says which peers had left, and how, so the new leader goes back to scheduling and repair as soon as all the others have found it.
+If one left during the change, it waits 1.5 ms for each peer of the office before it schedules, and 2 s more before it repairs.
+
+#### A starved leader
+
+A leader whose PC runs it only in bursts, as when it swaps, gives up its place after about 7 s, and says so in its log. It must be stalled 30% of the time, and four times as much as half of the other seats, while it gets under half a core.
+Waiting for a free core doesn't count, so load never does it. This is measured on Linux only.
+
+#### A leader that can't be reached
+
+A leader gives up its place if most members, or a quarter of the peers, can't open new connections to it for 2 s (8 s from 100 peers on), as after a change to its firewall.
+
+#### Addresses and clocks
+
+Every process remembers the seats and up to 128 peers, and after 3 s without a leader also asks by [UDP broadcast](../docs/network.md#identity).
+So an office survives any change of addresses while one remembered address links its subnets. For a move to new subnets, join the desktops with DNS names.
+
+No lease or expiry of data depends on a wall clock. Dates come from the median of the members' clocks.
+A PC whose clock is over a year out can't connect, and says why.
+
+### In a large office
+
+Timings grow with the number of peers. From 25 to 4,000, a working peer's heartbeat goes from 0.25 to 1 s, and patience with a silent peer grows fourfold. A leader with nothing to say beats less often, down to every 5 s at 10,000. Work and transfers go round a peer sooner: once it has missed three heartbeats, and is later than live peers have been, or after 2 s at most. Clients are not slowed.
+
+Each peer also stays connected to one seat for each 150 peers, up to three. Those stand first in an election, so [a new leader](heirs.md) hears from everyone sooner.
+
+### Restarts and doubtful disks
+
+A dark office comes back in any order. An empty disk is a new peer. A log whose synced part is damaged never votes, and of a disk and its clone only one does.
+
+Each PC keeps a [bookmark](../docs/formats/seat.md#the-bookmark) outside the peer's folder, of how far it has written its log. Leave it out of backups.
+A log that was restored or cloned is known for a **copy**.
+A copy votes once a leader lets it, or once all the other seats are on; `status` says which it waits for. If most seats were restored, and some PC has seen a commit that no log has any more, it names `admin recover` instead.
+
+A folder that is moved to another disk or PC looks just like a restored one, and so does a log whose owner, mode or cache folder is changed. If the office has a leader without that seat, there is nothing to do.
+Otherwise say that it is no backup, on its PC, and then start or restart the peer:
+
+    deskfarm peer moved --folder DIR
+
+Don't say that of a backup: the office could then answer without later puts. It is ignored if the bookmark shows a later log.
+
+**Don't put a coordinating PC back to an image of its whole disk. Wipe its peer folder and join it again.** An image includes the bookmark, so the PC can't tell that it has forgotten changes.
+Nor can a clone with the same network card, or a PC whose bookmark was lost as its log was restored. If most seats start from such disks while every PC that has or saw a later commit is off, they answer without that commit, and begin a **second history**. Then:
+
+- Peers and clients that saw the commit don't follow them, keepers keep their copies, and no log that is known to have it is cut back.
+- Seats that have no client's change of their own give way to a desktop that has more. They also stop answering if most keepers, and at least two, have more. If no leader is left, run `admin recover`, which loses nothing.
+- If both histories have changes, neither gives way, and `admin recover` asks you to choose.
+
+#### Keepers
+
+Up to 12 other peers keep a [sealed copy](../docs/formats/seat.md#the-sealed-copy) of the catalogue.
+If every peer is a member, there are no keepers. A new keeper's copy begins once a second member has been found to have the leader's catalogue, or after 5 s if none has.
+
+When a PC that has led is revoked, the copies and tags that it sealed are sealed again. Recovery refuses any that remain, as on a PC that was off. If the revoked PC was only retired, add `--trust-revoked`.
+
+#### When a client is told
+
+A client hears of a change only once all of these have synced it:
+
+- A majority of the seats.
+- Three keepers, or half of them if there are fewer than five. A slow keeper is waited for, for up to 10 s. One that is silent for a second doesn't count.
+- Three PCs in all, be they seats, standbys or keepers. **A put or a job's commit waits for the third however long it takes.**
+  Other changes go ahead if every PC that answers has them.
+- For a put where there are no keepers, every member that answers.
+
+Before a put or a job commits, three PCs sync each chunk's [tag](recovery-rules.md#files-that-the-catalogue-lost). They are its holders, but another PC stands in for one that is away, suspected or a quarter of a second late, until three holders have the tag.
+One of the three must be a holder. If no holder can write tags, the chunk is copied to a PC that stands in.
+If no three PCs can, a put is refused after 45 s and can be resumed, and a job keeps running and names the PCs that it waits for.
+Any other change is lost if all the PCs that have it are destroyed.
+
+### Measurements
+
+These are from a busy 32-core virtual machine. The journal has [the profiles](crowds.md), and [the finer rules and other runs](seat-rules.md).
+
+`bench/coordinator failover`, on 12 peers, in ten trials: a client waits a median of 0.3 s (0.5 at worst) for a killed leader, and 0.9 s (1.5) for a frozen one. The target is 3 s.
+
+#### 4,000 peers
+
+`bench/coordinator office --one-core --trials 3`, on release 0.1.0, has 2 million objects, 12 real peers with one core each, and stand-ins that move no data.
+The leader used 44% of its core when calm, and 94% in a job of 9,000 maps. No commit waited over 2.6 s, through 3,000 departures and failovers. The largest seat took 851 MB.
+
+#### 10,000 peers
+
+`bench/coordinator company --hosts 7` has 250 TB in 23 million objects, and plays the start of a job over all of it. In one run on ten shared cores, the leader held 1.2 GB and used 1.4 cores, and could fill only a quarter of the slots in two minutes.
+Collections stopped it for up to 1.6 s. When it was killed, a commit waited 4.3 s, and all peers were back in 20 s. The targets are one core and 0.2 s.
+
+#### An idle peer
+
+`bench/coordinator idle --minutes 3`: PSS and share of a core, for a peer with no seat, on a busy machine. On a desktop it misses the targets of 117 MB and, at first, 0.7%. These figures are without its start-up cache, which adds 3 to 13 MB.
+
+| | A minute after its start | Three minutes after a job |
+|---|---|---|
+| With `--no-owner` | 78 MB, 0.52% | 90 MB, 0.33% |
+| On a desktop, with [the caretaker](../docs/owners.md) | 110 MB, 0.90% | 123 MB, 0.48% |
+| The same, with an `owner_command` | 106 MB, 2.0% | 123 MB, 1.5% |

@@ -37,3 +37,67 @@ Planning took 21 to 24 ms a query, warm. The chain's time includes the test's ow
 - `source(N)` gives all its columns, so a sample reads more than it needs.
 
 I first tested the cutter over JDBC, with tables in place of sources. Moving the same tests onto real blocks found at once that I had a list's start and length the wrong way round.
+
+## Finer rules and figures
+
+[The manual](../docs/queries.md) has the common case. Figures that name no release may be from one before 0.4.0.
+
+This page is for developers. [A query](../docs/sql.md) is cut into a chain of jobs, its stages, whose tasks run fragments in DuckDB.
+
+A statement gets DuckDB's answer on the same rows, or a refusal that says why.
+
+| Step | Class | Gives | Loads DuckDB |
+|---|---|---|---|
+| Describe a table | `QueryTables` | Its types and size, from the [stored schemas](../docs/formats/schemas.md) | No |
+| Plan | `QueryPlanner` | A [`QueryPlan`](../format/src/main/protobuf/sql_plan.proto) | Yes |
+| Cut | `Cutter` | The jobs that can start, given the sizes of those that have committed. Each is a [`SqlProgram`](../format/src/main/protobuf/sql.proto) | No |
+| Explain | `QueryExplanation` | Those jobs, as text | No |
+| Run a fragment | `FragmentRunner` | [Blocks](../docs/formats/blocks.md) of rows | Yes |
+
+Both databases can open no file, address or extension, and never spill. Times are in UTC, and the planner reads the clock once.
+A table is a path or a pattern in single quotes. A parameter, such as `$asof`, is bound as a value.
+
+### The cut
+
+| Node | Rule |
+|---|---|
+| Join | The side that should be smaller runs first. It is broadcast if it proves small, unless the join preserves it. Otherwise both sides are shuffled, the larger through a Bloom filter of the other's keys |
+| A join's hot key | If the larger side is a table or an intermediate of 16 tasks' worth or more, a sample finds it. Its rows are dealt out, and their matches copied |
+| A join with no equality | One side is broadcast, whatever its size. A `FULL` one runs in one task |
+| `IN` as a value, `NOT IN` | A large list is shuffled, and each task is told whether it is empty or has a NULL |
+| `GROUP BY`, `ROLLUP`, `CUBE` | In place if the rows lie by the keys. Else in two steps, for the totals in `PartialTotal`. Else all of a group's rows go to one task. A small one stores its partial totals, which one task finishes if they prove few |
+| A `GROUP BY` on 32 tasks' worth or more | Tried first on each task's first rows. If hardly any fall together, the rows are shuffled whole: by the next grouping's keys, if none of those is busy |
+| Window, `DISTINCT`, `EXCEPT`, `INTERSECT` | Shuffled by their keys |
+| A partition, or a percentile's group, of over 8 tasks' worth | Cut into lanes by a sample. Each is told the totals of those before it |
+| All of a query on 30 MB and a million rows or less | One task |
+| `UNION ALL` | Each side keeps its own maps |
+| `LIMIT` | The first rows of each task, and then one task |
+| `ORDER BY` | Ranges from a sample, unless one task can hold the answer |
+| A `WITH` that is read twice | Stored once, unless it only filters a table |
+| `WITH RECURSIVE` | Each task runs the rounds for its own rows, if no row bears on another and all else is small. Otherwise one task does |
+| A `PIVOT` with no list | The client asks for the values first, on the same version of the tables |
+
+### On the cluster
+
+| Where | Class | Does |
+|---|---|---|
+| Client | `Queries` | Plans, submits the plan as a job, and reads a printed answer |
+| Seats | `LoggedQueries` | Freezes all the tables in the submit's one record. Keeps each committed stage's output as a nameless file, until the query ends |
+| Leader | `QueryDriver` | Cuts the plan again when a stage commits, and logs the start of those that are ready |
+| Leader | `Intermediates` | Keeps three live copies of each, and has a lost one made again |
+| Worker | `StageTask` | Runs a map or a reduce, and halves its splits, their slices or its buckets if DuckDB runs out of memory |
+
+A stage is an ordinary job to the scheduler and the ledger, with a negative number (`StageIds`) and no history of its own. Its broadcasts are shipped files.
+Only the last stage publishes, under the name that the query reserved. An answer with no output stays nameless, with no tags or parity, until its client has read it.
+
+A stage that runs again may break ties otherwise. So every stage that started after its commit runs again too. A quarantine or a switch of release voids all committed stages.
+
+### Tests
+
+`tools/test sql` compares chains in one process with plain DuckDB, and `SqlIT` and `SqlFaultsIT` do so on clusters. Run these too when DuckDB's version changes:
+
+    tools/test RandomStatementTest -Dstatements=3000
+    tools/test TpcDsTest -Dslow=true
+
+The TPC-H and TPC-DS tables come from Trino's generators, and the queries from Apache Spark's test jar. Maven fetches all three, under the Apache licence.
+They test answers only, and are no TPC results.

@@ -89,7 +89,7 @@ Each request has a [bulk stream](../net/src/main/java/org/deskfarm/net/BulkStrea
 | answers pings but [is hung or slow](../docs/store.md#one-ill-pc), when another will do | 0.75 s, or 0.2 s for each MB that it has moved |
 | is hung otherwise | up to 5 minutes |
 
-A process avoids a peer that failed for the next 5 s, unless there is no other. [A large office](../docs/coordinator.md#in-a-large-office) waits longer.
+A process avoids a peer that failed for the next 5 s, unless there is no other. [A large office](seat-rules.md#in-a-large-office) waits longer.
 A holder that waits for the next in a chain sends its writer an empty message every 0.1 s, which excuses it.
 
 ### The two kinds of connection
@@ -100,7 +100,7 @@ A holder that waits for the next in a chain sends its writer an empty message ev
 | Frame | A 4-byte length, and a `Message` | A kind (1 byte), a stream and a count (4 each), and for data a body |
 | Limit | 256 MB a message | 2 MiB unread in each direction of a stream |
 | A slow reader | Past 64 MB unsent, messages are dropped. None counts as more than 16 MB. | Only that stream's writer waits |
-| A silent peer | Closed after 20 to 25 s without a receipt | Streams fail after 4 s with nothing heard, or sooner if the caller asks. [A large office](../docs/coordinator.md#in-a-large-office) waits longer |
+| A silent peer | Closed after 20 to 25 s without a receipt | Streams fail after 4 s with nothing heard, or sooner if the caller asks. [A large office](seat-rules.md#in-a-large-office) waits longer |
 | A busy loop | A seat sends an empty frame every 150 ms in place of its late beats | |
 | Idle | Closed after 10 minutes | Closed after 5 to 10 minutes |
 

@@ -184,3 +184,51 @@ to lose. With 16 bits held at 1 in one PC's worker, that PC was in quarantine wi
 answers were right. With two bits under a job's own 24 MB table, the PC was caught before the job committed in four trials of four.
 A few bits that lie where nothing is tested may stay unnoticed: two at random places did in two trials of eight risk jobs, whose answers were right. The bits were written through `/proc/PID/mem`, on
 three to eight local peers; no real faulty memory was tried.
+
+## Finer rules and figures
+
+[The manual](../docs/bad-memory.md) has the common case. Figures that name no release may be from one before 0.4.0.
+
+Office PCs have no ECC memory, and among thousands some always have a bad bit. deskfarm checks data
+while it is in memory, tests the memory that tasks use, and puts a PC that computes wrongly in quarantine.
+
+### Quarantine
+
+A PC in quarantine runs no tasks, and gives up any seat that another PC can take. It still holds and
+serves sealed objects, which carry their own checksums. Its work for running jobs is done again elsewhere.
+
+    $ deskfarm status
+    ...
+    quarantined    pc-17, since 2027-01-06 13:35: a test found a bit of its memory stuck
+                   it worked on /risk (job 3), /claims (job 1)
+
+The dashboard shows the same, and the metric `quarantined_peers` counts them. The outputs are those of the
+last 500 committed jobs that the PC did a task of or that reused its kept runs, under the names that they were committed to. They
+passed every check, but run again any that matter, and the jobs that read them. A `--token` no longer joins them, or any job before those 500.
+
+An administrator ends it with `peer clear NAME`, after testing the PC's memory, or starts one with `peer quarantine NAME [--reason TEXT]`.
+The PC keeps a note of it, so it outlasts a loss of the catalogue.
+
+A PC is put in quarantine if a worker's memory test finds a stuck bit, or if so many of a job's failed checks fall on it that the chance of bad luck is under 1 in 10,000.
+A job's exceptions, crashes and differing outputs are never evidence. At most a third of the PCs are put there.
+
+### What is checked
+
+Checksums follow a put, a map's input, the shuffle, the output and parity through memory, and the seats compare their catalogues. Parquet columns are decoded a second time, and compared with what the job was given, except for a query. What fails a check is never used:
+the task runs again, the command fails, or the seat starts afresh. Files that 0.1.0 stored have no checksum of their text. [The journal](unsound-pcs.md#in-detail) lists the checks.
+
+### What can slip through
+
+- A flip in the job's own variables or compiled code, in a script's process, in a Parquet file's footer, in input text while it is being split,
+  or in the last 8 KB of output. A processor that miscalculates in the job's code is not noticed either.
+- A flip in a query's rows while DuckDB has them, or in the Parquet pages that it is being fed.
+- A stuck bit in a job's own tables, if the job commits before the worker's next test. `status` then lists the output.
+- A stuck bit outside the worker's heap, or under the engine's lasting objects, until it hits checked data often enough.
+- A flip in the leader's names shows in its answers until the next comparison. With fewer than three seats nobody can outvote it.
+- A flip in the types, ranges, indexes or totals that a put is finding. The file's bytes stay right.
+- A flip before `put` reads a byte, or after `get` writes it, as in the system's cache of files.
+
+Random bits were flipped through `/proc/PID/mem`, on three to eight local peers: 629 in `put`, 8,340 in the risk job's workers and 738 in peers. None gave a wrong result.
+So fewer than 1 flip in 2,700 in a worker spoils that job, with 95% confidence. A job with large tables of its own has more to lose. No real faulty memory was tried.
+
+All the checks together are 4.7% of the warm risk job's CPU samples, in six local peers and their workers ([the parts](unsound-pcs.md#what-the-checks-cost)).

@@ -106,3 +106,59 @@ the tasks that were using them run again.
 | It is silent for `--task-timeout` | The attempt fails. Time in which the PC was asleep or frozen doesn't count. A task that is still loading, or whose worker gets no processor, has a minute more. |
 | The attempt is cancelled | It is interrupted, and the worker stays. If it hasn't stopped in 2 s, the worker is killed once its other tasks are done. |
 | The JVM can't start, or the disk fails | The PC is blamed, and others are tried. |
+
+## Finer rules and figures
+
+[The manual](../docs/workers.md) has the common case. Figures that name no release may be from one before 0.4.0.
+
+A peer runs no user code itself. It starts worker JVMs at low priority, which end with it, however it went. On an enrolled Linux PC they are [confined](../docs/security.md#confined-jobs).
+
+### Isolation
+
+A Java task sees what a new process would: nothing that one task does reaches another. It finds the JDK,
+the API and its own jars; its shipped files in an otherwise empty working folder; an empty standard input;
+the locale `en-US` and the time zone UTC. What it prints goes to its log.
+
+Tasks share only what their code can't reach, which is read from its bytecode:
+
+| The job's code, with its libraries | Each task gets | It costs |
+|---|---|---|
+| Only computes, and its static fields are constants: numbers, strings, dates, columns, patterns, enums, `List.of` | A new instance of the job | Nothing |
+| Has other static fields | New classes too, unless those fields are arrays of constants that the last task left unchanged | Compiling the job's code in each task |
+| Uses files, resources, threads or reflection on fields and constructors | A worker to itself too, which is cleared for the next task | A warm worker for each slot |
+| Starts programs, loads native code, calls methods by reflection, changes the JDK's settings, leaves a thread running, or uses another part of the JDK, such as JDBC | A worker that ends with it, together with its threads and programs | Starting a JVM and compiling the engine in each task |
+
+A worker serves one user. On a confined PC it serves one job, if that has scripts or is of the last two kinds. One user's [Python functions](../docs/python.md#functions) share a worker, in which each task is a fork of a warm interpreter.
+A worker stays for two idle minutes, and costs about three CPU seconds to start.
+If a virus scanner or a task changes a shipped file, it is restored, and the tasks that were using it run again.
+A task may change its own copy of a small file or folder. Nothing tells that from a scanner's work, so the task runs once more,
+and a change that repeats is accepted for the rest of the job on that PC.
+
+A task that throws, exits, crashes, fills its memory or is silent for `--task-timeout` [is retried](../docs/scheduling.md#when-tasks-fail). Tasks that shared its worker are not blamed, and time asleep doesn't count.
+
+### Memory
+
+A worker's heap may hold `--memory` for each task that it has run at once, plus 22 MB of output and a
+nursery of up to 67 MB for each slot. Half of `--memory` is for sorting. A Streaming script with its children, or a Java task's
+programs and native memory, may hold `--memory` besides. Both caps are checked several times a second, so a brief peak can pass.
+
+On Linux that includes swapped and shared pages, memfds, System V segments, files that the task makes in `/dev/shm` or another tmpfs,
+and detached processes. What can't be laid on one script counts against the sum of the caps in its worker.
+What is left in `/dev/shm`, segments and processes are removed as soon as the worker has no task. So keep no cache there.
+
+Tasks wait until their caps fit in the PC's [memory allowance](../docs/owners.md#allowances).
+
+### Limits
+
+- A worker guards against accidents, and [is no sandbox](../docs/security.md#what-is-not-protected).
+- Where a job has no [`/dev/shm` of its own](../docs/security.md#confined-jobs), a file outside its folders is known to be the task's only if a check finds it open,
+  and a segment only if a check finds its maker running. There they also outlast a worker that is killed.
+- A shared anonymous map counts only for the pages that a living process has touched.
+- Outside Linux a process that a task abandons is not found. On Windows it ends with the worker, and
+  a worker has the peer's priority. Other systems cap only the heap. Nothing has been run on macOS.
+
+### Speed of the engine alone
+
+A warm worker takes 1.9 to 3.0 CPU seconds for each GB of the risk job's maps, and 1.9 to 2.5 for its reduces. A fresh JVM takes 5.1 to 6.6 and 3.4 to 3.8.
+These are three runs on a loaded AMD EPYC virtual machine, with no network or syncing. To repeat them, run `org.deskfarm.examples.EngineBenchmark` on the test class path of `examples`,
+with a worker's JVM options: `prepare FOLDER RiskJob 8 24`, then `time FOLDER 12 5`.
