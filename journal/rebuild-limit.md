@@ -21,7 +21,7 @@ So slower rebuilds wasted more, which made all slower. Alone, one takes 2 to 4 s
 | Option | Verdict |
 |---|---|
 | Fetch 32 raw blocks, and decode at the end | Not built. Nothing is wasted, but half cross the trunk, and it is a second mechanism |
-| **Rescue the last copies of unmapped input** | Added later. We had thought it needless, since such a chunk is mapped first. But slow stores fill the workers' queues, and 3% of the pending splits still lost their last holder. [Rescuing all input](resuming-rebuilds.md) had lost |
+| Rescue the last copies of unmapped input | Added later, and [removed](fleet-storms.md). We had thought it needless, since such a chunk is mapped first. But slow stores fill the workers' queues, and 3% of the pending splits still lost their last holder. [Rescuing all input](resuming-rebuilds.md) had lost |
 | **Give up on a silent source after 1.25 s** | Added later. Only for recipes of 24 terms or more, since a small office may have no other block |
 | **A window of 512 kB for a sum's streams** | A quarter of the waste, and of the memory |
 | **The same sources again after a failure** | They had been shuffled, so each try made new connections |

@@ -1,0 +1,52 @@
+# What the Fleet's storms waited for
+
+## The problem
+
+In [the eighth Fleet run](fleet-runs.md) storms took 67 to 93 s, and a calm job 18.8. We read its logs again, second by second.
+
+| Run | What it waited for |
+|---|---|
+| Storm 1 | Maps until 48 s, with 500 to 670 slow writes under way at once. Then three changes of leader, and reruns that needed rebuilds |
+| Storm 2 | 15 s for the last 5% of the maps: slow stores, then rebuilds. Then a change of leader, and the runs that it lost |
+| Storm 3 | Its maps were all but done at 17 s. About 4,500 runs then awaited renewal for 20 s, so reduces waited for hundreds of reruns |
+| The sixth run's exodus | The leader, which fell to one or two ticks a second. Maps fell to a third of their rate for 6 s, though stores were quick |
+
+## Causes and changes
+
+| Seen in the logs | Cause, by reading | Change |
+|---|---|---|
+| Four new leaders scheduled nothing for 5 to 9 s | With under half present, the office was taken to be starting up, and the storm's returns prolonged the wait | Peers that left in the last two minutes don't count as usually away, if over a quarter are present |
+| 59 writers at one pair of depots, where four is usual | Most pairs were shunned or seemed behind, so all that moved chose alike | A pair with more writers than the mean and one comes last |
+| Nearly every very slow pair had a peer that ran tasks | A mapper holds many runs, so it passed for a former depot | A machine's depot is the peer that has been idle longest |
+| Renewal stayed near 600 copies a second, on machines a third idle | A target was booked 0.1 s ahead, and ticks came every 0.4 s | In a storm it is booked until the next tick, at half of its link |
+| A quarter of a saturated leader went on gatherers' questions | Each wanted run was looked up for each reader | Once a tick |
+| A rebuild took 1.2 s alone, and often over 10 under load | About 20 blocks pass through the reader's one I/O thread | Five holders each add up a branch |
+| Late rebuilds met one sleeper after another | A sleeper is suspected only after about 2.5 s | A source whose beat is 0.5 s late comes last |
+| | Gatherers ignored warnings of sleepers | They heed them, and in a storm a sleeper's runs are listed again |
+
+The [rescue of unread input](rebuild-limit.md) was removed. It passed the disk limit, and had shown no gain.
+
+## In the model
+
+[The Fleet's model](resuming-rebuilds.md), with a span of 25 s. Cells are seconds, and finished maps run again. Each is one run, and differences of 5 s may well be chance.
+
+| Change, by itself | Early exodus | Mid | Late | Calm |
+|---|---|---|---|---|
+| None | 72; 55 | 72; 199 | 69; 139 | 29.7 |
+| Both changes to depots | 73; 36 | 65; 314 | 71; 205 | |
+| Renewal's share and booking | 69; 59 | 80; 233 | 65; 174 | |
+| Branching rebuilds | 76; 57 | 74; 197 | 65; 118 | |
+| Late sources last | 68; 51 | 71; 206 | 65; 129 | |
+| All of the changes | 74; 29 | 70; 365 | 70; 257 | 29.0 |
+
+**So the model shows no gain in time, and more reruns in two storms of three,** most of them from the depots. Our guess is that mappers, as depots, spread renewal more widely.
+The changes were kept on the evidence of the real logs. The model has no change of leader, no saturated leader, no shared cores and no `FetchPlanner`, so it can't judge most of them. Its last 30 s are reduces, which take five times as long as real ones.
+
+On 100 real peers, on a busy machine and with no run of the old code beside it, an exodus took 1.45 times calm, sleepers 0.88 and a storm 1.80. No map ran again.
+
+## What is left
+
+- The cap on a pair's writers is loose. One that moves counts at both pairs for 10 s, which raises the mean. When 40 writers moved at once in a test, some of the 16 pairs got more than five.
+- Rebuilds for reruns are hedged, so each runs twice, and both meet the same sleepers.
+- A run whose input has no holder costs far more to lose than another, but is renewed no sooner.
+- In an exodus, 7% of the leader goes on offering backups to reserves, and 9% on choosing renewal's targets.
