@@ -10,6 +10,7 @@ with the promises that had been added since, and on over 100 peers. It found no 
 [a shorter third audit](#the-third-audit-with-owners) of e2e8c26, which timed owners' returns. [A fourth](#the-fourth-audit-of-bands-and-keepers)
 read the source of the rebuilt shuffle. It found no wrong answer, but a job that hung and four other faults.
 [A fifth](#the-fifth-audit-of-kept-state-retries-and-the-gateway) found three faults in what 0.1.0 lacked, and no loss or wrong answer from a job.
+Nor did [a sixth](#the-sixth-audit-of-queries-syncs-snapshots-rights-quotas-and-backup), of what 0.4.0 adds.
 
 ## How it checks
 
@@ -443,3 +444,46 @@ The machine had 32 cores, at a load of 35 to 135. A call is a command, or a requ
 **Not checked:** separate machines; over 12 peers; permissions; mixed versions; `admin recover`; flipped bits in memory; a full `/dev/shm`, though
 pieces were gathered there; Parquet from any writer but pyarrow; the largest record and put; that a purge removes kept runs from the disks, which only the seeds check; whatever takes hours.
 The new parts' oracles were not tried on doctored answers.
+
+## The sixth audit, of queries, syncs, snapshots, rights, quotas and backup
+
+A sixth model, which had written none of the product, listed what the manual of 0.4.0 adds, and gave the driver the part `workday`. Nine clients
+work at once, most of them on one table whose days are corrected, removed and purged all the while. Each value has one writer, so what a reader may see follows
+from the times of the calls. `workday-churn` has half the peers out, and `workday-recovery` destroys every log in three blackouts.
+`workday-lies` plants one fault at a time, and all 18 were caught by the check that is meant for them.
+
+| Promise | Planted faults | Result |
+|---|---|---|
+| A synced day is whole and current, though syncs are killed or run in parts | A sync that stores nothing; a day in part | Kept |
+| A query gives SQLite's rows in order, for its table as it was at the submit, printed or stored | A wrong figure; a doubled row; a wrong order; an old table | Kept |
+| A snapshot has the folder of its time, outlasts purges, and ends only when removed | One that follows its folder; an earlier one; a lost one | Kept |
+| A right holds from its answer until it is taken away, by name or by group | One not given; one not taken away | Kept |
+| A stranger reads nothing, a reader changes nothing, and every read is on record | One of each | Kept |
+| Racing puts never pass a quota, and the charge is what is stored | No limit; a wrong charge | Kept |
+| A backup made under faults restores the files, snapshots, rights and quota of its moment | One that writes nothing; an older moment | Kept |
+
+### Its runs
+
+The machine had 32 cores, at a load of up to 50. All runs but the first were held to five or six.
+
+| Commit | What ran | Peers | Seed | Calls | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 71c722c9 | `workday` | 7 | 1 | 634 | 34 | 0 |
+| 71c722c9 | `workday-churn` | 8 | 2 | 255 | 39 | 0 |
+| 71c722c9 | `workday-recovery`, with the corrected driver | 14 | 2 | 300 | 12 | 0 |
+| 5528fefd | `workday` | 7 | 3 | 489 | 19 | 0 |
+
+The first `workday-recovery` raised two alarms for queries that the recovery had failed, as the manual says it does. Their cause had been erased by a purge, so it was inferred from the times
+and the source. Its `--one-task 1` also asked for 4,096 tasks a query. On five cores `status` then took 21 s and once named no leader, which stopped the driver. It now gives 8 KB.
+
+### The seeds
+
+A seed costs 1.2 CPU seconds, so 10,000 take 40 minutes on five cores. At 71c722c9, 2 of the seeds from 301 to 6,000 failed. Both were errors of the checks, and pass with those corrected.
+
+| Seed | Cause |
+|---|---|
+| 1937 | `unshare` covers the trash, but the model let a restore bring the right back |
+| 2890 | A spare copy of parity was trimmed after its keeper had been read, and the keeper rotted 112 ms before the delete. The check took that for the end of the group |
+
+**Not checked:** sync from S3; rights to write, `chown`, and the rights of outputs; quotas on jobs; a damaged backup; sites; a switch of release under faults; separate machines.
+Each day is judged by itself, so a read that saw two days at different moments of one call would pass.
