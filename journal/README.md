@@ -202,3 +202,5 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Loading with sync](sync.md)
 - [The loading PC's processor](loading-speed.md)
 - [Quotas and alerts](quotas.md)
+
+Also: [what the Fleet's storms waited for](fleet-storms.md), [the whole company's night](whole-company.md) and [the rules of recovery](recovery-rules.md).

@@ -38,3 +38,6 @@ so its floors lack more. Its Exodus and All in were not timed here. The `night` 
 
 **The question.** Commits, renewal, bands and pacing have all changed since the bed last ran. Is the Evening, or the next night, slower than in 0.3.0?
 One machine can't say: it can't cap 64 disks, and with 12 PCs hardly a chunk lacks a holder. The new build opens a copy of 0.3.0's store, which also tries the upgrade on 384 GB.
+
+**No answer.** The machines were lost before any job was timed. 0.3.0 loaded 384 GB in 369 s, as 94.1 GB in 5.00 copies' worth.
+`71c722c9` opened a copy of that store in 70 s, with no chunk unprotected. Nothing was read back from it.

@@ -50,3 +50,12 @@ On 100 real peers, on a busy machine and with no run of the old code beside it, 
 - Rebuilds for reruns are hedged, so each runs twice, and both meet the same sleepers.
 - A run whose input has no holder costs far more to lose than another, but is renewed no sooner.
 - In an exodus, 7% of the leader goes on offering backups to reserves, and 9% on choosing renewal's targets.
+
+## Waves, before these changes
+
+100 peers on ten cores of an idle machine, the two builds in turn, with seeds 1 to 3. The difference between them is within the spread.
+
+| | Calm, s | Cold, s | Exodus, over calm | Storm, over calm | Maps run again |
+|---|---|---|---|---|---|
+| `6e4138ed` | 8.9, 7.9, 7.8 | 12.6, 10.0, 10.0 | 1.44, 1.27, 1.25 | 1.77, 1.37, 1.11 | 17 of 456, once |
+| `71c722c9` | 8.1, 8.6, 9.0 | 10.0, 11.0, 11.1 | 1.43, 1.35, 1.12 | 1.47, 0.96, 1.11 | 0 |
