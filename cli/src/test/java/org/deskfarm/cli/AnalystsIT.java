@@ -151,22 +151,10 @@ class AnalystsIT {
   @Test
   void theAnalystsPageWorksAsItIsWritten() throws Exception {
     Path root = Deskfarm.LAUNCHER.resolveSibling("");
-    String commands =
-        Pattern.compile("(?s)```(sh|python|r)\n(.*?)```")
-            .matcher(Files.readString(root.resolve("docs/analysts.md")))
-            .results()
-            .map(
-                block ->
-                    switch (block.group(1)) {
-                      case "python" -> "python - <<'END'\n" + block.group(2) + "END\n";
-                      case "r" -> "Rscript - <<'END'\n" + block.group(2) + "END\n";
-                      default -> block.group(2);
-                    })
-            .collect(Collectors.joining());
     String copy = "cp -r '" + root + "/examples/streaming/triangle' .\ncd triangle\n";
 
-    assertThat(bash(copy + commands).out())
-        .contains("1200.50", "Northgate 3626.25", "one year in 200: ", "capped: ");
+    assertThat(bash(copy + commandsOf("docs/analysts.md")).out())
+        .contains("1200.50", "Northgate 3626.25", "capped: 3676.0");
 
     assertThat(farm.lines("/ann/years"))
         .containsExactly("2022,1950.75", "2023,2800.00", "2024,125.75");
@@ -177,6 +165,31 @@ class AnalystsIT {
     bash(
         "python -c \"import pandas; assert pandas.read_excel('triangle/triangle.xlsx')[2][0] =="
             + " 1950.75\"");
+  }
+
+  @Test
+  void theCookbookGivesTheAnswersThatPlainPythonDoes() throws Exception {
+    String printed = bash("mkdir book\ncd book\n" + commandsOf("docs/cookbook.md")).out();
+    Files.writeString(folder.resolve("book/printed"), printed);
+
+    bash("cd book; deskfarm gen claims original --size 10MB; python \"$SCRIPTS/cookbook.py\"");
+    assertThat(bash("deskfarm trash list; deskfarm snapshot list").out()).doesNotContain("/book/claims");
+  }
+
+  /** A page's blocks of shell, Python and R, as one script. */
+  private static String commandsOf(String page) throws Exception {
+    return
+        Pattern.compile("(?s)```(sh|python|r)\n(.*?)```")
+            .matcher(Files.readString(Deskfarm.LAUNCHER.resolveSibling(page)))
+            .results()
+            .map(
+                block ->
+                    switch (block.group(1)) {
+                      case "python" -> "python - <<'END'\n" + block.group(2) + "END\n";
+                      case "r" -> "Rscript - <<'END'\n" + block.group(2) + "END\n";
+                      default -> block.group(2);
+                    })
+            .collect(Collectors.joining());
   }
 
   private Deskfarm.Result bash(String script) throws Exception {
