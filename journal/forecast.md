@@ -1,7 +1,7 @@
 # Forecasting a job's end
 
 0.1.0 took maps to be 70% of any job, and scaled the time so far. That was once 2.7 times too long, and a job of 90-second tasks stood at 0% for 86 s.
-The aim is an error within 25% once a quarter of the time has passed. [The manual](../docs/nightly.md#when-it-is-late) has today's figures.
+The aim is an error within 25% once a quarter of the time has passed. [The last section](#the-errors-at-the-end) has today's figures.
 
 ## The model
 
@@ -60,3 +60,8 @@ The aim is 25%, and **figures in bold miss it**. It can't foresee an exodus, so 
 | Word count in Python | -9, -14, **+57** | +8, +15, +11 | **-30**, **-62**, **-55** |
 | A slow reducer | 0, +16, **+34** | -8, -1, -5 | not run |
 | The risk job, all peers on one busy core | **+247**, **+45**, **+271** | **+148**, **+80**, **+89** | not run |
+
+## The errors at the end
+
+In `bench/forecast`, on ten local peers of a very busy machine, a repeated job's forecast was mostly within 25%. It can't foresee departures, so in a storm it was up to 62% too hopeful.
+On one overloaded core it was up to 271% too gloomy.

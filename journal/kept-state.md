@@ -78,3 +78,38 @@ of it. A put of over half the input is never recent. So put each day by itself, 
 
 The state has a hash of what each split emitted. Each run maps a few kept splits again: 32 MB or 0.5% of the input, at least 2 splits, and at most
 16 or one for every four slots, up to 256. If one differs, the run becomes a full one. If that confirms the difference, or two floors' maps disagree, the job keeps no state.
+
+## The rules in full
+
+| Since the last run | What is mapped |
+|---|---|
+| Files were added | Those |
+| A file of a recent put was replaced, moved, removed or left out | Its replacement, and any files of that put that shared a map with it |
+| The same for an older file | All older files, if they have been merged into the [base](../docs/incremental.md#what-is-reused). Otherwise as above |
+| The code, a shipped file, a parameter, a reading option, `--reducers`, the user or the release changed | All |
+| A PC was put in [quarantine](../docs/bad-memory.md) | What it had mapped. All older files, if it had a hand in the base |
+| Some kept runs can be neither read nor rebuilt | Their files. For the base the job first waits about as long as mapping would take, and two minutes at most |
+| Each key range has come to over 2 GB of input, and a new job would have four times as many | All, with new ranges |
+| The first run had `--maps`, and its size of split now gives over 1,000, and eight times as many as a new job would have | All, with larger splits |
+
+| The kept input | What is mapped again |
+|---|---|
+| Up to 32 MB and 1,000 splits | All that can start within 30 s, and at least 16 splits |
+| More | About 0.5% or 32 MB; of large splits at most 16, or 256 in a large office |
+
+The commit waits for them, however slow they are. If none of the old input can be read, the job waits and names the files. If no PC can run the check, the job fails as for any task.
+
+On Linux 6.2 and later, a script or Java code that can reach files also maps each of those splits **hermetically**: it can read only its own files and installed software.
+From 6.7 on it can't make a TCP connection either, but to ports 11000 to 11999, which R's `parallel` uses. From 7.1 on it reaches no Unix socket but its own. It has four times as long as it took before, plus 30 s.
+On x86-64, trying to read an outside file counts even if the map carries on without it. That takes a `kernel.yama.ptrace_scope` under 2, and leaves out
+hidden files and folders, `/run`, `/var/lib`, `/var/cache` and `/var/db`.
+A map that needs more is run in full every night, whether or not anything changed, and `full_run_reason` says what it was denied. Ship that with `--files`.
+
+| Counts as installed software | |
+|---|---|
+| The system's folders | `/usr`, `/lib`, `/bin`, `/etc`, `/opt` and the like |
+| The mapper's interpreter, and each folder on `PATH` | With the folder above it, if that has a `lib`, as a virtual environment does |
+| Libraries | `PYTHONPATH`, `LD_LIBRARY_PATH`, R's `R_LIBS` variables, `~/.local/lib`, `~/.pyenv` and `~/R` |
+
+**The check can miss an impure map** that reads the clock, keeps its table among the software or, before Linux 7.1, behind a Unix socket, opens it only for rare records, carries on without its server or a file in those places, or runs on Windows.
+If what changed touches one day's records in 1,200, then 16 splits find it one night in 75, and the other nights commit lines that a full run would not give. Run with `--full` after such a change.

@@ -20,3 +20,18 @@ Tasks are asked for it only from feature level 2, so old records replay as they 
 - One column whose quotes are just those that CSV needs, as in `"a,b"`. It is read as CSV unless `--quotes none` is given.
 
 `NamedOutputTest` writes 4,000 random outputs in random parts. Each reads back the same, or is refused and then reads back the same with the options.
+
+## The rules in full
+
+| The output has | A reader must give |
+|---|---|
+| Lines that two delimiters fit, such as `A;12,50` | `--delimiter`. A comma with a space after it gives way to any other, and `;` and `\|` to a tab |
+| Two columns, a tab at each line's end, and a comma with a space after it | `--delimiter` |
+| Fields in quotes between tabs, or one column with quotes that CSV doesn't need | `--quotes none` or `--quotes doubled` |
+| A row of its columns' names | `--has-header` to leave it out, or `--allow lookalikes` to read it |
+| Lines with too few fields | `--delimiter` and `--short-rows` |
+| Lines that all fit a comma, `;` or `\|`, while one has enough tabs too | `--delimiter`, with `--short-rows` if it is the tab |
+
+A `--delimiter` that would change how an output is split is refused if another input takes it too. Give it to `put` for that input.
+
+An output that was written before release 0.3.0 is read as a file with `--columns`, and refused if its parts suggest different delimiters.

@@ -51,3 +51,13 @@ In the coarse office model, 80 nights with kept state took a median of 129 s, an
 - The model flatters it in two ways. Connections cost nothing, though each gatherer reads kept runs from about a thousand holders. And the state is given the history's spread of copies, while repair rescues
   a put's last copy before a job, and not a state's. It is harsh in one: the PC that folded a range is away as often as any other.
 - The leader's longest action was still 1.1 to 1.4 s, on a machine at a load of 80 or more.
+
+## What it gained at the end
+
+| Command | Bed | Result | Target |
+|---|---|---|---|
+| `bench/nights --gb 0.2 --peers 8 --slots 1` | Thirty nights of changes, departures and failovers | Every answer was DuckDB's | |
+| `bench/next-night --gb 0.2 --peers 3 --slots 1 --nights 2` | 1% new rows, warm, on a busy machine | 0.32 s; a full run 0.65 s; Spark with a table of claims 2.8 s | 2.5 times, at 8 GB: **not run** |
+| [Desks](../docs/desks.md#results) | 384 GB on 64 machines, in the Evening | 8.7 times as fast as a full run; the first run takes 1.17 of one | 3; 1.3 |
+| `deskfarm sim --full-size --incremental` | 4,000 PCs and 60 TB, one seed, in release 0.3.0 | 125 s, **4.3 times** as fast as a full run; the first run takes 1.26 of one | 5; 1.3 |
+| `deskfarm sim --incremental` | The office model, stopped after 80 nights | A median of 129 s, and 246 at worst; 567 without it | |

@@ -25,7 +25,7 @@ Whole numbers, decimals, doubles and dates go straight through. Everything else 
 | Repeat the footer in each chunk, as a CSV header is | A footer grows with its file, so the copies grow with the square |
 | **Cut between row groups, and treat each run of them as one long record** | The rule that a record belongs to the chunk of its first byte does the rest. A manifest gains one number, where the footer's chunks begin |
 
-The risk job gives the same digest of its output from CSV, from DuckDB's file and from pyarrow's. [It is about three times slower](../docs/input-files.md#parquet)
+The risk job gives the same digest of its output from CSV, from DuckDB's file and from pyarrow's. [It is about three times slower](#beside-csv)
 than from the store's own tables. DuckDB's file of many small row groups cost 9 s of task time, and pyarrow's of three large ones 4 s; we did not find out why.
 
 ## In detail
@@ -42,3 +42,19 @@ The warm risk job on 1 GB of claims, with three local peers of two slots, in thr
 | Its first 1,000 rows as Parquet | 1 | 0.07 to 0.08 |
 
 So keep what is read every night as CSV.
+
+## Beside CSV
+
+On 1 GB of claims the warm risk job took 0.6 to 0.9 s from CSV, and 1.9 to 3.5 s from Parquet
+(three runs, three local peers, a shared 32-core machine). That leaves out the [second decoding](../docs/bad-memory.md#what-is-checked), which checks the first.
+
+## How values are spelled
+
+| In the file | A script gets, and `Row` reads as |
+|---|---|
+| Null, and pandas's `NaT` | An empty value |
+| An index that pandas has named | A column, the last if it is evenly spaced |
+| Integers, decimals and floats | `-12`, `12.50`, `0.1`. `NaN` is passed to a script, and refused by `Row` |
+| Dates, times and timestamps | `2024-05-31`, `13:45:00`, `2024-05-31 13:45:00.25`; an instant is in the zone that pandas or R noted, or else UTC, with its offset: `+02:00`. DuckDB's `infinity` is passed to a script, and refused by `Row` |
+| Booleans, UUIDs, strings and bytes | `true`, the usual hex, and as they are |
+| A zone that is neither an offset nor in the zone database, such as `CST` or `GMT-2`; lists, maps, structs, intervals, durations, periods and 128-bit integers | Refused by the column's name, if it is asked for |

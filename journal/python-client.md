@@ -18,7 +18,7 @@ The rejected options were argued, not built.
 ## Figures
 
 `bench/clients`, with four peers of one slot, on a busy 32-core virtual machine. Both runs were stopped early. So ten million rows, twelve large answers at once,
-the command on a million rows, and the simulation on one PC were **not measured**.
+the command on a million rows, and the simulation on one PC were measured only [later](#a-whole-run).
 
 | Six columns, on ten cores of their own | 10 rows, median of 20 | A million rows, three runs |
 |---|---|---|
@@ -39,6 +39,32 @@ We had guessed that decimals would be quicker through text; that took 1.2. The c
 
 So the fit costs 1.6 times one PC when warm, and 3.0 when cold, with the same coefficients to six digits. That flatters it, as polars had 22 threads on busy cores.
 Against the earlier 8.8 seconds, which were of another script, it is 2.8 to 3.4, and 6.2.
+
+## A whole run
+
+The same bed, on ten cores of its own, in release 0.4.0.
+
+| Seconds | 10 rows, median of 20 | A million, three runs | Ten million, one run |
+|---|---|---|---|
+| `to_arrow` | 0.14 | 0.63 to 0.98 | 3.2 |
+| `to_polars` | 0.12 | 0.61 to 0.70 | 3.4 |
+| `to_pandas` | 0.12 | 1.1 to 1.2 | 6.5 |
+| Gateway, Arrow | 0.18 | 0.57 to 0.68 | 3.6 |
+| Gateway, CSV | 0.21 | 1.1 to 1.7 | 7.6 |
+| `deskfarm sql`, Arrow | 1.3 | 2.1 to 2.4 | 7.3 |
+| `deskfarm sql`, CSV | 1.2 | 3.1 to 3.5 | 14.1 |
+| `polars.read_database` | 0.11 | 7.7 to 8.4 | 55 |
+| `pandas.read_sql` | 0.12 | 6.1 to 7.2 | 63 |
+
+Twelve answers of ten million rows at once took 19 s. The cursor makes a Python object of every value, and is the widest gap: `read_sql` takes ten times as long as `to_pandas`.
+
+| Three runs | Seconds | CPU seconds | One PC, seconds | Its CPU seconds |
+|---|---|---|---|---|
+| Gamma model, warm | 6.9 to 7.4 | 27 to 29 | 3.7 to 4.4 | 15 to 16 |
+| Simulation of 200 items | 9.7 to 10.2 | 46 to 50 | 18.4 (one run) | 21 |
+| 200 empty items | 3.0 to 3.5 | 15 to 16 | | |
+
+One empty item takes 0.15 s. A task costs about 80 ms of CPU before it does anything, so items of a tenth of a second cost over twice what they do on one PC. Fewer tasks for short items were not tried.
 
 ## What went wrong
 

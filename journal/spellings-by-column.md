@@ -4,7 +4,7 @@
 
 Tables kept only whole numbers and YYYY-MM-DD as values. Anything else was text, parsed for every row,
 often by a regular expression or by trying formatters until one didn't throw. The aim was 1.25 times the
-cost of plain values. [The current figures](../docs/input-files.md#speed) have the method; all runs here
+cost of plain values. [The current figures](#the-cost-at-the-end) have the method; all runs here
 were on a machine with a load of 35 to 95, where a ratio moves by 0.2 from run to run.
 
 | Java maps, over plain | 0.1.0, one run | A cache of days (7bd79ab), two runs | A cache of months, five runs |
@@ -70,3 +70,8 @@ Plain takes about 380 ns a row in a Java job, and 1,150 ns to feed a script.
 
 All ran side by side on eight cores of a busy, shared AMD EPYC virtual machine, in the engine alone. To
 repeat it, run `org.deskfarm.examples.SpellingsBenchmark SPELLING [stream]` on the test class path of `examples`.
+
+## The cost at the end
+
+Against plain whole numbers and YYYY-MM-DD, other spellings cost a Java job's maps up to a fifth more CPU, and doubles of 17 digits a half. Rewriting them for a script costs up to a half more.
+These are from `org.deskfarm.examples.SpellingsBenchmark SPELLING [stream]`, on the test class path of `examples`, on a busy AMD EPYC virtual machine.

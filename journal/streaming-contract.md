@@ -88,3 +88,33 @@ claims; one run each. These show that the examples work, and are not benchmarks.
 | Word count in Python | 7.5 | `awk`: the same total of words |
 | Severity in R | 3.3 | a small case worked out in its test |
 | Reserve, 24 million paths | 46.9 | its counter of paths |
+
+## The rules in full
+
+- `-inputformat` takes `KeyValueTextInputFormat`, `NLineInputFormat` and `CombineTextInputFormat` too. As in
+  Hadoop, the last two put each line's offset and a tab before it, unless `stream.map.input.ignoreKey=true`.
+  `--lines-per-map` and `--combine-files` don't.
+
+- A `--combiner` reads as a reducer does. It writes in the form that it read, or with the reducer's output
+  separator. It runs once or more in each map that has output, on all partitions together, and may change keys.
+  In a line with both separators the first ends the key, unless the mapper's keys hold the reducer's.
+
+- A combiner's key has `--key-fields` fields, or `stream.num.reduce.output.key.fields` if that is given and
+  smaller. It chooses the partition anew.
+
+| What happens | Result |
+|---|---|
+| A script exits with a status other than 0 | The attempt fails, with the input file and the end of standard error. |
+| It exits with input unread, even one line | The attempt fails, unless it is a mapper with one line, as generators have, or the reducer `head`. |
+| On Windows, it stops at a 0x1A byte, as C's text mode does | The PC is blamed, and others are tried. |
+| It exits, but a process that it started holds its output open | That process is waited for while it writes or computes. After 5 idle seconds it is killed and the attempt fails, since the output may not be whole. On Linux the attempt also fails if it is killed other than by SIGTERM, or if it is a filter, as in `exec > >(sort)`, that exits with an error. Status 1 from `grep`, `diff` or a subshell is no error here. Other failures in the background go unseen, as on one PC, so `wait` for what you start. One that holds only standard error gets 2 s. |
+| Linux kills a process of the peer's control group for lack of memory while it runs | The attempt is made again, since a shell hides a death in the middle of a pipeline. |
+| `grep` says "binary file matches", and so has left out lines | The attempt fails. Give the input's `--encoding`, or use `grep -a`. |
+| It leaves any other process behind | The process is killed. |
+| It signals its process group, as `kill 0` does | That reaches only the script and what it started. |
+| It reads, writes and prints nothing for `--task-timeout` (10 minutes) | The attempt fails. Print a status line now and then. |
+| It and its children hold more than `--memory` (1 GB), [shared memory included](../docs/workers.md#memory) | The attempt fails. Sorting has its own memory, [in the worker](../docs/workers.md). |
+| It writes a line of more than an eighth of `--memory` or 134 MB, or has more than 1,000 counters | The attempt fails. |
+| Its standard output is a file in a binary format, such as Parquet or gzip | The job fails, since its output is lines. |
+| Its interpreter is missing, or it exits with 126 or 127 | The PC is blamed, and others are tried. |
+| An archive is damaged or cut short, or has an entry outside its folder, over 500,000 entries or over 20 GB | The job fails at once. |

@@ -58,3 +58,14 @@ Every request names the listed tag, so a download that broke goes on from where 
 
 The script keeps one list of stored names, since only the PC can know that a day which it has cleared should still be in the store.
 The old one let files leave the newest day unasked. `--whole-days` asks for any day, which costs a `deskfarm rm` when an export renames a file.
+
+## Timings
+
+`bench/loading`, once, on two cores of a busy server with three local peers:
+
+| Seconds | First | Nothing new | `--verify` |
+|---|---|---|---|
+| 10,000 small files | 10.3 | 1.7 | 4.5 |
+| 2 GB in 23 files | 14.6 | 1.1 | 13.4 |
+
+Four such loaders were [1.9 times as fast](loading-speed.md) as one, on 5 GB.

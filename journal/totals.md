@@ -98,3 +98,32 @@ and a column in which new values are rarer than one in twenty. That refused `nam
 
 Four small tables such as `Broker,Underwriter` above `Marsh,Smith` were then refused. Only a dictionary tells that from two rows of data, so a second list has about a hundred of an office's subjects, with those four in mind.
 Every name must be in it, since `Broker` is also a channel. Other small tables of words still need `--has-header`.
+
+## The rules in full
+
+| | A total | A record all the same |
+|---|---|---|
+| By its label, whatever its figures | It starts with `Total`, `Grand Total`, `Subtotal`, `Sum`, `Fire Total` in a file with rows of `Fire`, or Excel's German, Dutch, French or Italian for these. Or it has figures alone, no first value, and an amount as large as the first rows' together | It has text of its own; or such rows follow each other twice, as they do if `Total` is a kind of loss; or most rows with no first value are smaller |
+| By its figures, whatever its label | They are the sums, rounding aside, of the rows since the top, a blank row, a second header or an earlier total. Among the first 256 rows, they may be the sums of all the others | It has no word for a total and says as much as a record, as a recovery does with its claim and kind; or the sum is small enough to be chance, as in 10, 20, 30; or the amounts double, as layers do |
+
+So is a last row `All` that could be pandas's margin, and a first or last row with a word for a total in some twenty languages that stands apart from the others.
+A row that is neither a sum nor labelled in these ways, such as `Average`, is read as data: leave it out with `--skip-prefix`.
+
+If a job's options split a file otherwise than its put did, each map judges it again, at the cost of a second reading. That takes a file of one chunk, or up to 64 MB with `get --table` and `stream --local`.
+For larger ones, give the options to `put`.
+
+Any other file, such as one from before 0.4.0 or a job's output with no named columns, has no verdict. To give it one, remove it and put it again. Until then its rows are judged by their looks:
+
+| In a file with no verdict | Result |
+|---|---|
+| Figures labelled `Total`, `Grand Total`, `Subtotal`, `Sum`, or `Fire Total` after rows of `Fire`; or pandas's `All` | Refused |
+| Figures alone, with no first value, and one as large as the first rows' together | Refused |
+| A first row of words above rows of words | The header, except in a job's output, or if one of its words has a capital and comes again in its column |
+
+The header is the first row that is neither skipped nor blank. It must have the columns of
+`--csv-columns`, or one of those that a Java job keeps in its fields. Where no column is named, as with
+`--csv` and `get --table`, it is refused if it looks like data or a title, judged by the rows beneath.
+Mail addresses, links and UUIDs count as data.
+
+A first row of words above rows of words needs `--has-header` or `--columns`, unless the file shows that it is a header. It does if a name is a usual one, such as `name`, `city` or `policy_id`, or all are an office's subjects, such as `Broker` and `Peril`;
+if all of a column's values have a digit, a case or a length that its name lacks; or if they recur and the name is not among them. In a query, another file with the same header can show it.
