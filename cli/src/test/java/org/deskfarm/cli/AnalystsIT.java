@@ -173,23 +173,23 @@ class AnalystsIT {
     Files.writeString(folder.resolve("book/printed"), printed);
 
     bash("cd book; deskfarm gen claims original --size 10MB; python \"$SCRIPTS/cookbook.py\"");
-    assertThat(bash("deskfarm trash list; deskfarm snapshot list").out()).doesNotContain("/book/claims");
+    assertThat(bash("deskfarm trash list; deskfarm snapshot list").out())
+        .doesNotContain("/book/claims");
   }
 
   /** A page's blocks of shell, Python and R, as one script. */
   private static String commandsOf(String page) throws Exception {
-    return
-        Pattern.compile("(?s)```(sh|python|r)\n(.*?)```")
-            .matcher(Files.readString(Deskfarm.LAUNCHER.resolveSibling(page)))
-            .results()
-            .map(
-                block ->
-                    switch (block.group(1)) {
-                      case "python" -> "python - <<'END'\n" + block.group(2) + "END\n";
-                      case "r" -> "Rscript - <<'END'\n" + block.group(2) + "END\n";
-                      default -> block.group(2);
-                    })
-            .collect(Collectors.joining());
+    return Pattern.compile("(?s)```(sh|python|r)\n(.*?)```")
+        .matcher(Files.readString(Deskfarm.LAUNCHER.resolveSibling(page)))
+        .results()
+        .map(
+            block ->
+                switch (block.group(1)) {
+                  case "python" -> "python - <<'END'\n" + block.group(2) + "END\n";
+                  case "r" -> "Rscript - <<'END'\n" + block.group(2) + "END\n";
+                  default -> block.group(2);
+                })
+        .collect(Collectors.joining());
   }
 
   private Deskfarm.Result bash(String script) throws Exception {

@@ -18,7 +18,9 @@ import java.util.Set;
  * change the answer. So it notes what is read, and {@link #refuseUnread} refuses the rest.
  */
 final class PlanJson {
-  static final String ONLY_SELECT = "A query must be one SELECT. To keep its answer, give --output. To change rows, replace their file.";
+  static final String ONLY_SELECT =
+      "A query must be one SELECT. To keep its answer, give --output. To change rows, replace their"
+          + " file.";
 
   /** Under this, the classes that walk the tree have stack to spare. */
   private static final int DEEPEST = 1000;
