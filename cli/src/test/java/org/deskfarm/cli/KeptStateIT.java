@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Releases;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -18,9 +19,11 @@ final class KeptStateIT {
 
   @TempDir Path folder;
 
+  /** Only a later release can open what this one kept, since its office has switched. */
   static List<Path> archives() throws IOException {
+    String own = "deskfarm-" + Releases.own().getVersion() + ".tar.gz";
     try (Stream<Path> files = Files.list(Path.of("src/test/kept").toAbsolutePath())) {
-      return files.sorted().toList();
+      return files.filter(each -> !each.endsWith(own)).sorted().toList();
     }
   }
 
@@ -37,6 +40,14 @@ final class KeptStateIT {
     try (Farm farm = Farm.start(folder, unpack(archive))) {
       requireFiles(farm);
       requireLastChange(farm);
+      if (Files.exists(folder.resolve("expected/table"))) {
+        assertThat(farm.ok("admin", "policy").out()).containsPattern("owner_idle_seconds +77");
+        farm.ok("admin", "policy", "paused=false");
+        requireTable(farm);
+        requireQueries(farm);
+        requireRightsAndQuota(farm);
+        requireBackup();
+      }
 
       Deskfarm.Result resumed = farm.ok("job", "wait", expected("unfinished-job"), "--json");
       // Another release may have read the input differently.
@@ -74,7 +85,9 @@ final class KeptStateIT {
       farm.ok("run", "risk", "--input", "/files/claims", "--output", "/plain", "--reducers", 2);
       assertThat(farm.lines("/plain")).isEqualTo(farm.lines("/risk"));
       assertThat(farm.lines("/again")).isEqualTo(farm.lines("/risk"));
-      requireOldFilesOpenUntilClosed(farm);
+      if (!Files.exists(folder.resolve("expected/table"))) {
+        requireOldFilesOpenUntilClosed(farm);
+      }
     }
   }
 
@@ -121,6 +134,48 @@ final class KeptStateIT {
     farm.refused(newcomer, "cat", "/risk");
     farm.ok("unshare", "/", "--with=everyone");
     assertThat(farm.ok(newcomer, "ls").out()).isEmpty();
+  }
+
+  private void requireTable(Farm farm) throws Exception {
+    for (String name : List.of("table", "table@before")) {
+      Path copy = Files.createTempDirectory(folder, "got").resolve(name);
+      farm.ok("get", "/" + name, copy);
+      tool("diff", "-r", "expected/" + name, copy);
+    }
+    assertThat(farm.ok("describe", "/table").out()).contains("DECIMAL(9,2)");
+  }
+
+  private void requireQueries(Farm farm) throws Exception {
+    farm.ok("job", "wait", expected("unfinished-query"));
+    assertThat(farm.lines("/query")).containsExactly("15000000");
+    assertThat(farm.ok("sql", "SELECT paid FROM '/total'").out().lines())
+        .containsExactly("paid", "24000.25");
+
+    String files = farm.ok("ls", "/table", "--json").out();
+    farm.ok("sync", "expected/table", "/table", "--keep-options", "--settle", 0);
+    assertThat(farm.ok("ls", "/table", "--json").out()).isEqualTo(files);
+
+    Deskfarm.Result lookUp =
+        farm.ok("sql", "FROM '/table' WHERE policy = 'P1-77'", "--output", "/one", "--json");
+    assertThat(farm.lines("/one")).containsExactly("P1-77,1.00");
+    assertThat(lookUp.number("scanned_bytes")).as("with the index").isLessThan(30_000);
+  }
+
+  private static void requireRightsAndQuota(Farm farm) throws Exception {
+    // A kept profile would expire. Rights belong to the name.
+    farm.ok("user", "revoke", "member");
+    farm.ok("user", "add", "member");
+    String member = "--profile=member.profile";
+    farm.ok(member, "cat", "/table");
+    assertThat(farm.refused(member, "cat", "/table@before")).contains("is not shared");
+    assertThat(farm.refused(member, "put", "expected/table", "/copy")).contains("quota");
+  }
+
+  private void requireBackup() throws Exception {
+    try (Farm fresh = Farm.start(Files.createDirectory(folder.resolve("restored")), 3)) {
+      fresh.ok("admin", "restore", "../expected/backup", "--authority", "../cluster/authority.pem");
+      requireTable(fresh);
+    }
   }
 
   private void recoverWithout(Farm farm, String destroyed) throws Exception {
