@@ -18,11 +18,13 @@ record CensusTotals(
     Map<Margin, Long> bytes,
     Map<String, Long> soleHolders,
     Map<String, Long> awaitedHolders,
-    AtomicLong unprotected) {
+    AtomicLong unprotected,
+    AtomicLong inOneSite) {
 
   static CensusTotals take(Requests requests) throws IOException, InterruptedException {
     var census =
-        new CensusTotals(zeros(), zeros(), new HashMap<>(), new HashMap<>(), new AtomicLong());
+        new CensusTotals(
+            zeros(), zeros(), new HashMap<>(), new HashMap<>(), new AtomicLong(), new AtomicLong());
     int from = 0;
     do {
       var request = Request.newBuilder().setStore(StoreRequest.newBuilder().setCensus(from));
@@ -35,6 +37,7 @@ record CensusTotals(
 
   private void add(CensusPage page) {
     unprotected.addAndGet(page.getUnprotected());
+    inOneSite.addAndGet(page.getInOneSite());
     for (Stratum stratum : page.getStrataList()) {
       chunks.merge(stratum.getMargin(), stratum.getChunks(), Long::sum);
       bytes.merge(stratum.getMargin(), stratum.getBytes(), Long::sum);

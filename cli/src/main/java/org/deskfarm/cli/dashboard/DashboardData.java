@@ -13,6 +13,7 @@ import org.deskfarm.cli.jobs.JobJson;
 import org.deskfarm.cli.jobs.JobStory;
 import org.deskfarm.cli.office.StatusJson;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.format.wire.ClusterStatus;
@@ -21,6 +22,7 @@ import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Margin;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Span;
 import org.deskfarm.net.Credentials;
@@ -52,6 +54,9 @@ final class DashboardData implements Server.Source {
   public JsonElement office() throws IOException, InterruptedException {
     try {
       JsonObject office = StatusJson.of(status.get());
+      Identity viewer = cluster.credentials().identity();
+      office.addProperty("viewer", viewer.name());
+      office.addProperty("viewer_is_admin", viewer.role() == Identity.Role.ADMIN);
       office.add("jobs", JsonOption.array(jobs.get(), JobJson::of));
       return office;
     } catch (Unreachable _) {
@@ -119,6 +124,7 @@ final class DashboardData implements Server.Source {
         input.add("problems", JsonOption.strings(report.getProblemsList()));
       } catch (Refused refused) {
         input.addProperty("refusal", refused.getMessage());
+        input.addProperty("forbidden", refused.reason() == Refusal.Reason.FORBIDDEN);
       }
       checked.add(path, input);
     }
@@ -129,6 +135,7 @@ final class DashboardData implements Server.Source {
     var json = new JsonObject();
     json.addProperty("id", Long.toHexString(span.getAttempt()));
     json.addProperty("task", span.getTask());
+    json.addProperty("stage", span.getStage());
     json.addProperty("peer", span.getPeer());
     json.addProperty("start", span.getStartMillis() / 1e3);
     json.addProperty("end", span.getEndMillis() / 1e3);

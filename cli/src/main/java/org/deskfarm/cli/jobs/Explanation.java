@@ -58,11 +58,20 @@ final class Explanation {
     }
     phases.put(
         (start > 0 ? "start" : "submit") + " to first finished map", duration(firstMap - start));
+    if (hasSeveralStages()) {
+      phases.put("the rest of its stages", duration(Math.max(0, elapsed - firstMap)));
+      return phases;
+    }
     phases.put("other maps", duration(Math.max(0, allMaps - firstMap)));
     phases.put(
         job.getReducers() > 0 ? "reduce and commit" : "commit",
         duration(Math.max(0, elapsed - allMaps)));
     return phases;
+  }
+
+  /** Then maps and reduces take turns, and one stage's tasks are no measure for another's. */
+  private boolean hasSeveralStages() {
+    return job.getQuery().getStagesDone() > (job.getState() == JobState.COMMITTED ? 1 : 0);
   }
 
   private String tasks() {
@@ -116,24 +125,18 @@ final class Explanation {
               .formatted(
                   duration(figures.getSuspendedMillis()), count(figures.getRetries(), "failure")));
     }
-    addSlowTask(findings, "map", job.getMapsDone(), figures.getMapTimes());
-    addSlowTask(findings, "reducer", job.getRangesDone(), figures.getReduceTimes());
-    long meanRange = figures.getShuffleBytes() / Math.max(1, job.getRanges());
-    if (figures.getLargestRangeBytes() > SKEW * meanRange) {
-      findings.add(
-          "Skew: one reducer gets "
-              + bytes(figures.getLargestRangeBytes())
-              + " and the mean is "
-              + bytes(meanRange)
-              + ". A finer key or a combiner would spread it.");
+    if (!hasSeveralStages()) {
+      addSkew(findings);
     }
     addCount(findings, "Departures", figures.getDepartedAttempts(), "attempt", "lost with a PC");
-    addCount(
-        findings, "Failures", figures.getFailedAttempts(), "attempt", "failed; see `job logs`");
+    // Only those who are shown the recipe may read the logs.
+    String failed = job.hasRecipe() ? "failed; see `job logs`" : "failed";
+    addCount(findings, "Failures", figures.getFailedAttempts(), "attempt", failed);
     addCount(findings, "Stragglers", figures.getBackupAttempts(), "backup attempt", "started");
     addCount(findings, "Reruns", figures.getFinishedMapsRerun(), "finished map", "ran again");
     addCount(
         findings, "Reruns", figures.getFinishedReducesRerun(), "finished reducer", "ran again");
+    addCount(findings, "Reruns", job.getQuery().getStagesRedone(), "finished stage", "ran again");
     addCount(
         findings,
         "Coordinator",
@@ -147,12 +150,36 @@ final class Explanation {
       findings.add("Waste: " + duration(figures.getWastedTaskMillis()) + " of task time in all.");
     }
     if (findings.isEmpty()) {
-      findings.add("No time was lost to skew, departures, failures or absent PCs.");
+      findings.add(
+          "No time was lost to %sdepartures, failures or absent PCs."
+              .formatted(hasSeveralStages() ? "" : "skew, "));
+    }
+    if (job.hasQuery()) {
+      findings.addFirst(
+          "Query: %s done. It reads %s of its tables' %s."
+              .formatted(
+                  count(job.getQuery().getStagesDone(), "stage"),
+                  bytes(job.getInputBytes() - job.getQuery().getSkippedBytes()),
+                  bytes(job.getInputBytes())));
     }
     if (!job.getKeptState().isEmpty()) {
       findings.addFirst("Kept state: " + JobText.reuse(job) + ".");
     }
     return findings;
+  }
+
+  private void addSkew(List<String> findings) {
+    addSlowTask(findings, "map", job.getMapsDone(), figures.getMapTimes());
+    addSlowTask(findings, "reducer", job.getRangesDone(), figures.getReduceTimes());
+    long meanRange = figures.getShuffleBytes() / Math.max(1, job.getRanges());
+    if (figures.getLargestRangeBytes() > SKEW * meanRange) {
+      findings.add(
+          "Skew: one reducer gets "
+              + bytes(figures.getLargestRangeBytes())
+              + " and the mean is "
+              + bytes(meanRange)
+              + ". A finer key or a combiner would spread it.");
+    }
   }
 
   private static void addSlowTask(List<String> findings, String kind, int done, TaskTimes times) {

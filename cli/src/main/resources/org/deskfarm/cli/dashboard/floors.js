@@ -1,6 +1,6 @@
 // The map: a tile for each PC. Tiles are kept between readings, and touched only if they change.
 
-import {byId, bytes, count, element, naturally, write} from './text.js';
+import {byId, bytes, count, element, naturally, number, write} from './text.js';
 
 const LABELLED_UP_TO = 64;
 const WORDS = {working: 'running tasks', free: 'free', busy: 'busy', paused: 'paused', away: 'away', lost: 'lost',
@@ -38,37 +38,64 @@ function describe(peer) {
   const disk = peer.state === 'present'
     ? `${count(peer.slots, 'slot')} · holds ${bytes(peer.used_bytes)}, room for ${bytes(peer.free_bytes)}`
     : '';
-  return [`PC ${peer.name}`, `floor ${floorOf(peer)}`, activityOf(peer), roleOf(peer), disk]
+  return [`PC ${peer.name}`, peer.site && `site ${peer.site}`, `floor ${peer.floor}`, activityOf(peer), roleOf(peer), disk]
     .filter(Boolean).join(' · ');
 }
 
-function floorOf(peer) {
-  return peer.site ? `${peer.site}/${peer.floor}` : peer.floor;
+const inSite = site => office.peers.filter(peer => peer.site === site);
+
+const sortedEntries = groups => [...groups].sort(([a], [b]) => naturally(a, b));
+
+/** A heading, with room for what `words` says at each reading. */
+function headingOf(tag, title, words) {
+  const tally = element('span', 'note');
+  tallies.set(tally, words);
+  return element(tag, '', `${title} `, tally);
 }
 
-function layOut(floors, labelled) {
+function layOutFloor(peers, labelled) {
+  const grid = element('div', 'grid');
+  for (const peer of peers.toSorted((a, b) => naturally(a.name, b.name))) {
+    const tile = element('div', '');
+    if (labelled) tile.append(element('b', '', peer.name), element('span', ''));
+    tile.dataset.name = peer.name;
+    tiles.set(peer.name, tile);
+    grid.append(tile);
+  }
+  const {site, floor} = peers[0];
+  const tally = () => tallyOf(inSite(site).filter(peer => peer.floor === floor));
+  return element('div', 'floor', headingOf('h4', `Floor ${floor}`, tally), grid);
+}
+
+function layOut(labelled) {
   tiles.clear();
+  tallies.clear();
+  const sites = Map.groupBy(office.peers, peer => peer.site);
   byId('floors').className = labelled ? 'labelled' : office.peers.length > 1000 ? 'dense' : '';
-  byId('floors').replaceChildren(...[...floors.keys()].sort(naturally).map(floor => {
-    const grid = element('div', 'grid');
-    for (const peer of floors.get(floor).toSorted((a, b) => naturally(a.name, b.name))) {
-      const tile = element('div', '');
-      if (labelled) tile.append(element('b', '', peer.name), element('span', ''));
-      tile.dataset.name = peer.name;
-      tiles.set(peer.name, tile);
-      grid.append(tile);
-    }
-    tallies.set(floor, element('span', 'note'));
-    return element('div', 'floor', element('h3', '', `Floor ${floor} `, tallies.get(floor)), grid);
+  byId('floors').replaceChildren(...sortedEntries(sites).map(([site, peers]) => {
+    const floors = sortedEntries(Map.groupBy(peers, peer => peer.floor)).map(([, those]) => layOutFloor(those, labelled));
+    return sites.size === 1 ? element('div', '', ...floors)
+      : element('div', 'site', headingOf('h3', `Site ${site || '(unnamed)'}`, () => summaryOf(inSite(site))), ...floors);
   }));
+}
+
+function tallyOf(peers) {
+  const states = Map.groupBy(peers, stateOf);
+  return Object.keys(WORDS).filter(state => states.has(state))
+    .map(state => `${count(states.get(state).length, 'PC')} ${WORDS[state]}`).join(' · ');
+}
+
+function summaryOf(peers) {
+  const present = peers.filter(peer => peer.state === 'present' || peer.state === 'uncallable').length;
+  return `${present === 0 ? 'dark · ' : ''}${number(present)} of ${count(peers.filter(peer => !peer.removed).length, 'PC')} present`
+    + ` · ${count(peers.filter(peer => office.seats.includes(peer.name)).length, 'seat')}`;
 }
 
 export function showFloors(latest) {
   office = latest;
-  const floors = Map.groupBy(office.peers, peer => floorOf(peer));
   const labelled = office.peers.length <= LABELLED_UP_TO;
-  const wanted = JSON.stringify(office.peers.map(peer => [peer.name, floorOf(peer)]));
-  if (wanted !== plan) layOut(floors, labelled);
+  const wanted = JSON.stringify(office.peers.map(peer => [peer.name, peer.site, peer.floor]));
+  if (wanted !== plan) layOut(labelled);
   plan = wanted;
 
   const sought = byId('find').value.toLowerCase();
@@ -79,11 +106,7 @@ export function showFloors(latest) {
     if (tile.className !== look) tile.className = look;
     if (labelled) write(tile.lastChild, activityOf(peer));
   }
-  for (const [floor, peers] of floors) {
-    const states = Map.groupBy(peers, stateOf);
-    write(tallies.get(floor), Object.keys(WORDS).filter(state => states.has(state))
-      .map(state => `${count(states.get(state).length, 'PC')} ${WORDS[state]}`).join(' · '));
-  }
+  tallies.forEach((words, tally) => write(tally, words()));
   point(peer => peer.name === pointedAt);
 }
 

@@ -25,6 +25,7 @@ let picked = Number(location.hash.slice(1));
 let told = null;
 let obstacles = [];
 let doubts = [];
+let seesAll = true;
 
 async function read(name, seconds = 30) {
   const response = await fetch(name, {signal: AbortSignal.timeout(1000 * seconds)}).catch(error => {
@@ -67,19 +68,23 @@ async function readOffice() {
   }
   write(byId('coordinator'), `PC ${office.leader} leads · `
     + `${office.seats.length - office.missing_seats.length} of ${count(office.seats.length, 'seat')} present`);
-  byId('clock').textContent = `As of ${new Date().toLocaleTimeString()}`;
+  write(byId('clock'), `As ${office.viewer} sees it at ${new Date().toLocaleTimeString()}`);
+  seesAll = office.viewer_is_admin;
   const members = office.peers.filter(peer => !peer.removed);
   const inState = state => members.filter(peer => peer.state === state);
   const here = inState('present');
+  const uncallable = inState('uncallable').length;
   const removed = office.peers.length - members.length;
   ({obstacles, doubts} = prospects(here.filter(peer => !peer.draining), office));
-  showFigure('present', '', `${number(here.length)} of ${number(members.length)}`,
+  showFigure('present', '', `${number(here.length + uncallable)} of ${number(members.length)}`,
     `${number(inState('away').length)} away, ${number(inState('lost').length)} lost${removed > 0 ? `, ${number(removed)} removed` : ''} · `
-    + `${bytes(sum(here, peer => peer.used_bytes))} on their disks`);
+    + `${bytes(sum(here, peer => peer.used_bytes))} on their disks`,
+    ...(uncallable > 0 ? [`Others can't call ${number(uncallable)} of them, so those get no tasks, and their copies don't count.`] : []));
   showFigure('tasks', '', number(sum(here, peer => peer.running_attempts)),
     `${count(office.running_jobs, 'job')} sharing ${count(sum(here, peer => peer.slots), 'slot')}`);
   showFigure('repair', '', count(office.repair_backlog, 'object'),
     `${bytes(office.repair_bytes)} repaired so far`);
+  showSeats(office);
   showQuarantine(office.quarantined);
   showFloors(office);
   jobs = office.jobs.toSorted((a, b) => unfinished(b) - unfinished(a) || b.id - a.id);
@@ -108,6 +113,17 @@ function prospects(here, office) {
   };
 }
 
+function showSeats(office) {
+  const vital = ['site', 'floor'].find(tier => office[`vital_${tier}`] !== null);
+  const warnings = [
+    vital && `The office stops without ${vital} ${office[`vital_${vital}`] || '(unnamed)'}, which has most of the seats.`,
+    office.missing_seats.length > 0 && `Missing seats: ${office.missing_seats.join(', ')}.`,
+    office.failing_seats.length > 0 && `Seats that are leaving, or whose disks are full or failing: ${office.failing_seats.join(', ')}.`,
+  ].filter(Boolean);
+  byId('seats').hidden = warnings.length === 0;
+  write(byId('seats'), warnings.join(' '));
+}
+
 function showQuarantine(peers) {
   byId('quarantine').hidden = peers.length === 0;
   fill(byId('quarantine').lastElementChild, ...peers.flatMap(peer => {
@@ -122,6 +138,11 @@ function showQuarantine(peers) {
 }
 
 const chosenJob = () => jobs.find(job => job.id === picked) ?? jobs[0];
+
+const isQuery = job => 'stages' in job;
+
+/** The leader withholds the name of another's job. */
+const nameOf = job => job.name || `${job.user}'s ${isQuery(job) ? 'query' : 'job'}`;
 
 const unfinished = job => job.state === 'running' || job.state === 'waiting';
 
@@ -146,9 +167,9 @@ function rowOf(job) {
   const state = job.state === 'running' ? `${Math.floor(100 * job.progress)}%` : job.state;
   row.ariaPressed = job === chosenJob();
   fill(row,
-    element('div', 'line', element('b', '', job.name), element('span', '', state + (job.stall ? ', stalled' : queued(job) ? ', queued' : '') + (job.late ? ', late' : ''))),
+    element('div', 'line', element('b', '', nameOf(job)), element('span', '', state + (job.stall ? ', stalled' : queued(job) ? ', queued' : '') + (job.late ? ', late' : ''))),
     meter(toneOf(job), unfinished(job) ? job.progress : 1),
-    element('div', 'note', `Job ${job.id} · ${job.user} · ${bytes(job.input_bytes)} · ${duration(job.seconds)}${timeLeft(job)}`));
+    element('div', 'note', `Job ${job.id} · ${job.user} · ${isQuery(job) ? 'SQL · ' : ''}${bytes(job.input_bytes)} · ${duration(job.seconds)}${timeLeft(job)}`));
   return row;
 }
 
@@ -157,6 +178,12 @@ function departures(job) {
   const counted = `${count(job.departed_attempts, 'attempt')} lost to departures`;
   if (job.leader_changes === 0) return counted;
   return job.departed_attempts > 0 ? `at least ${counted}` : 'losses to departures unknown';
+}
+
+/** A printed answer has no path, and the leader withholds a private one. */
+function outputOf(job) {
+  const written = job.state === 'committed' ? `: ${count(job.output_records, 'record')}, ${bytes(job.output_bytes)}` : '';
+  return `Output ${job.output || (isQuery(job) ? 'printed or private' : 'private')}${written}`;
 }
 
 function showJobs() {
@@ -169,13 +196,12 @@ function showJobs() {
   }
   const job = chosenJob();
   if (!job) return;
-  write(byId('chosen'), `Task timeline · job ${job.id}, ${job.name}`);
+  write(byId('chosen'), `Task timeline · job ${job.id}, ${nameOf(job)}`);
   const submitted = new Date(job.submitted);
   const ended = unfinished(job) ? '' : `, ${job.state} ${new Date(+submitted + 1000 * job.seconds).toLocaleString()}`;
-  const written = job.state === 'committed' ? `: ${count(job.output_records, 'record')}, ${bytes(job.output_bytes)}` : '';
   const story = [
     element('p', 'note', `Submitted ${submitted.toLocaleString()}${ended}`),
-    element('p', 'note', `Output ${job.output}${written}`),
+    element('p', 'note', outputOf(job)),
   ];
   story.push(element('p', 'note', [
     `${count(job.maps, 'map')} and ${number(job.reducers_done)} of ${count(job.reducers, 'reducer')} done`,
@@ -217,15 +243,19 @@ function advise(advice, holders) {
 
 const destroyed = problem => /no copy is left(, unless on a PC that .*)?$/.test(problem);
 
-function showInputs(checked, elsewhere, total) {
+function showInputs(checked, elsewhere, total, outOfReach) {
   const notes = checked.flatMap(([path, input]) => input.refusal ? [input.refusal] : [
     `${path}: ${number(input.chunks - input.unreachable)} of ${count(input.chunks, 'chunk')} readable`,
     ...(input.unreachable > 0 ? input.problems.toSorted((a, b) => destroyed(b) - destroyed(a)).slice(0, 2) : []),
   ]);
   if (checked.length === 0 && total > 0) notes.push('Every stored file can be read.');
   const lostElsewhere = elsewhere.filter(problem => destroyed(problem) && !notes.includes(problem)).slice(0, 2);
+  if (outOfReach > 0 && elsewhere.length === 0 && !checked.some(([, input]) => input.unreachable > 0)) {
+    notes.push(`What is out of reach is in the trash${seesAll ? ' or a snapshot' : ', a snapshot or files that you may not read'}.`);
+  }
   notes.push(...lostElsewhere, ...obstacles, ...doubts);
-  if (checked.some(([, input]) => input.refusal)) showFigure('tonight', 'bad', 'Not found', ...notes);
+  if (checked.some(([, input]) => input.forbidden)) showFigure('tonight', 'bad', 'Not shared', ...notes);
+  else if (checked.some(([, input]) => input.refusal)) showFigure('tonight', 'bad', 'Not found', ...notes);
   else if (checked.some(([, input]) => input.problems.some(destroyed))) showFigure('tonight', 'bad', 'Data lost', ...notes);
   else if (checked.some(([, input]) => input.unreachable > 0)) showFigure('tonight', 'bad', 'Out of reach', ...notes);
   else if (obstacles.length > 0) showFigure('tonight', 'bad', 'Cannot commit', ...notes);
@@ -238,7 +268,7 @@ function showInputs(checked, elsewhere, total) {
 async function readData() {
   const data = await read('data', 120);
   const total = sum(Object.values(data.chunks), chunks => chunks);
-  showInputs(Object.entries(data.inputs), data.problems, total);
+  showInputs(Object.entries(data.inputs), data.problems, total, data.chunks.OUT_OF_REACH);
   fill(byId('margins'),
     ...Object.entries(MARGINS).map(([margin, [words, tone]]) => {
       const chunks = data.chunks[margin];
@@ -247,6 +277,9 @@ async function readData() {
           element('span', '', chunks > 0 ? `${count(chunks, 'chunk')} · ${bytes(data.bytes[margin])}` : 'none')),
         meter(tone, chunks > 0 ? Math.max(0.01, chunks / total) : 0));
     }),
+    ...[[data.unprotected, 'Short of a copy or parity: '], [data.inOneSite, 'In one site only: ']]
+      .filter(([chunks]) => chunks > 0)
+      .map(([chunks, words]) => element('p', 'advice', element('b', '', words), count(chunks, 'chunk'))),
     ...advise('Bring back PCs ', data.awaitedHolders),
     ...advise('Keep on PCs ', data.soleHolders));
 }

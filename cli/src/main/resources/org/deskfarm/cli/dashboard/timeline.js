@@ -62,6 +62,7 @@ function draw() {
     : `${count(spans.size, 'attempt')} on ${count(bands.length, 'PC')}. `
       + (lost > 0 ? `${count(lost, 'attempt')} lost with a leader. ` : '') + 'Point at one for its details.';
   boxes = [];
+  byId('stage').hidden = true;
   if (!canvas.hidden) paint(bands);
   caption();
 }
@@ -115,6 +116,12 @@ function paint(bands) {
       pen.fillRect(box.x, box.y, box.width, box.height);
     }
   }
+  const stages = Map.groupBy(boxes, box => box.span.stage);
+  if (stages.size < 2) return;
+  byId('stage').hidden = false;
+  pen.globalAlpha = 1;
+  pen.fillStyle = style.color;
+  stages.forEach(stage => pen.fillRect(stage.reduce((first, box) => Math.min(first, box.x), width) - 1, 0, 1, height + 4));
 }
 
 function caption() {

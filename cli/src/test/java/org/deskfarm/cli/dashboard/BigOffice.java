@@ -43,6 +43,8 @@ final class BigOffice implements Server.Source {
   volatile List<String> otherProblems = List.of();
   volatile Consumer<ClusterStatus.Builder> statusChange = _ -> {};
   volatile String warning = "";
+  volatile Consumer<JobStatus.Builder> jobChange = _ -> {};
+  volatile boolean forbidden;
 
   private final Random random = new Random(1);
   private final JobStatus job =
@@ -60,7 +62,8 @@ final class BigOffice implements Server.Source {
           CensusTotals.zeros(),
           Map.of("pc-7", 1L),
           Map.of(MARKUP, 2L),
-          new AtomicLong());
+          new AtomicLong(5),
+          new AtomicLong(3));
   private final ClusterStatus.Builder status =
       ClusterStatus.newBuilder().setLeader(MARKUP).addSeats(MARKUP).setRunningJobs(1);
   private final List<Span> spans = new ArrayList<>();
@@ -86,6 +89,7 @@ final class BigOffice implements Server.Source {
             Span.newBuilder()
                 .setAttempt(spans.size())
                 .setPeer(name)
+                .setStage(task / 3)
                 .setTask((task < 4 ? "map " : "reduce ") + spans.size())
                 .setStartMillis(60_000L * task + random.nextInt(20_000))
                 .setEndMillis(60_000L * (task + 1) - random.nextInt(20_000))
@@ -111,9 +115,8 @@ final class BigOffice implements Server.Source {
     statusChange.accept(now);
     JsonObject office = StatusJson.of(now.build());
     office.addProperty("paused", paused);
-    office.add(
-        "jobs",
-        JsonOption.array(List.of(job.toBuilder().setWarning(warning).build()), JobJson::of));
+    office.addProperty("viewer", "bob");
+    office.add("jobs", JsonOption.array(List.of(jobNow()), JobJson::of));
     return office;
   }
 
@@ -127,6 +130,10 @@ final class BigOffice implements Server.Source {
         "/may.csv can't be read: no copy is left, unless on a PC that `peer list --state lost`"
             + " shows";
     input.add("problems", JsonOption.strings(List.of(problem)));
+    if (forbidden) {
+      input.addProperty("refusal", "/medical is not shared with bob");
+      input.addProperty("forbidden", true);
+    }
     var inputs = new JsonObject();
     if (dataLost) {
       inputs.add("/", input);
@@ -144,7 +151,7 @@ final class BigOffice implements Server.Source {
 
   @Override
   public JsonElement story(long id) {
-    JsonObject story = JobStory.of(job, List.of());
+    JsonObject story = JobStory.of(jobNow(), List.of());
     story.addProperty("last_words", "  File \"map.py\", line 1\n".repeat(40) + "KeyError: 'paid'");
     return story;
   }
@@ -152,5 +159,11 @@ final class BigOffice implements Server.Source {
   @Override
   public byte[] metrics() throws IOException {
     return Metrics.of(status.clone().addJobs(job).build(), census, Map.of());
+  }
+
+  private JobStatus jobNow() {
+    JobStatus.Builder now = job.toBuilder().setWarning(warning);
+    jobChange.accept(now);
+    return now.build();
   }
 }

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.wire.Presence;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -196,6 +197,35 @@ class ServerTest {
       browser.awaitText("pc", "pc-9", "away");
       assertThat(office.timelines.tryAcquire(2, 2, TimeUnit.MINUTES)).isTrue();
       assertThat(browser.text("span")).isEqualTo(attempt);
+    }
+  }
+
+  @Test
+  void thePageShowsADarkSiteAnothersQueryAndAPrivateInput(@TempDir Path folder) throws Exception {
+    office.forbidden = true;
+    office.jobChange = job -> job.clearName().setUser("ann").getQueryBuilder().setStagesDone(2);
+    office.statusChange =
+        status -> {
+          for (int number = 0; number < BigOffice.PEERS; number++) {
+            var peer = status.getPeersBuilder(number).setRemoved(false);
+            peer.setPresence(number < 3_000 ? Presence.PRESENT : Presence.AWAY);
+            peer.getInfoBuilder()
+                .getContactBuilder()
+                .setFloor(Floors.path(number < 3_000 ? "north" : "south", "1"));
+          }
+          status.getPeersBuilder(5).setPresence(Presence.UNCALLABLE);
+        };
+    try (var browser = new Browser(folder)) {
+      browser.open(link);
+      browser.awaitText(
+          "floors", "Site north 3,000 of 3,000 PCs present · 1 seat", "Site south dark");
+      browser.awaitText("present", "3,000 of 4,000", "can't call 1 of them");
+      browser.awaitText("seats", "stops without site north");
+      browser.awaitText("margins", "In one site only: 3 chunks");
+      browser.awaitText("tonight", "Not shared", "/medical");
+      browser.awaitText("jobs", "ann's query");
+      browser.awaitText("story", "Query: 2 stages done", "the rest of its stages");
+      browser.awaitText("stage", "A stage begins");
     }
   }
 

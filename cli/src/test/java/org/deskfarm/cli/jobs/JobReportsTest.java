@@ -83,6 +83,26 @@ final class JobReportsTest {
   }
 
   @Test
+  void aQuerysStagesAreNotTakenForOneJobsMapsAndReduces() {
+    JobStatus.Builder query = TROUBLED.toBuilder();
+    query.getQueryBuilder().setStagesDone(3).setStagesRedone(1);
+
+    assertThat(new Explanation(query.build()).toString())
+        .contains("3 stages done", "1 finished stage ran again")
+        .doesNotContain("reduce and commit", "Skew");
+  }
+
+  @Test
+  void onlyThoseWhoMayReadTheLogsAreSentToThem() {
+    JobStatus.Builder job = TROUBLED.toBuilder();
+    job.getFiguresBuilder().setFailedAttempts(2);
+
+    assertThat(new Explanation(job.build()).findings()).contains("Failures: 2 attempts failed.");
+    job.getRecipeBuilder();
+    assertThat(new Explanation(job.build()).toString()).contains("see `job logs`");
+  }
+
+  @Test
   void aStallIsToldAtOnceAndAgainOnlyWhenItChanges() {
     var err = new ByteArrayOutputStream();
     Stall.Builder stall =

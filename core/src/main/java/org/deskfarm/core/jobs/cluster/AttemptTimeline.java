@@ -51,6 +51,7 @@ public final class AttemptTimeline {
                     .addSpansBuilder()
                     .setAttempt(entry.attempt)
                     .setTask(entry.task)
+                    .setStage(StageIds.isStage(entry.job) ? entry.job : 0)
                     .setPeer(entry.peer)
                     .setStartMillis(entry.start - submitted)
                     .setEndMillis(entry.end - submitted)

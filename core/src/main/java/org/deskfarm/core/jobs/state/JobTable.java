@@ -175,7 +175,10 @@ public final class JobTable {
 
   /** The cluster has had no leader for so long. */
   public void outage(long millis) {
-    running.values().forEach(job -> job.history.outage(millis));
+    running.keySet().stream()
+        .map(StageIds::shown)
+        .distinct()
+        .forEach(id -> history(id).outage(millis));
   }
 
   public JobStorage storage() {
@@ -242,12 +245,21 @@ public final class JobTable {
     return history;
   }
 
+  /** A query counts a change of leader once, however many of its stages were running. */
+  private boolean hasStageLedBy(LoggedJob job, long leader) {
+    return running.headMap(0L).values().stream()
+        .anyMatch(
+            stage ->
+                StageIds.shown(stage.id()) == StageIds.shown(job.id())
+                    && stage.leaseOf(leader) != 0);
+  }
+
   private void advance(LoggedJob job, JobRecord record, Identity user, long time) {
     job.history.add(record.getTally());
     switch (record.getKindCase()) {
       case OPEN_LEASE -> {
-        if (job.leaseOf(record.getOpenLease()) == 0) {
-          job.history.leaderChanged();
+        if (job.leaseOf(record.getOpenLease()) == 0 && !hasStageLedBy(job, record.getOpenLease())) {
+          history(StageIds.shown(job.id())).leaderChanged();
         }
         job.openLease(record.getOpenLease());
       }

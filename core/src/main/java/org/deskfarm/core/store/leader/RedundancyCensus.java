@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.LongPredicate;
 import org.deskfarm.core.store.placement.Locator;
 import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.PeerRecord;
@@ -23,7 +24,7 @@ final class RedundancyCensus {
   private RedundancyCensus() {}
 
   static CensusPage.Builder page(
-      int from, ObjectTable table, Locator locator, LongPredicate unprotected) {
+      int from, ObjectTable table, Members members, Locator locator, LongPredicate unprotected) {
     int start = Math.clamp(from, 0, table.rows());
     int end = Math.min(start + ROWS_PER_PAGE, table.rows());
     var page = CensusPage.newBuilder().setNext(end == table.rows() ? 0 : end);
@@ -34,6 +35,9 @@ final class RedundancyCensus {
         continue;
       }
       page.setUnprotected(page.getUnprotected() + (unprotected.test(id) ? 1 : 0));
+      if (members.inOneOfSeveralSites(table.holders(id))) {
+        page.setInOneSite(page.getInOneSite() + 1);
+      }
       List<Member> present = locator.present(id);
       Margin margin = margin(present.size(), present.size() < 2 && locator.rebuildable(id));
       var stratum = strata.computeIfAbsent(margin, _ -> Stratum.newBuilder().setMargin(margin));

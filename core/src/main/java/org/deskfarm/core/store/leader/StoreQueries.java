@@ -233,7 +233,7 @@ final class StoreQueries {
           id -> catalogue.objects.copies(id) < catalogue.holdings.fewestCopies(id);
       CensusPage.Builder page =
           RedundancyCensus.page(
-              from, catalogue.objects, locator, shortOfCopies.or(checker.unprotected()));
+              from, catalogue.objects, members, locator, shortOfCopies.or(checker.unprotected()));
       if (call.caller().role() == Identity.Role.MONITOR) {
         page.clearSoleHolders().clearAwaitedHolders();
       }

@@ -72,6 +72,26 @@ class QueriesTest {
   }
 
   @EverySeed
+  void aChangeOfLeaderCountsOnceThoughTwoStagesRun(long seed) {
+    long query = submit(seed, 8, "", 0);
+    awaitFirstIntermediate(query);
+    scene.office.await(
+        "two stages run",
+        60_000,
+        () ->
+            scene
+                    .running()
+                    .map(each -> each.task.getJob())
+                    .filter(stage -> stage <= StageIds.of(query, 4))
+                    .distinct()
+                    .count()
+                == 2);
+    scene.office.leader().crash();
+
+    assertThat(finish(query).getFigures().getLeaderChanges()).isOne();
+  }
+
+  @EverySeed
   void aLaterStageReadsATableThatHasSinceBeenPurged(long seed) {
     long query = submit(seed, 8, "/answer", 0);
     var purge = Remove.newBuilder().setPath(Scene.INPUT).setPurge(true);
