@@ -16,7 +16,7 @@ class WakefulnessTest {
   @Test
   void sleepIsBlockedDuringWorkAndOnlyThenEvenAfterARefusal() throws Exception {
     try (var logind = new FakeLogind(folder)) {
-      var desk = new LinuxDesk(new Logind(logind.address, CommandResult.LIMIT_MILLIS), folder);
+      var desk = new LinuxDesk(new Logind(logind.address, 60_000), folder);
       var wakefulness = new Wakefulness(() -> desk, Duration.ofMillis(300));
       Thread thread = Thread.ofPlatform().start(wakefulness);
       logind.say("error");
