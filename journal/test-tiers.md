@@ -22,3 +22,21 @@ Unit tests run four classes to a JVM, beside one cluster for each five cores.
 - We meant to play the seeds on all cores. But a cluster's tasks have the lowest priority, and get only idle cores: on a saturated machine `WorkersTest` took 299 s. So the seeds take a quarter of the cores.
 - `-DskipTests` doesn't skip Failsafe's tests, so the first version ran the clusters twice. It needs `-DskipITs` too.
 - The search for stale classes is by name, not by the compiler's graph. It can't miss an inlined constant of an edited class, but can miss one that is derived from it in a second class. `--all` always builds afresh.
+
+## From 14 minutes to 21
+
+Maven's build, with Error Prone in every module, came to take 288 s before any test began. The clusters then took about 5,300 s in six lanes, ordered by the size of their sources, so `KeptStateIT` (351 s) began late.
+
+| Option | Verdict |
+|---|---|
+| **Build without the checks, and run them on a copy, in a unit test's lane** | Chosen. At the lowest priority they took 493 s on a busy machine, and the tests began after about 75 s |
+| **Begin with the classes that are known to be long** | Chosen. Not timed by itself |
+| More clusters at once | Not tried. Tests of real processes fail when they are starved. `time` shows 14 cores busy, but misses the peers, which outlive their parents |
+
+Six lanes need almost 15 minutes for the clusters alone, so the whole run still misses that target.
+
+## Two failures by chance
+
+- `SkippingIT` once read 0.41% of a table, where it allows 0.3%. We suspected Bloom filters, or a backup attempt. But the table has no filter, and the share is fixed before any task runs.
+  DuckDB's `COPY ... PARTITION_BY` had written the input, and in 3 of 8 trials it interleaved two threads' rows. A chunk with rows of both has a wide range, and is rightly read. The test now writes sorted files, and keeps its bounds.
+- `SwitchIT` could not delete its folder. A peer ends when its caretaker is killed, but first gives notice, as it should. `LeftoverProcesses` now ends what any test started in its folder before that is deleted.
