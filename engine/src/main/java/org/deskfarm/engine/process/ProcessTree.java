@@ -25,6 +25,10 @@ public final class ProcessTree {
   }
 
   public static void kill(ProcessHandle root) {
+    // An ended process's id may be another's by now, whose children must be left alone.
+    if (!root.isAlive()) {
+      return;
+    }
     List<ProcessHandle> descendants = descendants(root);
     root.destroyForcibly();
     descendants.forEach(ProcessHandle::destroyForcibly);
