@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -151,9 +150,9 @@ class AnalystsIT {
   @Test
   void theAnalystsPageWorksAsItIsWritten() throws Exception {
     Path root = Deskfarm.LAUNCHER.resolveSibling("");
-    String copy = "cp -r '" + root + "/examples/streaming/triangle' .\ncd triangle\n";
+    bash("cp -r '" + root + "/examples/streaming/triangle' .");
 
-    assertThat(bash(copy + commandsOf("docs/analysts.md")).out())
+    assertThat(follow("docs/analysts.md", "triangle"))
         .contains("1200.50", "Northgate 3626.25", "capped: 3676.0");
 
     assertThat(farm.lines("/ann/years"))
@@ -169,16 +168,25 @@ class AnalystsIT {
 
   @Test
   void theCookbookGivesTheAnswersThatPlainPythonDoes() throws Exception {
-    String printed = bash("mkdir book\ncd book\n" + commandsOf("docs/cookbook.md")).out();
-    Files.writeString(folder.resolve("book/printed"), printed);
+    Path book = Files.createDirectory(folder.resolve("book"));
+    Files.writeString(book.resolve("printed"), follow("docs/cookbook.md", "book"));
 
     bash("cd book; deskfarm gen claims original --size 10MB; python \"$SCRIPTS/cookbook.py\"");
     assertThat(bash("deskfarm trash list; deskfarm snapshot list").out())
         .doesNotContain("/book/claims");
   }
 
-  /** A page's blocks of shell, Python and R, as one script. */
-  private static String commandsOf(String page) throws Exception {
+  /** Returns what the page prints. Each block runs by itself, with a time limit of its own. */
+  private String follow(String page, String where) throws Exception {
+    var printed = new StringBuilder();
+    for (String block : commandsOf(page)) {
+      printed.append(bash("cd " + where + "\n" + block).out());
+    }
+    return printed.toString();
+  }
+
+  /** A page's blocks of shell, Python and R, as scripts. */
+  private static List<String> commandsOf(String page) throws Exception {
     return Pattern.compile("(?s)```(sh|python|r)\n(.*?)```")
         .matcher(Files.readString(Deskfarm.LAUNCHER.resolveSibling(page)))
         .results()
@@ -189,7 +197,7 @@ class AnalystsIT {
                   case "r" -> "Rscript - <<'END'\n" + block.group(2) + "END\n";
                   default -> block.group(2);
                 })
-        .collect(Collectors.joining());
+        .toList();
   }
 
   private Deskfarm.Result bash(String script) throws Exception {

@@ -33,7 +33,7 @@ final class PlacesIT {
   @Test
   void withAWitnessTheFloorThatWasVitalMayGoDark() throws Exception {
     String vital = status().get("vital_floor").getAsString();
-    int port = Rollout.freePort("127.0.0.1");
+    int port = ReservedPorts.on("127.0.0.1");
     office.ok(
         "peer",
         "join",

@@ -175,7 +175,7 @@ class PolicyIT {
       throws Exception {
     String words =
         "peer join %s --desktop --folder %s --name %s --host %s --listen %4$s --port %d --disk 2GB --slots 1 --no-owner"
-            .formatted(token, disk, name, host, Rollout.freePort(host));
+            .formatted(token, disk, name, host, ReservedPorts.on(host));
     return office.run((Object[]) words.split(" "));
   }
 

@@ -3,8 +3,6 @@ package org.deskfarm.cli;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,12 +46,6 @@ final class Rollout implements AutoCloseable {
 
   static void shell(Path where, String command) throws Exception {
     new Deskfarm(Path.of("/bin/sh"), where, Map.of(), "-c", command).await().expect(0);
-  }
-
-  static int freePort(String host) throws IOException {
-    try (var probe = new ServerSocket(0, 1, InetAddress.getByName(host))) {
-      return probe.getLocalPort();
-    }
   }
 
   void found(String name) throws Exception {
@@ -160,7 +152,7 @@ final class Rollout implements AutoCloseable {
 
   Object[] withPlace(String name, Object... command) throws IOException {
     String host = "127.0.0." + (2 + addresses++);
-    int port = freePort(host);
+    int port = ReservedPorts.on(host);
     String place =
         "--folder %s --name %s --host %s --listen %s --port %d --floor %d --switch %s --disk 2GB --slots 1 --no-owner"
             .formatted(name, name, host, host, port, addresses % 2, name);

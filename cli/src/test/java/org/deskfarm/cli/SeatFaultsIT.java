@@ -3,7 +3,6 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -110,11 +109,9 @@ final class SeatFaultsIT {
 
   /** Starts a running peer's command again, on another disk and port. */
   private Process startLike(int peer, Path disk) throws IOException {
-    try (var free = new ServerSocket(0)) {
-      Path settings = disk.resolve(PeerConfig.FILE);
-      String port = "port = " + free.getLocalPort();
-      Files.writeString(settings, Files.readString(settings).replaceAll("(?m)^port *=.*", port));
-    }
+    Path settings = disk.resolve(PeerConfig.FILE);
+    String port = "port = " + ReservedPorts.on("127.0.0.1");
+    Files.writeString(settings, Files.readString(settings).replaceAll("(?m)^port *=.*", port));
     String pid = Files.readString(folder.resolve("cluster/pids/" + peer)).strip();
     var command =
         new ArrayList<>(List.of(Files.readString(Path.of("/proc", pid, "cmdline")).split("\0")));

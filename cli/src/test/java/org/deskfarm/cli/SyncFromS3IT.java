@@ -3,8 +3,6 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,34 +33,24 @@ class SyncFromS3IT {
     Path minio = TestServers.program("minio");
     folder = temporary;
     farm = Farm.start(folder, 3);
-    Farm.eventually(
-        "MinIO is up",
-        () -> {
-          // Another test may take the port before the server does.
-          if (server == null || !server.process.isAlive()) {
-            try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-              port = free.getLocalPort();
-            }
-            var settings =
-                Map.of(
-                    "MINIO_ROOT_USER",
-                    KEY,
-                    "MINIO_ROOT_PASSWORD",
-                    SECRET,
-                    "MINIO_UPDATE",
-                    "off",
-                    "MINIO_BROWSER",
-                    "off",
-                    "GOMAXPROCS",
-                    "2",
-                    "HOME",
-                    folder.toString());
-            server =
-                new Deskfarm(
-                    minio, folder, settings, "server", "--address", "127.0.0.1:" + port, "minio");
-          }
-          return (server.out() + server.err()).contains("API: http");
-        });
+    port = ReservedPorts.on("127.0.0.1");
+    var settings =
+        Map.of(
+            "MINIO_ROOT_USER",
+            KEY,
+            "MINIO_ROOT_PASSWORD",
+            SECRET,
+            "MINIO_UPDATE",
+            "off",
+            "MINIO_BROWSER",
+            "off",
+            "GOMAXPROCS",
+            "2",
+            "HOME",
+            folder.toString());
+    server =
+        new Deskfarm(minio, folder, settings, "server", "--address", "127.0.0.1:" + port, "minio");
+    Farm.eventually("MinIO is up", () -> (server.out() + server.err()).contains("API: http"));
     python("s3.create_dir('claims')");
   }
 

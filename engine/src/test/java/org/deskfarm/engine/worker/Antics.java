@@ -29,6 +29,9 @@ public final class Antics extends GeneratorJob {
 
   private static boolean halfDone;
 
+  /** Made before the task's time limit begins, since a JVM's first joining of strings is slow. */
+  private final String where = "process " + ProcessHandle.current().pid();
+
   @Override
   public void setUp() throws InterruptedException {
     Thread.sleep(Long.parseLong(parameter("loadMillis", "0")));
@@ -39,7 +42,7 @@ public final class Antics extends GeneratorJob {
     if (halfDone) {
       throw new IllegalStateException("an earlier task's state is still here");
     }
-    status("process " + ProcessHandle.current().pid());
+    status(where);
     switch (antic) {
       case THROW -> throw new IllegalStateException("no such tariff");
       case THROW_MANY_CAUSES -> {
@@ -67,11 +70,9 @@ public final class Antics extends GeneratorJob {
       }
       case WORK_FOR_A_SECOND -> workForASecond();
       case WORK_THROUGH_A_STOP -> {
-        long start;
-        do {
-          start = System.nanoTime();
+        while (!Files.exists(Path.of(parameter("stopped", "")))) {
           workForASecond();
-        } while (System.nanoTime() - start < 3_000_000_000L);
+        }
         workForASecond();
       }
       case LOOK_AROUND -> {
@@ -81,7 +82,7 @@ public final class Antics extends GeneratorJob {
       }
       case START_A_PROCESS -> {
         Process process = new ProcessBuilder("sleep", "600").start();
-        status("process " + ProcessHandle.current().pid() + " " + process.pid());
+        status(where + " " + process.pid());
         process.waitFor();
       }
       case LEAVE_STATE -> {
@@ -114,7 +115,7 @@ public final class Antics extends GeneratorJob {
   private void workForASecond() throws InterruptedException {
     for (int step = 0; step < 20; step++) {
       Thread.sleep(50);
-      status("process " + ProcessHandle.current().pid());
+      status(where);
     }
   }
 }

@@ -267,11 +267,10 @@ class WorkersTest {
 
   @Test
   void aFrozenMachineIsNotAHang() throws Exception {
-    program.setTimeoutMillis(2000);
-    Process peer = standInPeer(antic(Antics.WORK_THROUGH_A_STOP));
+    Process peer = standInPeer(workThroughAStop());
     long worker = awaitStatus(peer, 1).getFirst();
     signal("STOP", peer.pid(), worker);
-    Thread.sleep(3000);
+    outlastTheTimeout();
     // The peer wakes first, which is the harder order.
     signal("CONT", peer.pid());
     Thread.sleep(200);
@@ -289,10 +288,9 @@ class WorkersTest {
 
   @Test
   void aWorkerThatGetsNoProcessorIsNotAHang() throws Exception {
-    program.setTimeoutMillis(2000);
-    Running starved = new Running(antic(Antics.WORK_THROUGH_A_STOP));
+    Running starved = new Running(workThroughAStop());
     signal("STOP", starved.processes.getFirst());
-    Thread.sleep(3000);
+    outlastTheTimeout();
     signal("CONT", starved.processes.getFirst());
 
     assertThat(output(starved.result.get())).isNotEmpty();
@@ -423,6 +421,17 @@ class WorkersTest {
 
   private Workload antic(int antic) throws IOException {
     return shipment.with(workloads.generator(program.build(), 0, antic, 100));
+  }
+
+  /** It works until a second after the stop, however late that comes. */
+  private Workload workThroughAStop() throws IOException {
+    program.setTimeoutMillis(2000).putParameters("stopped", folder.resolve("stopped").toString());
+    return antic(Antics.WORK_THROUGH_A_STOP);
+  }
+
+  private void outlastTheTimeout() throws Exception {
+    Thread.sleep(3000);
+    Files.createFile(folder.resolve("stopped"));
   }
 
   private Workload script(String script) throws IOException {
