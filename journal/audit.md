@@ -193,7 +193,7 @@ and the faults, but timing is real, so a run doesn't repeat exactly. Files are s
 | A finished job runs again after a failover | `RetriesTest.losingTheLeaderAroundTheCommitLeavesOneJobWithOneOutcome` |
 | Workers hash a key differently | `JobFaultsIT.pcsWithOtherLocalesAndHashSeedsStillReduceEachKeyOnce` |
 | A write is acknowledged after sealing | `WritingTest.whateverIsAcknowledgedReadsBackThoughWritesRaceWithCancels` |
-| A missing spill is taken as empty | `ShuffleTest.aSpillThatIsEmptiedOrCutShortFailsTheAttempt`, `aPieceThatIsGoneIsNotTakenAsEmpty` |
+| A missing spill is taken as empty | `ShuffleFaultsTest.aSpillThatIsEmptiedOrCutShortFailsTheAttempt`, `aPieceThatIsGoneIsNotTakenAsEmpty` |
 | A record doubles at a chunk's edge | `ExactlyOnceTest.linesOfEveryEnding`, `rowsInOtherEncodingsAndGzip` |
 | A quoted line break is cut | `ExactlyOnceTest.rowsWithQuotedLineBreaks` |
 | A byte order mark joins the first record | The same, with and without a mark |
