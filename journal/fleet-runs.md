@@ -156,3 +156,8 @@ What is in the way, largest first:
 - **Slow stores.** In storm 1 the last 260 maps had been storing for 8 s on average, so the depots' handicap did not end that. Renewals also go to depots, twelve at a time, which we have not tried to change.
 - **Rebuilds.** The rescue of unmapped input took storm 1 from 213 chunks to 173, and an earlier run without it had 174. So it has shown no gain. The shorter wait for sleepers took the mean from 9.0 s to 7.3.
 - **The small job** gained little from keeping away from the depots, though the model had it at 3 to 4 s.
+
+## 9. Did what the model could not judge help?
+
+Since then renewal starts sooner and has half of each link in a storm, depots have fewer writers each, scarce input is mapped first, and a storm starts fewer cold workers. Control messages now count against a link.
+The model gives all that a tenth at most, but its storms are half as long as the real ones. One machine shows nothing either way. So: are the same three storms shorter, and is the calm job no slower?
