@@ -25,6 +25,7 @@ import org.deskfarm.core.jobs.shuffle.MapSizer;
 import org.deskfarm.core.jobs.shuffle.SplitIndex;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +69,10 @@ final class MapPlanner {
   private final RebuildLimit rebuildLimit;
 
   private final SplitSearch search;
+  private final DiskQueues diskQueues = new DiskQueues();
   private @Nullable TaskName lastRebuild;
   private boolean farFromItsEnd;
+  private boolean wasFarFromItsEnd;
 
   MapPlanner(
       LoggedJob job,
@@ -100,6 +103,7 @@ final class MapPlanner {
         job.shuffle.floors().stream()
             .filter(zone -> (zones.bit(zone) & bands.workingZones()) != 0)
             .anyMatch(zone -> importSeconds(zone, backlog) > PATIENT_SECONDS);
+    wasFarFromItsEnd |= farFromItsEnd;
   }
 
   /** Whether the links need minutes yet for the pending maps, as of the last review. */
@@ -371,7 +375,26 @@ final class MapPlanner {
       int split, MapOffer offer, WorkerState worker, ZoneOutlook outlook, Backlog backlog) {
     return backlog.pending(split) != 0
         && offer.of(0).equals(outlook.offer(bands, index.check(split), backlog.pending(split)))
-        && (!offer.reason().rebuilds() || suitsRebuilding(zones.of(worker), split, offer));
+        && (offer.reason().rebuilds()
+            ? suitsRebuilding(zones.of(worker), split, offer)
+            : readsSoon(worker, split, outlook, backlog));
+  }
+
+  /**
+   * A split that another zone has too is left for either, if it would wait at a neighbour's disk.
+   */
+  private boolean readsSoon(WorkerState worker, int split, ZoneOutlook outlook, Backlog backlog) {
+    int reach = index.reach(split);
+    if (!wasFarFromItsEnd || (reach & outlook.zone()) == 0 || reach == outlook.zone()) {
+      return true;
+    }
+    List<Session> holders = index.holders(split);
+    if (holders.isEmpty() || holders.contains(worker.session)) {
+      return true;
+    }
+    List<Session> near =
+        holders.stream().filter(holder -> zones.bit(holder.floor()) == outlook.zone()).toList();
+    return diskQueues.book(near, backlog.weight(split), context.now());
   }
 
   /** An orphan is left to a zone that can rebuild it with nothing from across, if there is one. */

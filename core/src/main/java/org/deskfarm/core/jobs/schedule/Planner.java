@@ -294,7 +294,21 @@ final class Planner {
     }
     TaskName task =
         reducing() ? reduces.next(worker, search, now - progressedAt) : map(worker, search, now);
-    return task == null && search == Search.ANYWHERE ? backup(worker, this::holdsJobUp) : task;
+    if (task != null || search != Search.ANYWHERE) {
+      return task;
+    }
+    task = backup(worker, this::holdsJobUp);
+    // A zone whose band is mapped, and that can't help with the others, needn't wait for them.
+    return task == null
+            && !reducing()
+            && isMapped(bands.of(worker))
+            && !quota.isFilled(worker, true)
+        ? reduces.next(worker, Search.LOCAL, 0)
+        : task;
+  }
+
+  private boolean isMapped(int mask) {
+    return !job.kept.hasBase() && Tasks.bands(mask).anyMatch(job.winners::mapsComplete);
   }
 
   /**
@@ -512,7 +526,9 @@ final class Planner {
     reduces.review(attempts);
     rebuildLimit.review(attempts, context.slots(), context.store.storming());
     homes.review(!backlog.isEmpty());
-
+    if (bands.influx.filling() && maps.farFromItsEnd()) {
+      homes.shareWithNewcomers(crew.onDuty(fit));
+    }
     if (job.winners.mapped() > 0 && baseWait.mayGather()) {
       homes.settle(
           fit,

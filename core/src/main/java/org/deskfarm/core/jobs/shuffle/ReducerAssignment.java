@@ -61,6 +61,13 @@ public final class ReducerAssignment {
 
   private static final double MOST_START_RANGES = 1.5;
 
+  /**
+   * A range that moves is gathered again, so only a home with this many times its share sheds any.
+   */
+  private static final double CROWDED = 1.3;
+
+  private static final long SHARING_MILLIS = 30_000;
+
   private record Absence(List<Integer> ranges, long until) {}
 
   /** A peer that may be given ranges. Its load is in usual ranges. */
@@ -93,6 +100,7 @@ public final class ReducerAssignment {
   private final Map<String, Long> noneSpareAt = new HashMap<>();
 
   private boolean stale = true;
+  private long sharedAt = Long.MIN_VALUE;
 
   public ReducerAssignment(LoggedJob job, SchedulerContext context, Bands bands, RangeSizes sizes) {
     this.job = job;
@@ -152,6 +160,28 @@ public final class ReducerAssignment {
       double mapped = job.winners.mapped(band.getNumber());
       if (!ranges.isEmpty() && mapped > 0) {
         settle(ranges, workers.stream().filter(worker -> bands.reads(worker, first)).toList());
+      }
+    }
+  }
+
+  /**
+   * Takes from each home what it has far beyond its share, to be settled again. PCs that came in
+   * mid-job would otherwise fetch their ranges only after the last map.
+   */
+  public void shareWithNewcomers(List<WorkerState> workers) {
+    if (job.kept.hasBase() || context.now() < sharedAt + SHARING_MILLIS) {
+      return;
+    }
+    sharedAt = context.now();
+    for (WorkerState worker : workers) {
+      double ofZone = job.shuffle.ranges().count() * job.shuffle.share(bands.of(worker));
+      int share = (int) Math.ceil(ofZone * worker.slots() / bands.slots(bands.zones.of(worker)));
+      NavigableSet<Integer> ranges = homes.get(worker);
+      if (ranges != null && ranges.size() > CROWDED * share) {
+        while (ranges.size() > share) {
+          homeless.add(ranges.removeLast());
+        }
+        tell(worker);
       }
     }
   }
