@@ -48,8 +48,8 @@ final class StoredHistory {
 
   static final ByteString KEY = ByteString.copyFrom(new byte[32]);
 
-  /** About a day's claims, and a whole number of parity groups. */
-  private static final int CHUNKS_PER_FILE = 2_304;
+  /** A whole number of parity groups. */
+private static final int FILE_STEP = 192;
 
   private static final int LENGTH = ChunkCutter.DEFAULT_CHUNK_SIZE;
   private static final long SIZE = (long) (LENGTH * RiskCosts.STORED);
@@ -75,7 +75,10 @@ final class StoredHistory {
   /** How long ago the next put was made: one each day. */
   private Duration age = Duration.ZERO;
 
-  private final Site site;
+  /** About a day's claims. */
+private final int chunksPerFile;
+
+private final Site site;
   private final NightSeat seat;
   private final BitSet present;
   private final HolderDraws draws;
@@ -91,7 +94,8 @@ final class StoredHistory {
     heldOnlyIn = new int[site.scenario.hardware().premises().zones()];
     heldAlsoIn = new int[heldOnlyIn.length];
     chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
-    present = evening.presentAt(startMillis);
+    chunksPerFile = FILE_STEP * (int) Math.ceilDiv(site.scenario.dataBytes(), (long) LENGTH * DAYS * FILE_STEP);
+present = evening.presentAt(startMillis);
     usable = site.scenario.rules().wakes() ? evening.withinCallAfter(startMillis) : present;
     draws =
         new HolderDraws(
@@ -122,14 +126,14 @@ final class StoredHistory {
   }
 
   private void loadHistory() {
-    age = Duration.ofDays(Math.ceilDiv(chunks, CHUNKS_PER_FILE) + 1L);
+    age = Duration.ofDays(Math.ceilDiv(chunks, chunksPerFile) + 1L);
     for (NightPc pc : site.pcs) {
       seat.load(StoreRecord.newBuilder().setJoined(pc.info), age);
       peerNumbers.add(record(pc).number);
     }
     long all = Math.ceilDiv(site.scenario.dataBytes(), LENGTH);
-    for (int first = 0; first < chunks; first += CHUNKS_PER_FILE) {
-      put(FOLDER + "/" + first, Math.min(CHUNKS_PER_FILE, chunks - first), true);
+    for (int first = 0; first < chunks; first += chunksPerFile) {
+      put(FOLDER + "/" + first, Math.min(chunksPerFile, chunks - first), true);
       age = age.minusDays(1);
     }
     putUnread("/older", all - chunks);
@@ -141,8 +145,8 @@ final class StoredHistory {
   }
 
   private void putUnread(String folder, long count) {
-    for (long first = 0; first < count; first += CHUNKS_PER_FILE) {
-      put(folder + "/" + first, (int) Math.min(CHUNKS_PER_FILE, count - first), false);
+    for (long first = 0; first < count; first += chunksPerFile) {
+      put(folder + "/" + first, (int) Math.min(chunksPerFile, count - first), false);
     }
   }
 
