@@ -231,14 +231,18 @@ record BandShares(
     return Replication.COPIES * band + (band > GATHERED_IN_MEMORY_BYTES * zone.machines ? band : 0);
   }
 
-  /** The bytes that the zones' disks would have no room for, were nothing gathered in memory. */
+  /**
+   * Grows with the bytes that the zones' disks would have no room for, were nothing gathered in
+   * memory. If every zone is short, it is least when all fill up together: a full zone's runs are
+   * stored in another, and cross back to be gathered.
+   */
   private double overflow(double[] shares) {
-    return IntStream.range(0, shares.length)
-        .mapToDouble(
-            i ->
-                Math.max(
-                    0,
-                    (Replication.COPIES + 1) * shares[i] * shuffleBytes - zones.get(i).freeBytes))
-        .sum();
+    double overflow = 0;
+    for (int i = 0; i < shares.length; i++) {
+      long free = zones.get(i).freeBytes;
+      double lacking = Math.max(0, (Replication.COPIES + 1) * shares[i] * shuffleBytes - free);
+      overflow += lacking * (1 + lacking / Math.max(1, free));
+    }
+    return overflow;
   }
 }

@@ -42,6 +42,14 @@ class BandSharesTest {
   }
 
   @Test
+  void zonesThatAllSeemShortOfRoomShareTheKeysByWhatTheyHave() {
+    var roomier = new BandShares.Zone("roomier", 22, 44, 60_000_000_000L, 1, 0, 1e12);
+    var cramped = new BandShares.Zone("cramped", 22, 44, 20_000_000_000L, 1, 0, 1e12);
+
+    assertThat(shares(1e12, true, roomier, cramped)[0]).isCloseTo(0.75, within(0.02));
+  }
+
+  @Test
   void oneBandWillDoOnlyWhereTheTrunkOutrunsTheDisks() {
     DoublePredicate willDo =
         trunk -> model(trunk, false, floor(64, 1), floor(64, 1)).oneBandWillDo();
