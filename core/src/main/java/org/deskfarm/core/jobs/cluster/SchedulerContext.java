@@ -31,6 +31,9 @@ public final class SchedulerContext {
   /** Tells this leader's leases from those of the leaders before it. */
   public final long mark;
 
+  /** Whether the largest batch of PCs that is being woken has yet to send its first. */
+  public boolean waveIsToCome;
+
   /** How many more splits the jobs may look up in this review. */
   public int surveyBudget;
 

@@ -153,6 +153,7 @@ public final class JobLeader implements SessionManager.Listener {
     quotas.review();
     forecasts.tick();
     waker.tick();
+    context.waveIsToCome = waker.waveIsToCome();
     answerHeld();
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.SessionManager;
@@ -72,6 +73,12 @@ public final class Waker {
   private final Map<String, Calls> calls = new HashMap<>();
   private long roundAt = Long.MIN_VALUE;
 
+  /** The most PCs that lately had their first call in one round, and until when they are awaited. */
+  private Set<String> wave = Set.of();
+
+  private long waveAwaitedUntil = Long.MIN_VALUE;
+  private long waveForgottenAt = Long.MIN_VALUE;
+
   public Waker(
       Loop loop,
       SessionManager sessionManager,
@@ -86,6 +93,14 @@ public final class Waker {
   /** It has answered, so it may be called at once if it sleeps again. */
   void joined(String peer) {
     calls.remove(peer);
+    if (wave.contains(peer)) {
+      waveAwaitedUntil = Math.min(waveAwaitedUntil, loop.now() + ROUND_MILLIS);
+    }
+  }
+
+  /** A few holders may have been called, and have come, well before the rest. */
+  boolean waveIsToCome() {
+    return loop.now() < waveAwaitedUntil;
   }
 
   public void tick() {
@@ -138,6 +153,20 @@ public final class Waker {
             "Waking {} PCs for their data, and {} to run tasks", holders, chosen.size() - holders);
         var neighbours = new WakeRelays(sessionManager.present(), loop.random());
         chosen.forEach(neighbours::wake);
+        noteWave();
+      }
+    }
+
+    private void noteWave() {
+      Set<String> firstCalled =
+          chosen.stream()
+              .map(peer -> peer.getContact().getName())
+              .filter(name -> callsTo(name).count == 1)
+              .collect(Collectors.toSet());
+      if (firstCalled.size() > (loop.now() < waveForgottenAt ? wave.size() : 0)) {
+        wave = firstCalled;
+        waveAwaitedUntil = loop.now() + RISING_MILLIS;
+        waveForgottenAt = waveAwaitedUntil + RISING_MILLIS;
       }
     }
 

@@ -180,7 +180,7 @@ public final class JobExecution implements Winners.Listener {
   }
 
   public boolean awaitsWokenPcs() {
-    return planner.baseWait.waits();
+    return planner.awaitsWokenPcs();
   }
 
   /** The attempts that have a slot or will need one. */

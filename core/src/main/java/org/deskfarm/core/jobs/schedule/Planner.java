@@ -145,6 +145,10 @@ final class Planner {
         : layouts.plan(sampler.boundaries(), shuffleBytes);
   }
 
+  boolean awaitsWokenPcs() {
+    return layouts.waits() || baseWait.waits();
+  }
+
   void laidOut() {
     backlog = new Backlog(job);
     bands.review(crew.onDuty(context.eligible.of(job)));

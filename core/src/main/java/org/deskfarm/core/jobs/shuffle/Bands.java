@@ -49,7 +49,7 @@ public final class Bands {
     workingZones = zonesWith(0);
     strongZones = zonesWith(most / 2);
     if (context.sessionManager.settled()) {
-      influx.note(context.now(), context.slots());
+      influx.note(context.now(), context.slots(), context.waveIsToCome);
     }
   }
 

@@ -22,9 +22,11 @@ public final class Influx {
   private static final long WAVE_MILLIS = 20_000;
 
   private final NavigableMap<Long, Integer> slotsAt = new TreeMap<>();
+  private boolean waveIsToCome;
 
-  public void note(long now, int slots) {
+  public void note(long now, int slots, boolean waveIsToCome) {
     if (slotsAt.isEmpty() || now - slotsAt.lastKey() >= STEP_MILLIS) {
+      this.waveIsToCome = waveIsToCome;
       slotsAt.put(now, slots);
       slotsAt.headMap(now - FILLING_MILLIS).clear();
     }
@@ -35,7 +37,7 @@ public final class Influx {
   }
 
   boolean waveHasPassed() {
-    return growthOver(WAVE_MILLIS) > WAVE_GROWTH && growthOver(LULL_MILLIS) < NOTABLE_GROWTH;
+    return !waveIsToCome && growthOver(WAVE_MILLIS) > WAVE_GROWTH && growthOver(LULL_MILLIS) < NOTABLE_GROWTH;
   }
 
   private double growthOver(long millis) {

@@ -96,6 +96,11 @@ public final class LayoutPlanner {
     return waits;
   }
 
+  /** The last answer of {@link #awaitsWokenPcs}. */
+  public boolean waits() {
+    return Boolean.TRUE.equals(waits);
+  }
+
   /** By zone, the part of its PCs that is present. */
   private Map<String, Double> presence() {
     Map<String, Long> away =

@@ -25,6 +25,7 @@ class WakerTest {
   private final JobStatus.Builder job = JobStatus.newBuilder();
   private boolean jobRuns = true;
   private boolean awaitsAll;
+  private Waker waker;
 
   @BeforeEach
   void eachPcHasASlotAndAJobRuns() {
@@ -34,7 +35,7 @@ class WakerTest {
     }
     office.run(1_000);
     wake(true);
-    var waker =
+    waker =
         new Waker(
             office.loop,
             office.term.sessionManager,
@@ -62,6 +63,24 @@ class WakerTest {
 
     office.run(10 * Waker.RISING_MILLIS);
     assertThat(called()).hasSize(3 * 5);
+  }
+
+  @Test
+  void aHolderThatWasCalledBeforeTheRestIsNotTheirWave() {
+    holdersOfTwoChunksLeave();
+    office.run(30_000);
+    awaitsAll = true;
+    office.run(30_000);
+
+    office.peers.getFirst().join();
+    office.run(30_000);
+    assertThat(waker.waveIsToCome()).isTrue();
+
+    called().stream()
+        .filter(name -> !name.equals("0"))
+        .forEach(name -> office.peers.get(Integer.parseInt(name)).join());
+    office.run(6_000);
+    assertThat(waker.waveIsToCome()).isFalse();
   }
 
   @Test
