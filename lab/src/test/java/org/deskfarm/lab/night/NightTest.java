@@ -149,6 +149,22 @@ class NightTest {
   /** At first the two look much alike. A band in the second would need its link for 20 minutes. */
   @Test
   void theKeysGoToTheBuildingWhosePcsWakeAndNotToTheOneWhosePcsAreInUse() {
+    NightReport night = nightWithOneBuildingDozing(12);
+
+    assertThat(night.committed()).isTrue();
+    assertThat(night.seconds()).isLessThan(300);
+  }
+
+  @Test
+  void andAlsoIfBothHaveAsManyPcsAtFirst() {
+    NightReport night = nightWithOneBuildingDozing(8);
+
+    assertThat(night.committed()).isTrue();
+    assertThat(night.seconds()).isLessThan(300);
+  }
+
+  /** Its PCs have the even numbers. */
+  private static NightReport nightWithOneBuildingDozing(int firstDozer) {
     var premises = new Premises(2, 1, 5_000_000, 5, false, null);
     var hardware =
         new Hardware(
@@ -178,18 +194,14 @@ class NightTest {
     List<Evening.Change> present = new ArrayList<>();
     List<Evening.Change> dozing = new ArrayList<>();
     for (int pc = 0; pc < hardware.peers(); pc++) {
-      if (pc < (pc % 2 == 0 ? 12 : 8)) {
+      if (pc < (pc % 2 == 0 ? firstDozer : 8)) {
         present.add(new Evening.Change(0, pc, true));
       } else if (pc % 2 == 0) {
         dozing.add(new Evening.Change(0, pc, true));
       }
     }
     var evening = new Evening(0, evening(24, 0, 0).holders(), present, dozing);
-
-    NightReport night = Night.play(scenario, evening, null, 0, _ -> {});
-
-    assertThat(night.committed()).isTrue();
-    assertThat(night.seconds()).isLessThan(300);
+    return Night.play(scenario, evening, null, 0, _ -> {});
   }
 
   private static Scenario scenario(int gigabytesPerPc, int reducers) {

@@ -30,7 +30,7 @@ public final class JobZones {
   private static final int OUTNUMBERED = 4;
 
   private final SchedulerContext context;
-  private final boolean areSites;
+  final boolean areSites;
 
   /** A floor behind a slow link is a zone of its own, or its whole site would wait for it. */
   private final Set<String> slowFloors;

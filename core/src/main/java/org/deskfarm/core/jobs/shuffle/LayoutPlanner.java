@@ -79,11 +79,7 @@ public final class LayoutPlanner {
       waitBegan = now;
       presentAtFirst =
           new OfficePolicy(context.sessionManager.policy()).wakes() ? presence() : Map.of();
-      waits =
-          presentAtFirst.size() > 1
-              && Collections.max(presentAtFirst.values())
-                  > UNEVEN * Collections.min(presentAtFirst.values())
-              && isLong(shuffleBytes);
+      waits = presentAtFirst.size() > 1 && mayFillUnevenly() && isLong(shuffleBytes);
     } else if (waits && arriving.isEmpty() && now - waitBegan >= UNPROMPTED_MILLIS) {
       presence()
           .forEach(
@@ -94,6 +90,12 @@ public final class LayoutPlanner {
     }
     waits = waits && now - startedAt < WAKING_MILLIS && !influx.waveHasPassed();
     return waits;
+  }
+
+  /** Floors that look alike keep the same hours. Buildings may only happen to look so. */
+  private boolean mayFillUnevenly() {
+    double fullest = index.zones.areSites ? 1 : Collections.max(presentAtFirst.values());
+    return fullest > UNEVEN * Collections.min(presentAtFirst.values());
   }
 
   /** The last answer of {@link #awaitsWokenPcs}. */

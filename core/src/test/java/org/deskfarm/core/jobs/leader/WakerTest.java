@@ -73,12 +73,11 @@ class WakerTest {
     office.run(30_000);
 
     office.peers.getFirst().join();
+    waker.joined("0");
     office.run(30_000);
     assertThat(waker.waveIsToCome()).isTrue();
 
-    called().stream()
-        .filter(name -> !name.equals("0"))
-        .forEach(name -> office.peers.get(Integer.parseInt(name)).join());
+    called().forEach(waker::joined);
     office.run(6_000);
     assertThat(waker.waveIsToCome()).isFalse();
   }
