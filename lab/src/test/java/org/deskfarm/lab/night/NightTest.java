@@ -1,6 +1,7 @@
 package org.deskfarm.lab.night;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -19,6 +20,10 @@ import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 
 /**
  * Two full switches on each floor, with a small share of the history. It fails on a bad schedule.
@@ -126,16 +131,7 @@ class NightTest {
 
   @Test
   void inTwoSitesTheirLinkIsPacedAndNobodyIsTakenForGone() {
-    var premises = new Premises(2, 1, 100_000_000, 5, false, null);
-    var hardware =
-        new Hardware(
-            32,
-            new Processor(2, 1, 0),
-            100_000_000_000L,
-            100_000_000,
-            1_000_000_000,
-            20_000_000_000L,
-            premises);
+    Hardware hardware = twoSites(32, 100_000_000, 100_000_000_000L);
     var job = new Scenario.Job(64_000_000_000L, 9, Scenario.Start.COLD, 0, 0);
 
     NightReport night =
@@ -144,6 +140,23 @@ class NightTest {
     assertThat(night.committed()).isTrue();
     assertThat(night.seconds()).isGreaterThan(night.rooflineSeconds());
     assertThat(night.falseDepartures()).isZero();
+  }
+
+  /** The leader must come to rest, or the modelled clock stands still. */
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void peersThatHoldMuchAndWaitForALinkDoNotKeepTheLeaderLooking() {
+    var job = new Scenario.Job(2_000_000_000_000L, 9, Scenario.Start.COLD, 0, 0, false, false);
+    Scenario scenario = scenario(twoSites(40, 100_000_000, 1_000_000_000_000L), job, PEERS);
+    Consumer<String> stop =
+        progress -> {
+          throw new CancellationException(progress);
+        };
+
+    assertThatThrownBy(() -> Night.play(scenario, evening(40, 60_000, 0), null, 0, stop))
+        .isInstanceOf(CancellationException.class)
+        .hasMessageContaining(" s: 40 PCs")
+        .hasMessageNotContaining(" in 0 maps");
   }
 
   /** At first the two look much alike. A band in the second would need its link for 20 minutes. */
@@ -165,16 +178,7 @@ class NightTest {
 
   /** Its PCs have the even numbers. */
   private static NightReport nightWithOneBuildingDozing(int firstDozer) {
-    var premises = new Premises(2, 1, 5_000_000, 5, false, null);
-    var hardware =
-        new Hardware(
-            24,
-            new Processor(2, 1, 0),
-            100_000_000_000L,
-            100_000_000,
-            1_000_000_000,
-            20_000_000_000L,
-            premises);
+    Hardware hardware = twoSites(24, 5_000_000, 100_000_000_000L);
     var policy = Policy.newBuilder();
     policy.addSettingsBuilder().setKey("wake").setValue("true");
     long data = 30_000_000_000L;
@@ -202,6 +206,10 @@ class NightTest {
     }
     var evening = new Evening(0, evening(24, 0, 0).holders(), present, dozing);
     return Night.play(scenario, evening, null, 0, _ -> {});
+  }
+
+  private static Hardware twoSites(int peers, long linkBits, long diskBytes) {
+    return new Hardware(peers, new Processor(2, 1, 0), diskBytes, 100_000_000, 1_000_000_000, 20_000_000_000L, new Premises(2, 1, linkBits, 5, false, null));
   }
 
   private static Scenario scenario(int gigabytesPerPc, int reducers) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -102,6 +103,10 @@ public final class Scheduler {
   private boolean passDue;
   private int vainLooks;
   private int work;
+
+  /** Vain looks don't cut these peers' turn in a pass short, or the next would only repeat them. */
+  private final Set<WorkerState> begun = new HashSet<>();
+
 
   /** {@code changed} is called whenever a record that the scheduler logged has been applied. */
   public Scheduler(SchedulerContext context, JobTable jobs, String release, Runnable changed) {
@@ -361,6 +366,7 @@ public final class Scheduler {
     passDue = false;
     work = 0;
     context.splitsPassed = 0;
+    begun.clear();
     long now = context.now();
     List<WorkerState> workers = new ArrayList<>();
     while (workers.size() < PEERS_PER_PASS && !stirred.isEmpty()) {
@@ -463,10 +469,12 @@ public final class Scheduler {
 
   private boolean deal(
       WorkerState worker, List<JobExecution> hungry, List<Search> searches, int depth) {
-    if (work + context.splitsPassed / SPLITS_PASSED_PER_WORK >= WORK_PER_PASS) {
+    int looking = begun.contains(worker) ? 0 : context.splitsPassed / SPLITS_PASSED_PER_WORK;
+    if (work + looking >= WORK_PER_PASS) {
       stir(worker);
       return false;
     }
+    begun.add(worker);
     long yielded = 0;
     for (JobExecution run : runs.values()) {
       yielded += run.planner.yielding() ? run.demand() : 0;
