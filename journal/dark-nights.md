@@ -35,7 +35,7 @@ So three copies in the right places beat four in the wrong ones. Evening out mea
 In the last row, nights 2 to 21 expect 0.003 stranded groups in all, or 0.06 at 11 million chunks. Nine tenths of that is the second night, when evening out has had one morning.
 
 That is about reach; the coarse job is a formula. One night with `--full-size --dark site`, at the same twentieth, was stopped after 40 minutes of playing, with 89% mapped at 3,200 s. Half had been mapped by 990 s.
-So no dark night of the company has yet been seen to commit through the real scheduler.
+[Its keys had gone to a building with no room](whole-company.md).
 
 ## The first night
 

@@ -31,7 +31,9 @@ Both stay: the planner chooses for each map, and an impure one is always mapped 
 
 Not timed by themselves: what must leave a site in the shares, room at the receiving link, orphans waiting while the office fills, and a slow floor as a zone.
 
-## Tried, and not yet kept
+## The end of the job
+
+The first row was kept. [The whole company](whole-company.md) was played with it.
 
 | Change | Campus, s |
 |---|---|

@@ -34,5 +34,5 @@ Kept days with no holder present were mapped again, from input that had to be re
 | **The model was wrong:** its ten recent files were 4% of so small a history. In this run a file was about a day. The state also came from a run at the real speed, and other work had gone in | 320 s |
 
 The first two rows share the fault of the model, so what each change gains without it is not known. The target of 300 s is missed.
-The smaller files were not kept: with them, `NightTest`'s job in a building that wakes took 529 s, where its limit is 300. Why is not known.
+The smaller files showed [a fault in the wait for woken PCs](whole-company.md), and were kept once that was mended.
 The runs of one range have different holders, so some cross a link wherever its home is. Placing them together is the next thing to try.

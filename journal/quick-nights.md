@@ -46,6 +46,6 @@ At 18:00 the roofline, which follows from where the copies lie, was 259 s and is
 
 ## Open
 
-- The furthest campus night was stopped at 39%, after 25 minutes and 660 modelled seconds.
+- [A whole campus night](whole-company.md) takes 64 minutes to play, and 23.5 GB.
 - On hardware ten times as fast, with all 10,000 PCs present, the run that makes a state had mapped everything in 166 s. The modelled leader was then fully busy with 50 reduces a second. With what is not known.
 - On such hardware 500 PCs got one band, and gathered across the buildings for three minutes.

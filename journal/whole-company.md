@@ -1,12 +1,10 @@
 # The whole company's night, and three stalls
 
-These runs, and the fixes that this page names, are from the branches `company` and `company-full-size`. Main has none of that code.
-
 All figures are single nights of `sim --full-size`, with seed 1, on a shared machine.
 
 ## Does a twentieth stand for the whole?
 
-Not well. A twentieth of the campus took 19.6 minutes with these changes to the end of a job, and all 10,000 PCs took **28.8**. The target is 20, and the roofline 11.
+Not well. A twentieth of the campus took 19.6 minutes with [these changes to the end of a job](night-across-buildings.md), and all 10,000 PCs took **28.8**. The target is 20, and the roofline 11.
 
 - From the 800th second the floors' links of the two full buildings were over 80% busy, and the third building's disks 92%. With sixteen floors most bytes leave their floor; with two or four, fewer do. The job also read 75 TB to rebuild chunks.
 - 86% was mapped at 1,080 s, the first ranges were done at 1,440, and the commit came at 1,730. No finished map ran again.
@@ -35,14 +33,14 @@ In a test of 24 PCs it takes a job from 1,646 s to under 300. Floors that look a
 
 ## One PC taken for a wave
 
-With files of a day's claims, a test of 24 PCs took 529 s. The new draw of holders left some input out of reach, so one PC was called at once, and the others only later.
+With [files of a day's claims](night-tails.md), a test of 24 PCs took 529 s. The new draw of holders left some input out of reach, so one PC was called at once, and the others only later.
 That one was a tenth of the office, so its arrival passed for the whole wave. The bands were cut too soon, and a sixth of the keys went behind a 5 Mb/s link.
 
 A job that waits for woken PCs now has them all called, and no wave is over before a PC of the largest batch has come. Together they give 94 s; they were not timed apart.
 
 ## A leader that never rested
 
-The night that makes a twentieth's kept state stopped its own clock at 86%. The scheduler repeated one pass without end.
+The night that makes a twentieth's kept state stopped its own clock at 86%. [The scheduler repeated one pass without end](bugs/pass_repeats_vain_looks.md).
 
 ## Left
 
