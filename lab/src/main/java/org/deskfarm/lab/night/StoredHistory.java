@@ -49,7 +49,7 @@ final class StoredHistory {
   static final ByteString KEY = ByteString.copyFrom(new byte[32]);
 
   /** A whole number of parity groups. */
-private static final int FILE_STEP = 192;
+  private static final int FILE_STEP = 192;
 
   private static final int LENGTH = ChunkCutter.DEFAULT_CHUNK_SIZE;
   private static final long SIZE = (long) (LENGTH * RiskCosts.STORED);
@@ -76,9 +76,9 @@ private static final int FILE_STEP = 192;
   private Duration age = Duration.ZERO;
 
   /** About a day's claims. */
-private final int chunksPerFile;
+  private final int chunksPerFile;
 
-private final Site site;
+  private final Site site;
   private final NightSeat seat;
   private final BitSet present;
   private final HolderDraws draws;
@@ -94,8 +94,9 @@ private final Site site;
     heldOnlyIn = new int[site.scenario.hardware().premises().zones()];
     heldAlsoIn = new int[heldOnlyIn.length];
     chunks = (int) Math.ceilDiv(site.scenario.job().readBytes(), LENGTH);
-    chunksPerFile = FILE_STEP * (int) Math.ceilDiv(site.scenario.dataBytes(), (long) LENGTH * DAYS * FILE_STEP);
-present = evening.presentAt(startMillis);
+    chunksPerFile =
+        FILE_STEP * (int) Math.ceilDiv(site.scenario.dataBytes(), (long) LENGTH * DAYS * FILE_STEP);
+    present = evening.presentAt(startMillis);
     usable = site.scenario.rules().wakes() ? evening.withinCallAfter(startMillis) : present;
     draws =
         new HolderDraws(

@@ -7,6 +7,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.deskfarm.format.policy.OfficePolicy;
@@ -21,9 +24,6 @@ import org.deskfarm.lab.office.Scenario;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CancellationException;
-import java.util.function.Consumer;
 
 /**
  * Two full switches on each floor, with a small share of the history. It fails on a bad schedule.
@@ -209,7 +209,14 @@ class NightTest {
   }
 
   private static Hardware twoSites(int peers, long linkBits, long diskBytes) {
-    return new Hardware(peers, new Processor(2, 1, 0), diskBytes, 100_000_000, 1_000_000_000, 20_000_000_000L, new Premises(2, 1, linkBits, 5, false, null));
+    return new Hardware(
+        peers,
+        new Processor(2, 1, 0),
+        diskBytes,
+        100_000_000,
+        1_000_000_000,
+        20_000_000_000L,
+        new Premises(2, 1, linkBits, 5, false, null));
   }
 
   private static Scenario scenario(int gigabytesPerPc, int reducers) {

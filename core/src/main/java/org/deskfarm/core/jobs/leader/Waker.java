@@ -73,7 +73,9 @@ public final class Waker {
   private final Map<String, Calls> calls = new HashMap<>();
   private long roundAt = Long.MIN_VALUE;
 
-  /** The most PCs that lately had their first call in one round, and until when they are awaited. */
+  /**
+   * The most PCs that lately had their first call in one round, and until when they are awaited.
+   */
   private Set<String> wave = Set.of();
 
   private long waveAwaitedUntil = Long.MIN_VALUE;

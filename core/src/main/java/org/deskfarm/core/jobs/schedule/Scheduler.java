@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -106,7 +105,6 @@ public final class Scheduler {
 
   /** Vain looks don't cut these peers' turn in a pass short, or the next would only repeat them. */
   private final Set<WorkerState> begun = new HashSet<>();
-
 
   /** {@code changed} is called whenever a record that the scheduler logged has been applied. */
   public Scheduler(SchedulerContext context, JobTable jobs, String release, Runnable changed) {

@@ -37,7 +37,9 @@ public final class Influx {
   }
 
   boolean waveHasPassed() {
-    return !waveIsToCome && growthOver(WAVE_MILLIS) > WAVE_GROWTH && growthOver(LULL_MILLIS) < NOTABLE_GROWTH;
+    return !waveIsToCome
+        && growthOver(WAVE_MILLIS) > WAVE_GROWTH
+        && growthOver(LULL_MILLIS) < NOTABLE_GROWTH;
   }
 
   private double growthOver(long millis) {

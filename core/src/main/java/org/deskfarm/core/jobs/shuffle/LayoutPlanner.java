@@ -146,7 +146,7 @@ public final class LayoutPlanner {
                 zone,
                 1 + meanGain / partOf.applyAsDouble(zone),
                 reachWith(zone, meanGain / (1 - partOf.applyAsDouble(zone))),
- roomOfNewcomer);
+                roomOfNewcomer);
       }
     }
     return expected;
