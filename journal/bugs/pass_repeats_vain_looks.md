@@ -9,4 +9,4 @@ Vain looks earn a rest only while over 100,000 splits are pending. A real leader
 **Fix.** Looks no longer cut short the turn of a peer that has begun it, so each pass deals a task or finishes a peer.
 Resting after shorter backlogs too would only have moved the threshold.
 
-**Test.** `NightTest.peersThatHoldMuchAndWaitForALinkDoNotKeepTheLeaderLooking` takes 17 s with the fix. Without it, it was stopped after 45.
+**Test.** `NightTest.peersThatHoldMuchAndWaitForALinkDoNotKeepTheLeaderLooking` fails without the fix: the modelled seat counts the actions that take no time, and throws at 100 for each PC.

@@ -57,6 +57,12 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   private static final long NANOS_PER_MESSAGE = 20_000;
   private static final long NANOS_PER_BYTE = 30;
   private static final long TURN_NANOS = 1_000_000;
+
+  /**
+   * More in one turn mean that the leader goes round in circles, and the clock would stand still.
+   */
+  private static final int MOST_ACTIONS_PER_PEER = 100;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Timeline timeline;
@@ -237,7 +243,11 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   private void work() {
     long cpuBefore = THREADS.getCurrentThreadCpuTime();
     long longest = 0;
+    int actions = 0;
     while (!ready.isEmpty() && busyUntilNanos < 1_000 * timeline.micros() + TURN_NANOS) {
+      if (++actions > MOST_ACTIONS_PER_PEER * seating.getSize()) {
+        throw new IllegalStateException("the leader doesn't come to rest");
+      }
       long before = System.nanoTime();
       ready.remove().run();
       longest = Math.max(longest, System.nanoTime() - before);

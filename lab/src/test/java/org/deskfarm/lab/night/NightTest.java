@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -23,7 +22,6 @@ import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /**
  * Two full switches on each floor, with a small share of the history. It fails on a bad schedule.
@@ -142,9 +140,8 @@ class NightTest {
     assertThat(night.falseDepartures()).isZero();
   }
 
-  /** The leader must come to rest, or the modelled clock stands still. */
+  /** The modelled seat throws if the leader doesn't come to rest. Half a minute shows that. */
   @Test
-  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void peersThatHoldMuchAndWaitForALinkDoNotKeepTheLeaderLooking() {
     var job = new Scenario.Job(2_000_000_000_000L, 9, Scenario.Start.COLD, 0, 0, false, false);
     Scenario scenario = scenario(twoSites(40, 100_000_000, 1_000_000_000_000L), job, PEERS);
