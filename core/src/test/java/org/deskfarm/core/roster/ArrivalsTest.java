@@ -7,8 +7,12 @@ import java.util.stream.IntStream;
 import org.deskfarm.core.env.FakeLoop;
 import org.deskfarm.core.quorum.log.FakeLog;
 import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.store.leader.FakeOffice;
+import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.format.wire.Seating;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArrivalsTest {
   @Test
@@ -54,6 +58,18 @@ class ArrivalsTest {
 
     assertThat(arrivals.thinning()).isTrue();
     assertThat(arrivals.over(present)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14, 3000, true", "14, 130000, false", "20, 3000, false"})
+  void anOfficeThatHasJustLostHalfIsNotTakenToBeStartingUp(int left, long ago, boolean settled) {
+    var office = new FakeOffice(24, 1);
+    office.peers.subList(0, left).forEach(FakePeer::leave);
+    office.run(ago);
+    office.failOver();
+    office.run(1_000);
+
+    assertThat(office.term.sessionManager.settled()).isEqualTo(settled);
   }
 
   @Test

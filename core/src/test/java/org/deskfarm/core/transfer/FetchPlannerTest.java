@@ -3,6 +3,7 @@ package org.deskfarm.core.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -18,8 +19,9 @@ class FetchPlannerTest {
   private static final int NEAR = 0;
   private static final int FAR = 1;
 
+  private final Set<String> suspects = new HashSet<>();
   private final FetchPlanner<Long> planner =
-      new FetchPlanner<>(1, 0, contact("self", "up"), _ -> false, new SplittableRandom(1));
+      new FetchPlanner<>(1, 0, contact("self", "up"), suspects::contains, new SplittableRandom(1));
 
   @BeforeEach
   void gatherOneRange() {
@@ -41,6 +43,14 @@ class FetchPlannerTest {
     learn(1, true, Edition.newBuilder());
     assertThat(planner.pieces(3)).containsExactly(100L, 200L);
     assertThat(planner.whole(3)).isTrue();
+  }
+
+  @Test
+  void aHolderThatThisPeerWasWarnedOfIsPassedOver() {
+    suspects.add("near");
+    learn(1, true, Edition.newBuilder().addRuns(run(10, 100, NEAR, FAR)));
+
+    assertThat(onlyRead(0).holder.getName()).isEqualTo("far");
   }
 
   @Test

@@ -163,6 +163,37 @@ class RenewalTest {
     assertThat(given.to().info.getSwitchName()).isEqualTo(source.info.getSwitchName());
   }
 
+  @Test
+  void aNewLeaderRenewsBeforeItIsSureWhoHasLeft() {
+    office.publishedSize = 1_000;
+    long id = written(Purpose.MAP_OUTPUT, 3);
+    holders.getFirst().leave();
+    office.failOver();
+    office.leader().keepLive(id, 3);
+    while (!office.term.sessionManager.settled() && office.holders(id).size() < 4) {
+      office.run(50);
+    }
+
+    assertThat(office.term.sessionManager.settled()).isFalse();
+    assertThat(office.holders(id)).hasSize(4);
+  }
+
+  @Test
+  void inAStormRenewalHasHalfOfEachLink() {
+    office.leader().shuffling(true);
+    for (int i = 0; i < 200; i++) {
+      written(Purpose.MAP_OUTPUT, 3);
+    }
+
+    office.peers.subList(12, 24).forEach(FakePeer::leave);
+    holders.getFirst().leave();
+    office.run(2_000);
+
+    long atAFifth = 2 * (3 * 25_000_000 / FakeOffice.CHUNK_BYTES + 1);
+    long atAHalf = 2 * (3 * 62_500_000 / FakeOffice.CHUNK_BYTES + 1);
+    assertThat(office.acquires()).hasSizeBetween((int) atAFifth + 1, (int) atAHalf);
+  }
+
   private long written(Purpose purpose, int liveCopies) {
     long id = office.store(purpose, holders);
     office.leader().keepLive(id, liveCopies);
