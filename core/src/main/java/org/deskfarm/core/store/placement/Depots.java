@@ -32,6 +32,9 @@ public final class Depots {
   /** Fewer pairs would each have more to do than their PCs' share. More would mean more readers. */
   private static final int PEERS_PER_PAIR = 10;
 
+  /** Where peers share cores only a few of them write, and each of those writes all the more. */
+  private static final int WRITERS_PER_PAIR = 4;
+
   private static final int FEWEST_PAIRS = Members.SMALL_FLOOR / 2;
 
   /** So many 1 Gb/s ports carry more than the link between floors does. */
@@ -85,13 +88,17 @@ public final class Depots {
     /** When it was given each output that has yet to win, as if they won in order. */
     final LongArrayFIFOQueue unfinished = new LongArrayFIFOQueue();
 
-    /** When it was last given to each writer. */
+    /** When it was last given to each of its present writers. */
     final Object2LongOpenHashMap<String> writers = new Object2LongOpenHashMap<>();
 
     void empty() {
       writers.clear();
       bytes = 0;
       handicap = 0;
+    }
+
+    boolean hasWork(long size) {
+      return writers.size() >= WRITERS_PER_PAIR || bytes >= PEERS_PER_PAIR * size;
     }
 
     long load() {
@@ -179,7 +186,10 @@ public final class Depots {
     if (pair == null) {
       return List.of();
     }
-    byWriter.put(writer.name(), pair);
+    Pair former = byWriter.put(writer.name(), pair);
+    if (former != null) {
+      former.writers.removeLong(writer.name());
+    }
     pair.writers.put(writer.name(), now);
     pair.bytes += size;
     pair.unfinished.enqueue(now);
@@ -311,7 +321,7 @@ public final class Depots {
       mostPairs.clear();
       countedMachinesAt = now;
     }
-    if ((best == null || best.bytes >= PEERS_PER_PAIR * size)
+    if ((best == null || best.hasWork(size))
         && pairs.size() < mostPairs.computeIfAbsent(floor, this::mostPairs)) {
       var opened = new Pair();
       pairs.add(opened);
