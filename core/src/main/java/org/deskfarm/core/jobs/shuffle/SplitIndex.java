@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.Collections;
@@ -37,7 +36,10 @@ public final class SplitIndex {
   private static final int COUNTED = 1 << JobZones.BITS;
   private static final int READABLE = COUNTED << 1;
 
-  /** In a peer's list, the bits above these count the split's other holders on the same floor. */
+  /**
+   * In a peer's list, the bits above these count its rivals: the split's other holders on the same
+   * floor, or in a storm on any.
+   */
   private static final int SPLIT_BITS = 29;
 
   private static final int MOST_RIVALS = 3;
@@ -189,20 +191,23 @@ public final class SplitIndex {
     return count;
   }
 
-  /** Some pending splits that a peer holds, and after them some that its machine does. */
+  /**
+   * Some pending splits that a peer holds, and after them some that its machine does. In a storm,
+   * those that are closest to needing a rebuild come first, whichever peer has them.
+   */
   public IntList near(WorkerState worker, Backlog backlog) {
-    IntList own = heldBy(worker.name(), backlog);
+    IntList near = entriesOf(worker.name(), backlog);
     List<WorkerState> neighbours = context.sharing.neighbours(worker);
-    if (neighbours.isEmpty()) {
-      return own;
-    }
-    IntSet near = new IntLinkedOpenHashSet(own);
     for (WorkerState neighbour : neighbours) {
       if (near.size() < ENOUGH_NEAR && !neighbour.session.quiet(context.now())) {
-        near.addAll(heldBy(neighbour.name(), backlog));
+        near.addAll(entriesOf(neighbour.name(), backlog));
       }
     }
-    return new IntArrayList(near);
+    if (context.store.storming()) {
+      near.unstableSort(null);
+    }
+    near.replaceAll(SplitIndex::split);
+    return neighbours.isEmpty() ? near : new IntArrayList(new IntLinkedOpenHashSet(near));
   }
 
   /** False if {@link #near} is sure to find none in the latest round. Far quicker than that. */
@@ -240,10 +245,8 @@ public final class SplitIndex {
         .toList();
   }
 
-  /**
-   * Some pending splits that a peer holds, those with the fewest other holders on its floor first.
-   */
-  private IntList heldBy(String peer, Backlog backlog) {
+  /** Some pending splits of a peer's list, each with its count of rivals, the fewest first. */
+  private IntList entriesOf(String peer, Backlog backlog) {
     // A peer that has come since the last round needn't wait for this one to end.
     Round round = current.held.containsKey(peer) ? current : next;
     IntArrayList listed = round.held.getOrDefault(peer, new IntArrayList());
@@ -256,7 +259,7 @@ public final class SplitIndex {
       int entry = listed.getInt(seen);
       if (backlog.pending(split(entry)) != 0) {
         listed.set(pending.size(), entry);
-        pending.add(split(entry));
+        pending.add(entry);
       }
     }
     listed.removeElements(pending.size(), seen);
@@ -317,12 +320,13 @@ public final class SplitIndex {
 
   private void enter(int split, Round round) {
     List<Session> holders = holders(split);
+    boolean storm = context.store.storming();
     int reach = 0;
     for (int i = 0; i < holders.size(); i++) {
       Session peer = holders.get(i);
       int rivals = -1;
       for (int other = 0; other < holders.size(); other++) {
-        rivals += peer.sharesFloorWith(holders.get(other)) ? 1 : 0;
+        rivals += storm || peer.sharesFloorWith(holders.get(other)) ? 1 : 0;
       }
       Holder holder = round.holders.get(peer);
       if (holder == null) {
