@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.deskfarm.format.wire.CorePool;
 
@@ -26,6 +27,12 @@ import org.deskfarm.format.wire.CorePool;
 public final class CoreSharing {
   /** What rounding leaves of a pool is no reason to call up another peer. */
   private static final double LEAST_CORES = 0.01;
+
+  /**
+   * In a storm a cold peer is called up only to keep this part of its cores staffed. Renewal uses
+   * the rest, and a new worker would often leave before it had repaid its start.
+   */
+  private static final double STAFFED_IN_A_STORM = 0.5;
 
   /** Warm workers stay on duty. Names decide the rest, so that every leader chooses alike. */
   private static final Comparator<WorkerState> SENIORITY =
@@ -39,16 +46,19 @@ public final class CoreSharing {
 
   private final Map<Long, Pool> pools = new LinkedHashMap<>();
   private final Predicate<WorkerState> ready;
+  private final BooleanSupplier storming;
 
   /** The members of pools that have too few cores, by seniority. */
   private List<WorkerState> crowded = new ArrayList<>();
 
   private boolean changed;
+  private boolean storm;
   private int reserveSlots;
 
   /** A peer that isn't {@code ready} for tasks is on duty only if no other can have its cores. */
-  CoreSharing(Predicate<WorkerState> ready) {
+  CoreSharing(Predicate<WorkerState> ready, BooleanSupplier storming) {
     this.ready = ready;
+    this.storming = storming;
   }
 
   void joined(WorkerState worker) {
@@ -76,6 +86,8 @@ public final class CoreSharing {
 
   /** Chooses who is on duty. While no job runs, only an arrival or a departure can change that. */
   public void review(boolean jobsRun, long now) {
+    changed |= storm != storming.getAsBoolean();
+    storm = storming.getAsBoolean();
     if (changed) {
       Set<WorkerState> found = new LinkedHashSet<>();
       pools.values().forEach(pool -> found.addAll(pool.members));
@@ -137,8 +149,9 @@ public final class CoreSharing {
     for (Predicate<WorkerState> group : List.of(ready, ready.negate())) {
       for (WorkerState worker : floorsInTurn(fit.and(group))) {
         double cores = worker.slots();
+        double staffed = storm && worker.coldAmongOthers() ? STAFFED_IN_A_STORM : 1;
         for (CorePool pool : worker.pools()) {
-          cores = Math.min(cores, pool.getCores() - taken.get(pool.getId()));
+          cores = Math.min(cores, staffed * pool.getCores() - taken.get(pool.getId()));
         }
         // A floor with nobody on duty could have no band.
         if (staffedFloors.add(worker.session.floor()) || cores >= LEAST_CORES) {

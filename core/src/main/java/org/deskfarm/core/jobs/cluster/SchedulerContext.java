@@ -52,7 +52,7 @@ public final class SchedulerContext {
     this.store = store;
     this.log = log;
     eligible = new EligibleWorkers(working, store);
-    sharing = new CoreSharing(this::ready);
+    sharing = new CoreSharing(this::ready, store::storming);
     records = new JobRecordBatcher(loop, log);
     attemptTimeline = new AttemptTimeline(loop);
     trunk = new Trunks(loop::now, sessionManager::topology);
