@@ -125,6 +125,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Playing a company's night](quick-nights.md)
 - [What starts cost in a storm](starts-in-a-storm.md)
 - [Real peers behind capped and delayed links](three-sites-bed.md)
+- [Messages on a slow link](messages-on-slow-links.md)
 - [Rebuilds that outlast their sources](resuming-rebuilds.md)
 - [Peers that share a machine's cores](sharing-cores.md)
 - [When both floors should map a split](mapping-twice.md)

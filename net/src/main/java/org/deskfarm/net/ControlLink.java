@@ -52,7 +52,11 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
 
   private static final long PULSE_MILLIS = 150;
 
+  /** What a write adds on the wire: its headers, TLS's record, and the acknowledgement. */
+  private static final int PACKET_BYTES = 160;
+
   private final Identity remote;
+  private final TrunkPacers pacers;
   private final Loop loop;
   private final Supplier<@Nullable Receiver> receiver;
   private final AtomicLong unsent = new AtomicLong();
@@ -71,8 +75,18 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
   private boolean spoke;
   private boolean awaitsReceipt;
   private int quietTicks;
+  private long partReceiptAtNanos = pulsedAtNanos;
+  private String remoteFloor;
 
-  ControlLink(Identity remote, Loop loop, Supplier<@Nullable Receiver> receiver) {
+  /** {@code remoteFloor} is empty if it isn't known. */
+  ControlLink(
+      Identity remote,
+      String remoteFloor,
+      TrunkPacers pacers,
+      Loop loop,
+      Supplier<@Nullable Receiver> receiver) {
+    this.remoteFloor = remoteFloor;
+    this.pacers = pacers;
     this.remote = remote;
     this.loop = loop;
     this.receiver = receiver;
@@ -201,12 +215,29 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
       ByteBuf frame = in.skipBytes(Integer.BYTES).readSlice(size);
       if (size > 0) {
         Message message = Message.parseFrom(frame.nioBuffer());
+        locate(message);
         deliver(context.channel(), message, weight(size));
         // No handler wants it, but a decoder that passes nothing on reads on despite a pause.
         decoded.add(message);
       } else {
         pulsedAtNanos = System.nanoTime();
       }
+    } else if (System.nanoTime() - partReceiptAtNanos >= MILLISECONDS.toNanos(PULSE_MILLIS)) {
+      partReceiptAtNanos = System.nanoTime();
+      pulsedAtNanos = partReceiptAtNanos;
+      sendEmptyFrame(context.channel());
+    }
+  }
+
+  /** The first messages on a link that the other end opened say where that is. */
+  private void locate(Message message) {
+    if (remoteFloor.isEmpty()) {
+      remoteFloor =
+          switch (message.getKindCase()) {
+            case HELLO -> message.getHello().getInfo().getContact().getFloor();
+            case SEAT -> message.getSeat().getSender().getFloor();
+            default -> message.getWhoLeads().getSender().getFloor();
+          };
     }
   }
 
@@ -251,7 +282,9 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
       outbox = new ArrayList<>();
     }
     try {
+      long bytes = PACKET_BYTES;
       for (Message message : batch) {
+        bytes += message.getSerializedSize();
         long weight = weight(message.getSerializedSize());
         to.write(encode(to, message)).addListener(_ -> unsent.addAndGet(-weight));
         owesReceipt = false;
@@ -261,6 +294,7 @@ final class ControlLink extends ByteToMessageDecoder implements Link {
           quietTicks = 0;
         }
       }
+      pacers.sentControl(remoteFloor, bytes);
       to.flush();
     } catch (OutOfMemoryError e) {
       to.pipeline().fireExceptionCaught(e);

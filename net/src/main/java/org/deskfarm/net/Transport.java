@@ -85,7 +85,7 @@ public final class Transport implements Network, AutoCloseable {
             port,
             (protocol, remote) ->
                 switch (protocol) {
-                  case CONTROL -> newLink(remote);
+                  case CONTROL -> newLink(remote, "");
                   case PROBE -> Probe.answering();
                   case BULK -> {
                     if (remote.role() == Identity.Role.GUEST) {
@@ -132,7 +132,7 @@ public final class Transport implements Network, AutoCloseable {
     synchronized (links) {
       ControlLink link = links.get(address);
       if (link == null || link.isBroken()) {
-        link = connect(address);
+        link = connect(address, peer.getFloor());
         links.put(address, link);
       }
       return link;
@@ -147,8 +147,8 @@ public final class Transport implements Network, AutoCloseable {
     connector.close();
   }
 
-  private ControlLink connect(Contact address) {
-    ControlLink link = newLink(new Identity(Identity.Role.PEER, address.getName()));
+  private ControlLink connect(Contact address, String floor) {
+    ControlLink link = newLink(new Identity(Identity.Role.PEER, address.getName()), floor);
     connector.connect(
         address,
         Protocol.CONTROL,
@@ -163,8 +163,8 @@ public final class Transport implements Network, AutoCloseable {
     return link;
   }
 
-  private ControlLink newLink(Identity remote) {
-    var link = new ControlLink(remote, loop, () -> sorter);
+  private ControlLink newLink(Identity remote, String floor) {
+    var link = new ControlLink(remote, floor, streams.pacers(), loop, () -> sorter);
     gossip.opened(link);
     return link;
   }

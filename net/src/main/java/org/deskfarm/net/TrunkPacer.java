@@ -32,6 +32,7 @@ final class TrunkPacer {
   private long filledAt = System.nanoTime();
   private long takenAt = filledAt;
   private long heldNanos;
+  private long controlBytes;
   private final TrunkUse.Builder use = TrunkUse.newBuilder();
 
   /** 0 lifts the limit. */
@@ -47,6 +48,10 @@ final class TrunkPacer {
       use.setHeldMillis((int) NANOSECONDS.toMillis(heldNanos));
     } else {
       use.clear();
+    }
+    if (use.getMillis() > 0 || controlBytes > SMALL_BYTES) {
+      use.setControlBytes(controlBytes);
+      controlBytes = 0;
     }
     TrunkUse taken = use.build();
     use.clear();
@@ -86,6 +91,11 @@ final class TrunkPacer {
     } finally {
       turn.unlock();
     }
+  }
+
+  /** Messages never wait, so the leader takes them off what all senders share. */
+  synchronized void sentControl(long bytes) {
+    controlBytes += bytes;
   }
 
   synchronized void received(int bytes) {

@@ -38,7 +38,7 @@ public final class TrunkPacers {
     ofPlaces.forEach(
         (place, pacer) -> {
           TrunkUse use = pacer.takeUse();
-          if (use.getMillis() > 0) {
+          if (use.getMillis() > 0 || use.getControlBytes() > 0) {
             uses.add(use.toBuilder().setPlace(place).build());
           }
         });
@@ -59,6 +59,10 @@ public final class TrunkPacers {
         });
     crossed.add(ofOwnFloor);
     return crossed;
+  }
+
+  void sentControl(String other, long bytes) {
+    towards(other).forEach(pacer -> pacer.sentControl(bytes));
   }
 
   /** A round trip across a named link may have queued there, so it says nothing of the others. */

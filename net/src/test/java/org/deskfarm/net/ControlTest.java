@@ -22,6 +22,7 @@ import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.format.wire.Dismissal;
 import org.deskfarm.format.wire.Message;
+import org.deskfarm.format.wire.WhoLeads;
 import org.deskfarm.net.Office.Arrival;
 import org.deskfarm.net.Office.Node;
 import org.junit.jupiter.api.AutoClose;
@@ -227,8 +228,7 @@ class ControlTest {
   @ParameterizedTest
   @ValueSource(strings = {"7fffffff", "ffffffff", "00000002ffff"})
   void aMalformedOrOversizedFrameIsAnErrorOfItsConnectionAlone(String hex) {
-    var channel =
-        new EmbeddedChannel(new ControlLink(new Identity(Role.USER, "u"), bob.loop, () -> bob));
+    var channel = new EmbeddedChannel(linkOf(bob, new Identity(Role.USER, "u")));
     var frame = Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex));
     assertThatThrownBy(() -> channel.writeInbound(frame)).isInstanceOf(DecoderException.class);
     assertThat(bob.arrivals).isEmpty();
@@ -236,10 +236,9 @@ class ControlTest {
 
   @Test
   void aLinkClosesWithoutReceiptsButNotWithThem() {
-    var sender = new ControlLink(new Identity(Role.PEER, "bob"), ann.loop, () -> ann);
+    var sender = linkOf(ann, new Identity(Role.PEER, "bob"));
     var near = new EmbeddedChannel(sender);
-    var far =
-        new EmbeddedChannel(new ControlLink(new Identity(Role.PEER, "ann"), bob.loop, () -> bob));
+    var far = new EmbeddedChannel(linkOf(bob, new Identity(Role.PEER, "ann")));
     for (int second = 0; second < 60; second++) {
       sender.send(message(1, 0));
       passOneSecond(near, far);
@@ -252,6 +251,44 @@ class ControlTest {
       passOneSecond(near);
     }
     assertThat(sender.isBroken()).isTrue();
+  }
+
+  @Test
+  void bothEndsGetPulsesWhileALongMessageIsArriving() {
+    var sender = linkOf(ann, new Identity(Role.PEER, "bob"));
+    var reader = linkOf(bob, new Identity(Role.PEER, "ann"));
+    var near = new EmbeddedChannel(sender);
+    var far = new EmbeddedChannel(reader);
+
+    far.writeInbound(ControlLink.encode(near, message(1, 100_000)).writerIndex(16_000));
+    carry(far, near);
+
+    assertThat(List.of(sender, reader)).allMatch(end -> end.pulsedWithin(3_600_000));
+  }
+
+  @Test
+  void messagesCountAgainstTheLinksThatTheyCrossWhoeverOpenedTheConnection() throws Exception {
+    ann.transport.streams().sitOn("/a/1");
+    bob.transport.streams().sitOn("/b/1");
+    var question = WhoLeads.newBuilder().setSender(ann.contact.toBuilder().setFloor("/a/1"));
+    Link link = ann.transport.to(bob.contact.toBuilder().setFloor("/b/1").build());
+
+    link.send(Message.newBuilder().setWhoLeads(question).build());
+    next(bob.arrivals).from().send(message(1, 50_000));
+    link.send(message(2, 20_000));
+    next(ann.arrivals);
+    next(bob.arrivals);
+
+    assertThat(controlBytes(ann)).isBetween(20_000L, 22_000L);
+    assertThat(controlBytes(bob)).isBetween(50_000L, 52_000L);
+  }
+
+  private static long controlBytes(Node node) {
+    return node.transport.streams().pacers().takeUses().getFirst().getControlBytes();
+  }
+
+  private static ControlLink linkOf(Node node, Identity remote) {
+    return new ControlLink(remote, "", new TrunkPacers(), node.loop, () -> node);
   }
 
   private static void passOneSecond(EmbeddedChannel... channels) {

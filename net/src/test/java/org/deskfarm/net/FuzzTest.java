@@ -96,7 +96,7 @@ class FuzzTest {
       fuzz(
           frames.array(),
           DecoderException.class,
-          input -> feed(new ControlLink(ANN, loop, () -> null), input));
+          input -> feed(new ControlLink(ANN, "", new TrunkPacers(), loop, () -> null), input));
     }
   }
 

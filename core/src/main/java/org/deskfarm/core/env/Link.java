@@ -33,7 +33,10 @@ public interface Link {
    */
   default void pulseIfLate() {}
 
-  /** Whether a pulse has arrived within so long. */
+  /**
+   * Whether a pulse has arrived within so long. A long message holds up the heartbeats behind it,
+   * so both ends also get pulses while one is getting through.
+   */
   default boolean pulsedWithin(long millis) {
     return false;
   }

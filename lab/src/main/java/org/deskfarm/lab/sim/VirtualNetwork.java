@@ -36,6 +36,9 @@ public final class VirtualNetwork {
   private static final long CONNECT_MILLIS = 5_000;
   private static final long PULSE_MILLIS = 300;
 
+  /** A message that is longer than this arrives in parts, and each is a pulse at both ends. */
+  private static final int PART_BYTES = 16_384;
+
   private final Timeline timeline;
   private final RandomGenerator random;
   private final Map<String, Port> listening = new HashMap<>();
@@ -172,7 +175,7 @@ public final class VirtualNetwork {
     private long lastArrival;
     private long heartbeatAt = Long.MIN_VALUE / 2;
     private long pulsedAt = Long.MIN_VALUE / 2;
-
+    private long lastPartArrival;
     private boolean broken;
 
     End(Port owner, Identity remote) {
@@ -215,15 +218,24 @@ public final class VirtualNetwork {
     public boolean pulsedWithin(long millis) {
       if (!broken
           && far != null
-          && far.owner.loop.occupiedSince(far.heartbeatAt + PULSE_MILLIS)
+          && (far.owner.loop.occupiedSince(far.heartbeatAt + PULSE_MILLIS) || exchangesParts(far))
           && reaches.test(far.owner, owner)) {
         pulsedAt = timeline.millis();
       }
       return timeline.millis() - pulsedAt <= millis;
     }
 
+    private boolean exchangesParts(End other) {
+      return timeline.micros() < Math.max(lastPartArrival, other.lastPartArrival)
+          && other.owner.loop.running();
+    }
+
     private void arrive(Message message) {
       long moment = nextArrival(message);
+      if (moment - timeline.micros() > 1_000 * PULSE_MILLIS
+          && message.getSerializedSize() > PART_BYTES) {
+        lastPartArrival = moment;
+      }
       if (random.nextDouble() < weather.disorder()) {
         moment += random.nextLong(weather.holdMicros());
       }

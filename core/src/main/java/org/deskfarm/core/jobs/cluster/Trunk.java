@@ -21,8 +21,11 @@ import org.slf4j.LoggerFactory;
 final class Trunk {
   private static final Logger log = LoggerFactory.getLogger(Trunk.class);
 
-  /** The rest is for packet headers, acknowledgements and control traffic. */
+  /** The rest is for packet headers and acknowledgements. */
   static final double PAYLOAD_SHARE = 0.92;
+
+  /** Bulk data keeps this much of a link, even while a standby loads the catalogue across it. */
+  private static final double LEAST_BULK_SHARE = 0.5;
 
   static final long WINDOW_MILLIS = 1_000;
 
@@ -70,6 +73,9 @@ final class Trunk {
 
   /** By side, when the link will have carried all that has been sent. */
   private final Map<String, Double> clearAt = new TreeMap<>();
+
+  /** By side, the recent rate of control messages. It fades, so a burst is made up for once. */
+  private final Map<String, Double> controlRates = new TreeMap<>();
 
   private final Map<PeerInfo, Long> stated = new LinkedHashMap<>();
   private final Map<String, Long> inflow = new TreeMap<>();
@@ -133,20 +139,24 @@ final class Trunk {
   }
 
   void reported(PeerInfo peer, TrunkUse use) {
+    String side = sideOf.apply(peer);
+    if (use.getControlBytes() > 0) {
+      controlRates.merge(side, use.getControlBytes() * 1000.0 / WINDOW_MILLIS, Double::sum);
+    }
     if (use.getMillis() == 0) {
-      usesOn(sideOf.apply(peer)).remove(peer);
+      usesOn(side).remove(peer);
       return;
     }
-    usesOn(sideOf.apply(peer)).put(peer, use);
-    inflow.merge(sideOf.apply(peer), use.getReceivedBytes(), Long::sum);
+    usesOn(side).put(peer, use);
+    inflow.merge(side, use.getReceivedBytes(), Long::sum);
     heldBack |= wantsMore(use);
     clearAt.compute(
-        sideOf.apply(peer),
+        side,
         (_, before) ->
             Math.max(
                     before == null ? Double.NEGATIVE_INFINITY : before,
                     (double) (tickedAt - use.getMillis()))
-                + 1000 * use.getSentBytes() / bytesPerSecond());
+                + 1000 * use.getSentBytes() / bulkRate(side));
     if (use.hasFarDelayMillis()) {
       baseDelayMillis = Math.min(baseDelayMillis, use.getFarDelayMillis());
       farDelays.merge(peer, use.getFarDelayMillis(), Math::min);
@@ -164,6 +174,8 @@ final class Trunk {
   }
 
   void tick(long now) {
+    double fading = StrictMath.exp((double) (tickedAt - now) / WINDOW_MILLIS);
+    controlRates.replaceAll((_, rate) -> rate * fading);
     tickedAt = now;
     if (!expected.isEmpty()
         && clearAt.values().stream().anyMatch(at -> at > now + OVERRUN_MILLIS)) {
@@ -234,7 +246,7 @@ final class Trunk {
    * that are expected count already.
    */
   long allowance(String side) {
-    double left = Math.min(bytesPerSecond(), trial.limit());
+    double left = Math.min(bulkRate(side), trial.limit());
     if (Double.isInfinite(left)) {
       return 0;
     }
@@ -257,6 +269,12 @@ final class Trunk {
       sharers--;
     }
     return (long) Math.ceil(Math.min(most, left / Math.max(1, sharers)));
+  }
+
+  /** What control messages leave of the link. A measured speed is of bulk data already. */
+  private double bulkRate(String side) {
+    double left = statedRate - controlRates.getOrDefault(side, 0.0);
+    return Math.min(measuredRate, Math.max(LEAST_BULK_SHARE * statedRate, left));
   }
 
   private Map<PeerInfo, TrunkUse> usesOn(String side) {

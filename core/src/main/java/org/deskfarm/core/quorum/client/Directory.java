@@ -173,7 +173,7 @@ public final class Directory implements Network.Receiver {
       return;
     }
     checking = true;
-    ask(leader);
+    ask(leader, true);
     loop.after(
         DOUBT_MILLIS,
         () -> {
@@ -519,8 +519,13 @@ public final class Directory implements Network.Receiver {
   }
 
   public void ask(Contact peer) {
+    ask(peer, false);
+  }
+
+  void ask(Contact peer, boolean brief) {
     var asked =
         question.toBuilder()
+            .setBrief(brief)
             .setEpoch(epoch())
             .setUnreachableTerm(!trusted && seating.hasLeader() ? seating.getTerm() : 0);
     network.to(peer).send(Message.newBuilder().setWhoLeads(asked).build());

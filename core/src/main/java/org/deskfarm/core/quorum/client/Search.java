@@ -67,7 +67,7 @@ final class Search {
   /** Asks this process's share of the seats, which may be none. */
   void askSomeSeats() {
     firstSeat = loop.random().nextInt();
-    ask(seats(share(directory.published().getSeatsCount())));
+    ask(seats(share(directory.published().getSeatsCount())), true);
   }
 
   /** Asks every member, and a few other peers. */
@@ -76,7 +76,7 @@ final class Search {
     Set<Contact> asked = seats(seating.getSeatsCount());
     asked.addAll(seating.getStandbysList());
     asked.addAll(directory.addresses().next(STRANGERS_PER_ROUND));
-    ask(asked);
+    ask(asked, false);
   }
 
   private void round() {
@@ -100,7 +100,7 @@ final class Search {
           directory.addresses().next(Math.max(seatAnswered ? 0 : 1, share(STRANGERS_PER_ROUND))));
     }
     seatAnswered = false;
-    ask(asked);
+    ask(asked, false);
     if (loop.now() >= discoverAt) {
       discoverAt = loop.now() + Math.min(elapsed, LONGEST_DISCOVERY_GAP_MILLIS);
       directory.discover();
@@ -123,7 +123,10 @@ final class Search {
   }
 
   /** Asks all at once and waits for none, so a frozen peer holds nothing up. */
-  private void ask(Set<Contact> peers) {
-    peers.stream().map(directory.addresses()::current).distinct().forEach(directory::ask);
+  private void ask(Set<Contact> peers, boolean brief) {
+    peers.stream()
+        .map(directory.addresses()::current)
+        .distinct()
+        .forEach(peer -> directory.ask(peer, brief));
   }
 }

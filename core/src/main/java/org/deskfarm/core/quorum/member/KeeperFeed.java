@@ -204,6 +204,10 @@ final class KeeperFeed {
   void tick() {
     if (asking && ports.loop().now() - repeatedAt >= REPEAT_MILLIS) {
       repeats++;
+      if (link != null && link.pulsedWithin(REPEAT_MILLIS)) {
+        // The piece is still arriving. A successor would need a whole snapshot, by as slow a link.
+        repeats = (int) Math.min(repeats, SILENT_MILLIS / REPEAT_MILLIS);
+      }
       transmit(Keep.newBuilder());
     } else if (base != null) {
       advance();

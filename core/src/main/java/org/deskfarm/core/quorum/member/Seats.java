@@ -135,7 +135,11 @@ public final class Seats implements Network.Receiver {
     }
     switch (message.getKindCase()) {
       case WHO_LEADS -> {
-        from.send(Message.newBuilder().setSeating(tell(from)).build());
+        Seating.Builder answer = tell(from).toBuilder();
+        if (message.getWhoLeads().getBrief()) {
+          answer.clearPeers();
+        }
+        from.send(Message.newBuilder().setSeating(answer).build());
         Seat seat = lifecycle.seat();
         if (seat != null) {
           seat.complained(from.remote(), message.getWhoLeads().getUnreachableTerm());

@@ -57,6 +57,7 @@ public final class Consensus {
   private final FirstCommit firstCommit;
   private final Laggards laggards;
   private final SnapshotWindows windows = new SnapshotWindows();
+  private final LongAppends longAppends = new LongAppends(member -> follower(member) != null);
 
   /** The library's clock. It moves only when we have given up on a leader. */
   private long clockMillis;
@@ -76,7 +77,8 @@ public final class Consensus {
     this.machine = machine;
     this.changed = changed;
     journal = new RaftLogStore(loop, disk, machine.fuse, stored);
-    outbox = new Outbox(journal, machine.fuse, sender, this::lastIndex);
+    Outbox.Sender trimming = (to, message) -> sender.send(to, longAppends.trim(to, message));
+    outbox = new Outbox(journal, machine.fuse, trimming, this::lastIndex);
     InstantSource clock = () -> Instant.ofEpochMilli(clockMillis);
     node =
         (RaftNodeImpl)
@@ -285,6 +287,7 @@ public final class Consensus {
       machine.standIn(term());
     }
     if (message.hasAppended() && leading() && message.getTerm() == term()) {
+      longAppends.answered(from, message);
       if (!message.getAppended().getSuccess()) {
         handle(from, skipBack(from, message));
         return;

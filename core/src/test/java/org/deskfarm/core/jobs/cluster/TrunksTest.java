@@ -95,6 +95,23 @@ class TrunksTest {
     assertThat(allowed("/a/1")).containsEntry("/c/", SLOW / 20);
   }
 
+  @Test
+  void bulkDataMakesRoomForMessagesForAWhileButKeepsHalfOfTheLink() {
+    Stream.of("/a/1", "/c/1").forEach(floor -> trunks.joined(pc(floor, 0)));
+    narrow("site", "c");
+
+    report(pc("/c/1", 0), TrunkUse.newBuilder().setPlace("/c/").setControlBytes(SLOW / 4));
+    assertThat(allowed("/c/1")).containsEntry("/c/", SLOW * 3 / 4);
+    assertThat(allowed("/a/1")).containsEntry("/c/", SLOW);
+
+    report(pc("/c/1", 0), TrunkUse.newBuilder().setPlace("/c/").setControlBytes(SLOW));
+    assertThat(allowed("/c/1")).containsEntry("/c/", SLOW / 2);
+
+    now += 20 * Trunk.WINDOW_MILLIS;
+    trunks.tick();
+    assertThat(allowed("/c/1")).containsEntry("/c/", SLOW);
+  }
+
   private void expectTenSendersIntoASlowSite() {
     Stream.of("/a/1", "/b/1", "/c/1").forEach(floor -> trunks.joined(pc(floor, 0)));
     narrow("site", "c");
