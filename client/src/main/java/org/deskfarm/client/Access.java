@@ -26,6 +26,7 @@ import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revoke;
 import org.deskfarm.format.wire.RevokePeers;
+import org.deskfarm.format.wire.SeatHistory;
 import org.deskfarm.format.wire.UserQuota;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.Credentials;
@@ -174,6 +175,10 @@ public final class Access {
 
   public List<Holder> holders() throws IOException, InterruptedException {
     return ask(AccessRequest.newBuilder().setListHolders(true)).getHoldersList();
+  }
+
+  public SeatHistory seatHistory() throws IOException, InterruptedException {
+    return ask(AccessRequest.newBuilder().setShowSeatHistory(true)).getSeatHistory();
   }
 
   public List<RecordedChange> changes() throws IOException, InterruptedException {

@@ -71,6 +71,7 @@ public record PeerConfig(
           "owner_idle_seconds",
           "owner_command",
           "wake_command",
+          "seat_key_command",
           "serve_while_busy",
           "memory_allowance_bytes",
           "confine_jobs");

@@ -35,6 +35,7 @@ import org.deskfarm.peer.release.ReleaseFollower;
 import org.deskfarm.peer.seat.Bookmark;
 import org.deskfarm.peer.seat.CopyFile;
 import org.deskfarm.peer.seat.SeatFiles;
+import org.deskfarm.peer.seat.SeatKeys;
 import org.deskfarm.peer.tasks.PieceMemory;
 import org.deskfarm.peer.tasks.TaskHost;
 import org.deskfarm.peer.tasks.Tools;
@@ -86,6 +87,8 @@ public final class Peer implements Closeable {
     Credentials credentials = Credentials.read(folder);
     credentials.requireUnexpired();
     ClusterMark.require(folder, credentials);
+    SeatKeys seatKeys = SeatKeys.of(folder);
+    SeatFiles.requireKey(folder.resolve(SEAT), seatKeys);
     transport = new Transport(credentials, loop);
     // Opening the store locks the folder, so it comes before anything else there is touched.
     storage = PeerStorage.open(folder.resolve(STORE), config, transport, this::tell);
@@ -99,7 +102,8 @@ public final class Peer implements Closeable {
                 ? Bookmark.none()
                 : Bookmark.of(caches, credentials.cluster(), config.name()),
             loop::executeFirst,
-            config.founder());
+            config.founder(),
+            seatKeys);
     Optional<Launcher> launcher = Confinement.of(folder);
     if (launcher.isEmpty()) {
       log.warn(Confinement.UNAVAILABLE);
@@ -184,7 +188,7 @@ public final class Peer implements Closeable {
 
   /** Takes a person's word that the folder was moved here, and has not run since it left. */
   public static void declareMoved(Path folder) throws IOException {
-    SeatFiles.declareMoved(folder.resolve(SEAT));
+    SeatFiles.declareMoved(folder.resolve(SEAT), SeatKeys.of(folder));
   }
 
   /**

@@ -15,6 +15,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Holder;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Reliance;
+import org.deskfarm.format.wire.SeatHistory;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.Keys;
 import org.deskfarm.net.PolicyFile;
@@ -207,7 +208,9 @@ public final class PeerCommand extends AccessCommand {
   @Command(
       name = "revoke",
       sortOptions = false,
-      description = "Shut PCs out at once. Their copies count as lost.")
+      description =
+          "Shut PCs out at once, and say which have held the catalogue. Their copies count as"
+              + " lost.")
   void revoke(
       @Mixin PeerFilter filter,
       @Option(names = "--yes", description = "Needed unless each PC is named.") boolean yes,
@@ -241,7 +244,27 @@ public final class PeerCommand extends AccessCommand {
                       + " recovery or restore may have forgotten it.");
         }
         terminal().message("Revoked " + String.join(", ", names.subList(from, to)));
+        SeatHistory history = access.seatHistory();
+        names.subList(from, to).forEach(name -> terminal().message(Exposure.of(name, history)));
       }
+    }
+  }
+
+  @Command(
+      name = "exposure",
+      description = "Say whether a PC has ever held the catalogue, and so the files' keys.")
+  void exposure(@Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    try (Cluster cluster = connect()) {
+      Access access = access(cluster);
+      SeatHistory history = access.seatHistory();
+      // A misspelt name must not get an all-clear.
+      if (history.getPeersList().stream().noneMatch(peer -> peer.getName().equals(name))
+          && PeerListing.of(cluster.status(), access.holders(), new PeerFilter()).rows().stream()
+              .noneMatch(row -> row.name().equals(name))) {
+        throw new IOException("there is no peer named " + name);
+      }
+      terminal().result(Exposure.of(name, history));
     }
   }
 

@@ -22,6 +22,7 @@ import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Settings;
 import org.deskfarm.peer.Confinement;
 import org.deskfarm.peer.release.ReleaseNote;
+import org.deskfarm.peer.seat.SeatKeys;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +44,7 @@ final class PeerOptions {
           "owner_idle_seconds",
           "owner_command",
           "wake_command",
+          SeatKeys.SETTING,
           "serve_while_busy",
           "memory_allowance_bytes");
 
@@ -100,6 +102,13 @@ final class PeerOptions {
   @Option(names = "--no-owner", description = "Nobody works at it, so it never stands aside.")
   private boolean noOwner;
 
+  @Option(
+      names = "--seat-key-command",
+      paramLabel = "COMMAND",
+      description =
+          "Prints the key, in 64 hex digits, that encrypts this PC's log if it has a seat.")
+  private @Nullable String seatKeyCommand;
+
   /** It only votes, so it needs no disk and has no slots, and it is a floor of its own. */
   void beWitness(Subcommand command) {
     command.require(
@@ -139,6 +148,9 @@ final class PeerOptions {
     var _ = command.checked(() -> Floors.path(site, floor));
     command.require(port >= 1 && port <= 0xFFFF, "--port goes from 1 to 65535");
     command.require(slots() >= 0 && slots() <= 1024, "--slots goes from 0 to 1024");
+    if (seatKeyCommand != null) {
+      var _ = SeatKeys.ask(seatKeyCommand);
+    }
     folder.claim();
     try (var socket = new ServerSocket()) {
       socket.bind(new InetSocketAddress(listenHost, port));
@@ -172,6 +184,9 @@ final class PeerOptions {
   void write(List<Contact> peers, boolean mayHoldSeat, boolean confined, boolean founder)
       throws IOException {
     Map<String, String> others = setByHand();
+    if (seatKeyCommand != null) {
+      others.put(SeatKeys.SETTING, seatKeyCommand);
+    }
     others.put("owner", noOwner ? "none" : "desktop");
     others.put("confine_jobs", "" + confined);
     new PeerConfig(

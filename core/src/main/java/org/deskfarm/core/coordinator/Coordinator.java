@@ -10,6 +10,7 @@ import org.deskfarm.core.access.state.Changes;
 import org.deskfarm.core.access.state.LoggedPolicy;
 import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.access.state.ReadLog;
+import org.deskfarm.core.access.state.SeatRegister;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
@@ -58,6 +59,7 @@ public final class Coordinator implements Replica {
       new PrincipalRegistry(catalogue, AccessImage.getDefaultInstance());
   private Changes changes = new Changes(AccessImage.getDefaultInstance());
   private ReadLog reads = new ReadLog(AccessImage.getDefaultInstance());
+  private SeatRegister seated = new SeatRegister();
   private Quarantine quarantine = new Quarantine(QuarantineImage.getDefaultInstance());
   private LoggedPolicy policy = new LoggedPolicy(AccessImage.getDefaultInstance());
   private Instalments instalments = new Instalments(List.of());
@@ -106,6 +108,7 @@ public final class Coordinator implements Replica {
     policy.save(image.getAccessBuilder());
     changes.save(image.getAccessBuilder());
     reads.save(image.getAccessBuilder());
+    image.getAccessBuilder().setSeatHistory(seated.history());
     quarantine.save(image.getAccessBuilder().getQuarantineBuilder());
 
     return SnapshotParts.of(List.of(head.build().toByteString()))
@@ -165,6 +168,7 @@ public final class Coordinator implements Replica {
       register = new PrincipalRegistry(catalogue, image.getAccess());
       changes = new Changes(image.getAccess());
       reads = new ReadLog(image.getAccess());
+      seated = new SeatRegister(image.getAccess().getSeatHistory());
       policy = new LoggedPolicy(image.getAccess());
       followPolicy();
       quarantine = new Quarantine(image.getAccess().getQuarantine());
@@ -182,6 +186,7 @@ public final class Coordinator implements Replica {
     jobs.recovered(time, loop.random());
     quarantine.recovered();
     register.recovered();
+    seated.recovered();
     reads.recovered(loop.wallClock());
   }
 
@@ -192,7 +197,7 @@ public final class Coordinator implements Replica {
         new AgreedTimeLoop(loop, log),
         log,
         notary,
-        new Authorizer.Books(register, changes, reads, catalogue, policy),
+        new Authorizer.Books(register, seated, changes, reads, catalogue, policy),
         jobs,
         quarantine,
         answers);
@@ -244,6 +249,9 @@ public final class Coordinator implements Replica {
   private Reply.Builder changeAccess(LogRecord record) {
     AccessRequest change = record.getAccess();
     if (change.hasSwitchRelease()) {
+      return Reply.newBuilder();
+    } else if (change.hasSeated()) {
+      seated.apply(change.getSeated(), time);
       return Reply.newBuilder();
     } else if (change.hasChangeGroup()) {
       new Rights(catalogue.names).apply(change.getChangeGroup());

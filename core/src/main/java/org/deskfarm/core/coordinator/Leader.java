@@ -23,6 +23,7 @@ import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.RequestId;
+import org.deskfarm.format.wire.SeatedPeer;
 
 /** One spell of leading: hands each message and tick to the roster, the store or the jobs. */
 final class Leader implements Replica.Leadership, SessionManager.Listener {
@@ -104,6 +105,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   @Override
   public boolean isUncallable(String peer) {
     return store.departure(peer) == Departure.TOOK_NO_CALLS;
+  }
+
+  @Override
+  public void recordSeated(List<SeatedPeer> peers, Runnable recorded) {
+    authorizer.recordSeated(peers, recorded);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.deskfarm.peer.owner;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.deskfarm.engine.process.CommandResult;
 
 /** What the operating system knows of a PC's use. Where it can't tell, it throws. */
 interface Desk {

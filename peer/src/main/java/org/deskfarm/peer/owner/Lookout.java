@@ -2,6 +2,7 @@ package org.deskfarm.peer.owner;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.deskfarm.engine.process.CommandResult;
 
 /** Decides, look by look, what a PC may be used for. Whatever is unknown counts as busy. */
 final class Lookout {

@@ -109,7 +109,7 @@ public final class CopyFile implements MetadataBackupStore {
     write(
         done,
         () -> {
-          try (LogFile copy = LogFile.open(file)) {
+          try (LogFile copy = LogFile.open(file, SeatKeys.NONE)) {
             copy.append(framed(piece));
           }
         });
@@ -164,7 +164,7 @@ public final class CopyFile implements MetadataBackupStore {
       return copy.build();
     }
     try {
-      LogFile.Found found = LogFile.read(file);
+      LogFile.Found found = LogFile.read(file, SeatKeys.NONE);
       List<SeatRecord> records = found.records();
       boolean damaged = found.condition() == SeatDisk.Condition.DAMAGED;
       if (records.isEmpty() || records.getFirst().hasCopyPiece()) {
@@ -179,7 +179,7 @@ public final class CopyFile implements MetadataBackupStore {
         LOG.warn("{} is damaged after {} pieces", file, records.size());
         LogFile.draft(folder, records).install(file);
       } else if (mend) {
-        LogFile.mend(file, found);
+        LogFile.mend(file, found, SeatKeys.NONE);
       }
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Can't use {}: {}", file, e.toString());

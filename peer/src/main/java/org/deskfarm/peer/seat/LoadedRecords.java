@@ -12,10 +12,12 @@ import org.deskfarm.format.wire.SeatRecord;
 /** The records that were read from a file. A large snapshot's parts are spooled as they come. */
 final class LoadedRecords extends AbstractList<SeatRecord> {
   private final Path folder;
+  private final SeatKeys keys;
   private final List<Supplier<SeatRecord>> records = new ArrayList<>();
   private int parts;
 
-  LoadedRecords(Path folder) {
+  LoadedRecords(Path folder, SeatKeys keys) {
+    this.keys = keys;
     this.folder = folder;
   }
 
@@ -24,7 +26,7 @@ final class LoadedRecords extends AbstractList<SeatRecord> {
     if (!record.hasPart() || parts++ < SeatDisk.UNSPOOLED_PARTS) {
       return records.add(() -> record);
     }
-    Checksummed part = PartSpool.spool(folder, record.getPart());
+    Checksummed part = PartSpool.spool(folder, record.getPart(), keys);
     return records.add(() -> SeatRecord.newBuilder().setPart(part.bytes()).build());
   }
 

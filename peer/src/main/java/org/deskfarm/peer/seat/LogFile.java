@@ -15,12 +15,14 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.deskfarm.core.quorum.log.SeatDisk.Condition;
 import org.deskfarm.format.wire.FileIdentity;
 import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.net.FolderSync;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,15 +55,18 @@ final class LogFile implements AutoCloseable {
   /** What 0.3.0 wrote instead while it ran beside 0.2.0. */
   private static final int BARRED_MAGIC = 0x4446534e; // "DFSN"
 
-  private static final int VERSION = 1;
+  private static final int PLAIN_VERSION = 1;
+  private static final int SEALED_VERSION = 2;
   private static final int HEADER_BYTES = 20;
   private static final int FRAME_BYTES = 8;
 
   private final Path path;
+  private final SeatKeys keys;
   private final FileChannel channel;
   private long length;
 
-  private LogFile(Path path, long length) throws IOException {
+  private LogFile(Path path, long length, SeatKeys keys) throws IOException {
+    this.keys = keys;
     this.path = path;
     this.length = length;
     channel = FileChannel.open(path, WRITE);
@@ -69,12 +74,13 @@ final class LogFile implements AutoCloseable {
 
   /** Writes the records to a new file in {@code folder} that only its owner can read. */
   static LogFile draft(Path folder, List<SeatRecord> records) throws IOException {
-    return draft(folder, records, 0, "");
+    return draft(folder, records, 0, "", SeatKeys.NONE);
   }
 
-  static LogFile draft(Path folder, List<SeatRecord> records, long generation, String bookmark)
+  static LogFile draft(
+      Path folder, List<SeatRecord> records, long generation, String bookmark, SeatKeys keys)
       throws IOException {
-    var draft = new LogFile(Files.createTempFile(folder, "draft", ".tmp"), HEADER_BYTES);
+    var draft = new LogFile(Files.createTempFile(folder, "draft", ".tmp"), HEADER_BYTES, keys);
     try {
       var marks =
           SeatRecord.newBuilder()
@@ -96,8 +102,8 @@ final class LogFile implements AutoCloseable {
   }
 
   /** Reads as far as it can, and writes nothing. */
-  static Found read(Path path) {
-    var records = new LoadedRecords(path.resolveSibling("."));
+  static Found read(Path path, SeatKeys keys) {
+    var records = new LoadedRecords(path.resolveSibling("."), keys);
     var unsynced = ByteString.newOutput();
     long end = HEADER_BYTES;
     long generation = 0;
@@ -110,15 +116,14 @@ final class LogFile implements AutoCloseable {
       FileIdentity identity = FileIdentity.getDefaultInstance();
       while (size - end >= FRAME_BYTES) {
         byte[] frame = in.readNBytes(FRAME_BYTES);
-        int bytes = ByteBuffer.wrap(frame).getInt();
-        if (bytes <= 0 || bytes > size - end - FRAME_BYTES) {
+        byte[] content = readContent(in, frame, size - end - FRAME_BYTES);
+        if (content == null) {
           break;
         }
-        byte[] content = in.readNBytes(bytes);
-        if (checksum(content, content.length) != ByteBuffer.wrap(frame).getInt(Integer.BYTES)) {
-          break;
-        }
-        var record = SeatRecord.newBuilder().mergeFrom(content);
+        var record =
+            unseal(SeatRecord.parseFrom(content), keys)
+                .orElseThrow(() -> new IOException("no key opens the next record"))
+                .toBuilder();
         identity = records.isEmpty() ? record.getWrittenTo() : identity;
         generation = records.isEmpty() ? record.getGeneration() : generation;
         bookmark = records.isEmpty() ? record.getBookmark() : bookmark;
@@ -127,7 +132,7 @@ final class LogFile implements AutoCloseable {
           unsynced.write(frame);
           unsynced.write(content);
         }
-        end += FRAME_BYTES + bytes;
+        end += FRAME_BYTES + content.length;
       }
       Condition whole = FileIdentities.isCopy(path, identity) ? Condition.COPIED : Condition.INTACT;
       return new Found(
@@ -145,13 +150,70 @@ final class LogFile implements AutoCloseable {
     }
   }
 
+  /** Null if it is cut short or damaged. */
+  private static byte @Nullable [] readContent(DataInputStream in, byte[] frame, long left)
+      throws IOException {
+    int bytes = ByteBuffer.wrap(frame).getInt();
+    if (bytes <= 0 || bytes > left) {
+      return null;
+    }
+    byte[] content = in.readNBytes(bytes);
+    return checksum(content, content.length) == ByteBuffer.wrap(frame).getInt(Integer.BYTES)
+        ? content
+        : null;
+  }
+
+  private static Optional<SeatRecord> unseal(SeatRecord stored, SeatKeys keys) throws IOException {
+    if (!stored.hasSealed()) {
+      return Optional.of(stored);
+    }
+    Optional<ByteString> opened = keys.open(stored.getSealed()).filter(_ -> keys.any());
+    return opened.isEmpty() ? Optional.empty() : Optional.of(SeatRecord.parseFrom(opened.get()));
+  }
+
+  private SeatRecord seal(SeatRecord record) {
+    return keys.any()
+        ? SeatRecord.newBuilder().setSealed(keys.seal(record.toByteString())).build()
+        : record;
+  }
+
+  /** How a file stands to a peer's keys. */
+  enum Fit {
+    /** It may be appended to. So it seems, too, if it is missing, empty or damaged. */
+    CURRENT,
+    /** It can be read, but is in the clear or under an old key. */
+    OUTDATED,
+    LOCKED
+  }
+
+  /** All of a file's records are sealed alike, so the first tells. */
+  static Fit fit(Path path, SeatKeys keys) {
+    try (var in = new DataInputStream(Files.newInputStream(path))) {
+      in.skipNBytes(HEADER_BYTES);
+      byte[] frame = new byte[FRAME_BYTES];
+      in.readFully(frame);
+      byte[] content = readContent(in, frame, Files.size(path) - HEADER_BYTES - FRAME_BYTES);
+      return content == null ? Fit.CURRENT : fit(SeatRecord.parseFrom(content), keys);
+    } catch (IOException _) {
+      // Reading it tells what is wrong.
+      return Fit.CURRENT;
+    }
+  }
+
+  private static Fit fit(SeatRecord stored, SeatKeys keys) throws IOException {
+    if (stored.hasSealed() == keys.any() && unseal(stored, keys.current()).isPresent()) {
+      return Fit.CURRENT;
+    }
+    return unseal(stored, keys).isPresent() ? Fit.OUTDATED : Fit.LOCKED;
+  }
+
   /**
    * Cuts off a torn tail, and makes the records that were found durable. Another sync would not:
    * after one has failed, the system keeps the bytes in its cache, but no longer means to write
    * them.
    */
-  static void mend(Path path, Found found) throws IOException {
-    try (var file = new LogFile(path, found.end())) {
+  static void mend(Path path, Found found, SeatKeys keys) throws IOException {
+    try (var file = new LogFile(path, found.end(), keys)) {
       file.channel.truncate(found.end());
       ByteString unsynced = found.unsynced();
       file.write(unsynced.asReadOnlyByteBuffer().slice(), found.end() - unsynced.size());
@@ -173,8 +235,8 @@ final class LogFile implements AutoCloseable {
   }
 
   /** Opens a file that was installed or mended, for appending. */
-  static LogFile open(Path path) throws IOException {
-    return new LogFile(path, Files.size(path));
+  static LogFile open(Path path, SeatKeys keys) throws IOException {
+    return new LogFile(path, Files.size(path), keys);
   }
 
   /** Adds the records and syncs them. After a failure, it may be called again with the same. */
@@ -182,7 +244,7 @@ final class LogFile implements AutoCloseable {
     long end = length;
     ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
     for (SeatRecord record : records) {
-      byte[] content = record.toByteArray();
+      byte[] content = seal(record).toByteArray();
       if (buffer.remaining() < FRAME_BYTES + content.length) {
         end += write(buffer.flip(), end);
         buffer = ByteBuffer.allocate(Math.max(1 << 16, FRAME_BYTES + content.length));
@@ -198,7 +260,7 @@ final class LogFile implements AutoCloseable {
 
   private void writeHeader(long synced) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC);
-    header.putInt(VERSION).putLong(synced);
+    header.putInt(keys.any() ? SEALED_VERSION : PLAIN_VERSION).putLong(synced);
     write(header.putInt(checksum(header.array(), header.position())).flip(), 0);
   }
 
@@ -248,7 +310,7 @@ final class LogFile implements AutoCloseable {
       return Long.MAX_VALUE;
     }
     int version = header.getInt();
-    if (version != VERSION) {
+    if (version != PLAIN_VERSION && version != SEALED_VERSION) {
       throw new UncheckedIOException(
           new IOException(path + " is in format " + version + ", from a newer deskfarm"));
     }

@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.deskfarm.core.env.Checksummed;
+import org.deskfarm.core.env.DamagedState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,13 +27,17 @@ final class PartSpool {
   private PartSpool() {}
 
   /** The part stays in the heap if the disk has no room for it. */
-  static Checksummed spool(Path folder, ByteString part) {
+  static Checksummed spool(Path folder, ByteString part, SeatKeys keys) {
     try (var file =
         FileChannel.open(
             Files.createTempFile(folder, "snapshot", SUFFIX), READ, WRITE, DELETE_ON_CLOSE)) {
-      part.writeTo(Channels.newOutputStream(file));
-      ByteBuffer mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, part.size());
-      return new Checksummed(part, () -> ByteString.copyFrom(mapped.slice()));
+      keys.seal(part).writeTo(Channels.newOutputStream(file));
+      ByteBuffer mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
+      return new Checksummed(
+          part,
+          () ->
+              keys.open(ByteString.copyFrom(mapped.slice()))
+                  .orElseThrow(() -> new DamagedState("a part of the catalogue")));
     } catch (IOException e) {
       LOG.debug("A part of a snapshot stays in memory: {}", e.toString());
       return new Checksummed(part);

@@ -49,6 +49,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   private final Path folder;
   private final Path log;
   private final Bookmark bookmark;
+  private final SeatKeys keys;
   private final Executor loop;
   private final boolean founder;
   private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
@@ -78,6 +79,11 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   /** {@code founder}: this peer begins the cluster's history, if it has never had a log. */
   public SeatFiles(Path folder, Bookmark bookmark, Executor loop, boolean founder) {
+    this(folder, bookmark, loop, founder, SeatKeys.NONE);
+  }
+
+  public SeatFiles(Path folder, Bookmark bookmark, Executor loop, boolean founder, SeatKeys keys) {
+    this.keys = keys;
     this.bookmark = bookmark;
     this.folder = folder;
     this.loop = loop;
@@ -105,7 +111,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
         return new Contents(founder ? Condition.FOUNDING : Condition.INTACT, List.of());
       }
       stops = replayNote.open(folder.resolve("replaying"));
-      LogFile.Found found = LogFile.read(log);
+      LogFile.Found found = LogFile.read(log, keys);
       generation = found.generation();
       reach = LogReach.of(found.records());
       lastGeneration = Math.max(lastGeneration, generation);
@@ -117,13 +123,25 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     }
   }
 
+  /** A wrong key must not pass for damage, for which every seat would give up its log. */
+  public static void requireKey(Path folder, SeatKeys keys) throws IOException {
+    Path log = folder.resolve(LOG_FILE);
+    if (LogFile.fit(log, keys) == LogFile.Fit.LOCKED) {
+      throw new IOException(
+          keys.any()
+              ? "%s is sealed under a key that %s didn't print".formatted(log, SeatKeys.SETTING)
+              : "%s is sealed, but the settings have no %s".formatted(log, SeatKeys.SETTING));
+    }
+  }
+
   /** Has the next start take the log in this folder for the latest, though it is a copy. */
-  public static void declareMoved(Path folder) throws IOException {
+  public static void declareMoved(Path folder, SeatKeys keys) throws IOException {
+    requireKey(folder, keys);
     Path log = folder.resolve(LOG_FILE);
     if (Files.notExists(log)) {
       throw new IOException(folder + " holds no seat's log, so there is nothing to declare");
     }
-    LogFile.Found found = LogFile.read(log);
+    LogFile.Found found = LogFile.read(log, keys);
     if (found.condition() == Condition.DAMAGED) {
       throw new IOException(log + " is damaged or can't be read, so it can't vote");
     }
@@ -132,7 +150,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   private Condition takeUp(LogFile.Found found) throws IOException {
     if (found.records().isEmpty()) {
-      steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found))));
+      steps.add(new Swap(() -> persist(() -> LogFile.mend(log, found, keys))));
       return Condition.INTACT;
     }
     var note = new MoveNote(log, found);
@@ -154,7 +172,9 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     }
     bookmark.move(log, generation, found.end(), reach);
     steps.add(new Swap(() -> persist(() -> mend(found))));
-    if (found.bookmark().isEmpty() && !bookmark.name().isEmpty()) {
+    if (LogFile.fit(log, keys) == LogFile.Fit.OUTDATED) {
+      replace(found.records());
+    } else if (found.bookmark().isEmpty() && !bookmark.name().isEmpty()) {
       // Only a new file can name its bookmark.
       steps.add(new Swap(() -> beginCompaction(found.records())));
     }
@@ -163,7 +183,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   private void mend(LogFile.Found found) throws IOException {
     bookmark.loosen();
-    LogFile.mend(log, found);
+    LogFile.mend(log, found, keys);
     bookmark.move(log, generation, found.end(), reach);
   }
 
@@ -193,7 +213,12 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   @Override
   public Checksummed spool(ByteString part) {
-    return PartSpool.spool(folder, part);
+    return PartSpool.spool(folder, part, keys);
+  }
+
+  @Override
+  public boolean sealed() {
+    return keys.any();
   }
 
   @Override
@@ -219,7 +244,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
           reach = LogReach.of(records);
           persist(
               () -> {
-                LogFile draft = LogFile.draft(folder, records, next, bookmark.name());
+                LogFile draft = LogFile.draft(folder, records, next, bookmark.name(), keys);
                 if (keepOld) {
                   persist(this::closeFile);
                   persist(() -> LogFile.setAside(log));
@@ -310,7 +335,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     persist(
         () -> {
           if (file == null) {
-            file = LogFile.open(log);
+            file = LogFile.open(log, keys);
           }
           bookmark.loosen();
           file.append(records);
@@ -324,7 +349,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   private void draft(Compaction started, List<SeatRecord> records, String named) {
     try {
-      LogFile draft = LogFile.draft(folder, records, started.generation, named);
+      LogFile draft = LogFile.draft(folder, records, started.generation, named, keys);
       swap(() -> finish(started, draft));
     } catch (IOException e) {
       LOG.warn("Can't compact the seat's log; it keeps its longer form: {}", e.toString());

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.deskfarm.engine.process.CommandResult;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.peer.owner.Lookout.Duty;
 import org.junit.jupiter.api.AfterEach;

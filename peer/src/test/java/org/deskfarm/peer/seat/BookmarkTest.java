@@ -43,7 +43,7 @@ class BookmarkTest {
     hardware = new MachineIdentity("tuesday", List.of(card));
     assertThat(load()).isEqualTo(Condition.COPIED);
 
-    SeatFiles.declareMoved(folder);
+    SeatFiles.declareMoved(folder, SeatKeys.NONE);
     try (var disk = open(folder)) {
       assertThat(disk.load().condition()).isEqualTo(Condition.ORIGINAL);
       disk.append(record(3));
@@ -52,13 +52,13 @@ class BookmarkTest {
 
     assertThat(folder).isDirectoryNotContaining("glob:**/moved-*");
     assertThat(load()).isEqualTo(Condition.ORIGINAL);
-    assertThat(LogFile.read(log()).records()).isEqualTo(records(0, 4));
+    assertThat(LogFile.read(log(), SeatKeys.NONE).records()).isEqualTo(records(0, 4));
   }
 
   @Test
   void theNoteOfAMoveSaysNothingOfABackupThatCarriesIt() throws Exception {
     replaceByCopy(log());
-    SeatFiles.declareMoved(folder);
+    SeatFiles.declareMoved(folder, SeatKeys.NONE);
 
     replaceByCopy(log());
 
@@ -71,7 +71,7 @@ class BookmarkTest {
     write(disk -> disk.append(record(3)));
     Files.move(backup, log(), REPLACE_EXISTING);
 
-    SeatFiles.declareMoved(folder);
+    SeatFiles.declareMoved(folder, SeatKeys.NONE);
 
     assertThat(load()).isEqualTo(Condition.COPIED);
   }
@@ -176,7 +176,7 @@ class BookmarkTest {
     appendWithNoBookmark(3);
     assertThat(load()).isEqualTo(Condition.COPIED);
 
-    SeatFiles.declareMoved(folder);
+    SeatFiles.declareMoved(folder, SeatKeys.NONE);
 
     assertThat(load()).isEqualTo(Condition.ORIGINAL);
   }
@@ -196,7 +196,7 @@ class BookmarkTest {
   void aNewCacheFolderTakesAPersonsWordOnceAndAnEmptiedOneNone() throws Exception {
     appendWithAnotherBookmark(3);
     assertThat(load()).isEqualTo(Condition.COPIED);
-    SeatFiles.declareMoved(folder);
+    SeatFiles.declareMoved(folder, SeatKeys.NONE);
     write(disk -> disk.append(record(4)));
     assertThat(load()).isEqualTo(Condition.ORIGINAL);
 
@@ -222,7 +222,7 @@ class BookmarkTest {
   @Timeout(120)
   void aLogThatWasBegunWithNoBookmarkComesToNameOne() throws Exception {
     Files.delete(bookmark());
-    try (LogFile earlier = LogFile.draft(folder, records(0, 3), 1, "")) {
+    try (LogFile earlier = LogFile.draft(folder, records(0, 3), 1, "", SeatKeys.NONE)) {
       earlier.install(log());
     }
 
@@ -231,11 +231,11 @@ class BookmarkTest {
       disk.append(record(3));
       do {
         sync(disk);
-      } while (LogFile.read(log()).generation() == 1);
+      } while (LogFile.read(log(), SeatKeys.NONE).generation() == 1);
       sync(disk);
     }
 
-    assertThat(LogFile.read(log()).records()).isEqualTo(records(0, 4));
+    assertThat(LogFile.read(log(), SeatKeys.NONE).records()).isEqualTo(records(0, 4));
     assertThat(load()).isEqualTo(Condition.ORIGINAL);
     try (var disk = openWithAnotherBookmark()) {
       assertThat(disk.load().condition()).isEqualTo(Condition.COPIED);
@@ -264,7 +264,7 @@ class BookmarkTest {
     }
 
     assertThat(List.of(load(), load())).containsOnly(Condition.COPIED);
-    SeatFiles.declareMoved(folder);
+    SeatFiles.declareMoved(folder, SeatKeys.NONE);
     assertThat(load()).isEqualTo(expected);
   }
 
@@ -323,7 +323,7 @@ class BookmarkTest {
   }
 
   private void appendWithNoBookmark(int number) throws IOException {
-    try (LogFile file = LogFile.open(log())) {
+    try (LogFile file = LogFile.open(log(), SeatKeys.NONE)) {
       file.append(List.of(record(number)));
     }
   }

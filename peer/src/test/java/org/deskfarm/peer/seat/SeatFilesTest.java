@@ -260,8 +260,10 @@ class SeatFilesTest {
     }
 
     assertThat(load(true)).isEqualTo(new Contents(Condition.INTACT, List.of()));
-    assertThat(LogFile.read(folder.resolve("log.set-aside-1")).records()).isEqualTo(records(0, 1));
-    assertThat(LogFile.read(folder.resolve("log.set-aside-2")).records()).isEqualTo(records(0, 2));
+    assertThat(LogFile.read(folder.resolve("log.set-aside-1"), SeatKeys.NONE).records())
+        .isEqualTo(records(0, 1));
+    assertThat(LogFile.read(folder.resolve("log.set-aside-2"), SeatKeys.NONE).records())
+        .isEqualTo(records(0, 2));
   }
 
   @Test

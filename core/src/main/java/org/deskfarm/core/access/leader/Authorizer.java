@@ -18,6 +18,7 @@ import org.deskfarm.core.access.state.Changes;
 import org.deskfarm.core.access.state.LoggedPolicy;
 import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.access.state.ReadLog;
+import org.deskfarm.core.access.state.SeatRegister;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Link;
@@ -48,6 +49,8 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Revocation;
 import org.deskfarm.format.wire.Revoke;
+import org.deskfarm.format.wire.SeatHistory;
+import org.deskfarm.format.wire.SeatedPeer;
 import org.deskfarm.format.wire.SwitchRelease;
 
 /** The leader's door: decides who is heard, and answers requests about who belongs. */
@@ -59,6 +62,7 @@ public final class Authorizer {
   /** The replicated state that a porter consults. */
   public record Books(
       PrincipalRegistry register,
+      SeatRegister seated,
       Changes changes,
       ReadLog reads,
       Catalogue catalogue,
@@ -69,6 +73,7 @@ public final class Authorizer {
   private final SessionManager sessionManager;
   private final Notary notary;
   private final PrincipalRegistry register;
+  private final SeatRegister seated;
   private final Changes changes;
   private final ReadLog reads;
   public final Grantees grantees;
@@ -91,6 +96,7 @@ public final class Authorizer {
     this.sessionManager = sessionManager;
     this.notary = notary;
     register = books.register();
+    seated = books.seated();
     changes = books.changes();
     reads = books.reads();
     grantees = new Grantees(register, books.catalogue().names.groups, log);
@@ -195,8 +201,20 @@ public final class Authorizer {
       case LIST_READS ->
           read(call, reply -> reply.setReads(reads.pageAfter(request.getListReads())));
       case LIST_CHANGES -> read(call, reply -> reply.addAllChanges(changes.all()));
-      case QUARANTINE, RELIANCE_ON, READMITTED, KIND_NOT_SET ->
+      case SHOW_SEAT_HISTORY -> read(call, reply -> reply.setSeatHistory(seated.history()));
+      case QUARANTINE, RELIANCE_ON, READMITTED, SEATED, KIND_NOT_SET ->
           throw new Refused(INVALID, "this version doesn't know that request");
+    }
+  }
+
+  /** Runs the action once the log says that these PCs have held the catalogue. */
+  public void recordSeated(List<SeatedPeer> peers, Runnable recorded) {
+    SeatHistory news = SeatHistory.newBuilder().addAllPeers(peers).build();
+    if (seated.covers(news)) {
+      recorded.run();
+    } else {
+      var record = LogRecord.newBuilder().setAccess(AccessRequest.newBuilder().setSeated(news));
+      log.append(record.build(), _ -> recorded.run());
     }
   }
 
@@ -435,12 +453,12 @@ public final class Authorizer {
             .filter(seat -> !peers.contains(seat) && sessionManager.session(seat) != null)
             .filter(seat -> !register.isRevoked(new Identity(Role.PEER, seat)))
             .count();
-    List<String> seated = seats.stream().filter(peers::contains).toList();
-    if (!seated.isEmpty() && others <= seats.size() / 2) {
+    List<String> leaving = seats.stream().filter(peers::contains).toList();
+    if (!leaving.isEmpty() && others <= seats.size() / 2) {
       throw new Refused(
           UNAVAILABLE,
           "the coordinator needs "
-              + String.join(" or ", seated)
+              + String.join(" or ", leaving)
               + "'s seat; first start or join more desktops"
               + (voters.retiring().isEmpty()
                   ? ""

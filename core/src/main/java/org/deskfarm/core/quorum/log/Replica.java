@@ -15,6 +15,7 @@ import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Position;
 import org.deskfarm.format.wire.Release;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.SeatedPeer;
 import org.deskfarm.format.wire.Seating;
 
 /** The state machine that a seat keeps, as consensus sees it. Everything runs on the loop. */
@@ -171,6 +172,11 @@ public interface Replica {
     /** Whether it takes no new connections, so that a candidate couldn't ask for its vote. */
     default boolean isUncallable(String peer) {
       return false;
+    }
+
+    /** Runs the action once it is committed that these PCs have a log, or are about to. */
+    default void recordSeated(List<SeatedPeer> peers, Runnable recorded) {
+      recorded.run();
     }
 
     void depose();

@@ -45,6 +45,11 @@ public interface SeatDisk {
     return true;
   }
 
+  /** Whether the log is encrypted, under a key that the disk doesn't have. */
+  default boolean sealed() {
+    return false;
+  }
+
   /** Notes, for the next process, which entry of the loaded log is being applied. 0 is none. */
   default void replaying(long index) {}
 

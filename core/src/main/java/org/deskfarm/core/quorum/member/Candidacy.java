@@ -39,7 +39,9 @@ final class Candidacy {
   /** Only for a peer that holds no log. */
   void answer(Link link, SeatMessage invitation) {
     if (willing && ports.disk().writable() && invitation.getEpoch() >= ports.directory().epoch()) {
-      var acceptance = SeatMessage.newBuilder().setAcceptance(SeatAcceptance.getDefaultInstance());
+      var acceptance =
+          SeatMessage.newBuilder()
+              .setAcceptance(SeatAcceptance.newBuilder().setSealed(ports.disk().sealed()));
       ports.raftTransport().answer(link, invitation, acceptance.setFrom(offered.getId()));
     }
   }

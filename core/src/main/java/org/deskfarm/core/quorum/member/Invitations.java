@@ -21,6 +21,7 @@ final class Invitations {
   private final Map<String, Ignored> ignored = new LinkedHashMap<>();
   private final Map<String, Long> invitedAt = new LinkedHashMap<>();
   private final Map<String, Member> accepted = new LinkedHashMap<>();
+  private final Map<String, Member> recorded = new LinkedHashMap<>();
 
   /** The peers to invite now, who count as invited from here on. */
   List<Contact> next(SeatPlan plan, long now) {
@@ -50,20 +51,28 @@ final class Invitations {
     return invited;
   }
 
+  /** The log now says that this peer may have the catalogue. */
+  void recorded(Member newcomer) {
+    if (newcomer.equals(accepted.get(newcomer.getName()))) {
+      recorded.put(newcomer.getName(), newcomer);
+    }
+  }
+
   boolean keepsIgnoring(String peer) {
     Ignored record = ignored.get(peer);
     return record != null && record.times() >= IGNORED_AT_MOST;
   }
 
-  /** Those who have accepted since {@link #settle}. */
+  /** Those who have accepted since {@link #settle}, and are {@link #recorded}. */
   List<Member> accepted() {
-    return List.copyOf(accepted.values());
+    return List.copyOf(recorded.values());
   }
 
   /** Those who accepted have been taken in, or are not needed. */
   void settle() {
-    accepted.keySet().forEach(invitedAt::remove);
-    accepted.clear();
+    invitedAt.keySet().removeAll(recorded.keySet());
+    accepted.keySet().removeAll(recorded.keySet());
+    recorded.clear();
   }
 
   private long age(String name, long now) {

@@ -34,6 +34,7 @@ import org.deskfarm.format.wire.SeatEcho;
 import org.deskfarm.format.wire.SeatInvitation;
 import org.deskfarm.format.wire.SeatMessage;
 import org.deskfarm.format.wire.SeatVerdict;
+import org.deskfarm.format.wire.SeatedPeer;
 import org.deskfarm.format.wire.Seating;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +67,7 @@ final class MembershipManager {
   private final RaftTransport raftTransport;
   private final Directory directory;
   private final Member self;
+  private final SeatedPeer ownEntry;
   private final FollowerProgress followers;
   private final Readmissions readmissions;
   private final int term;
@@ -111,6 +113,7 @@ final class MembershipManager {
     beats = new Beats(loop);
     reachability = new Reachability(loop);
     self = charter.getMember();
+    ownEntry = entry(self).setSealed(ports.disk().sealed()).build();
     term = consensus.term();
     StoredSeat log = consensus.stored();
     wholeLineage = log.lineage();
@@ -149,6 +152,10 @@ final class MembershipManager {
   /** The reign's first entry is committed, so members may now be changed. */
   void open(Replica.Leadership opened) {
     leadership = opened;
+    // A founder was never invited, and the others may be from before the record was kept.
+    List<SeatedPeer> members = new ArrayList<>(List.of(ownEntry));
+    others().forEach(member -> members.add(entry(member).build()));
+    opened.recordSeated(members, () -> {});
     directory.learn(self.getName(), seating);
     planSoon();
   }
@@ -294,10 +301,20 @@ final class MembershipManager {
     }
   }
 
-  void accepted(Member newcomer) {
-    if (invitations.accept(newcomer)) {
-      planSoon();
+  /** A member is sent the log as soon as it is proposed, so its record is committed first. */
+  void accepted(Member newcomer, boolean sealed) {
+    if (leadership != null && invitations.accept(newcomer)) {
+      leadership.recordSeated(
+          List.of(entry(newcomer).setSealed(sealed).build()),
+          () -> {
+            invitations.recorded(newcomer);
+            planSoon();
+          });
     }
+  }
+
+  private static SeatedPeer.Builder entry(Member member) {
+    return SeatedPeer.newBuilder().setName(member.getName());
   }
 
   void broken(Link link) {

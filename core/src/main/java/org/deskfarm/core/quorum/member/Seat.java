@@ -200,7 +200,7 @@ final class Seat {
       }
       case ACCEPTANCE -> {
         if (membershipManager != null) {
-          membershipManager.accepted(from);
+          membershipManager.accepted(from, message.getAcceptance().getSealed());
         }
       }
       case BALLOT -> {

@@ -24,6 +24,7 @@ import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.NodeFact;
 import org.deskfarm.format.wire.QuarantinedPeer;
 import org.deskfarm.format.wire.RowPageFact;
+import org.deskfarm.format.wire.SeatedPeer;
 import org.deskfarm.format.wire.SnapshotHead;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
@@ -46,6 +47,7 @@ final class Books {
   final Map<Long, JobImage> jobs = new TreeMap<>();
   final Map<Long, List<String>> holders = new HashMap<>();
   final List<QuarantinedPeer> quarantined;
+  final List<String> seated;
   final List<Integer> openLeases = new ArrayList<>();
   final Set<Long> ofUnfinishedPuts = new HashSet<>();
   final long repairBytes;
@@ -70,6 +72,10 @@ final class Books {
           CoordinatorImage.parseFrom(ByteString.copyFrom(snapshot.subList(rest, snapshot.size())));
       image.getJobsList().forEach(job -> jobs.put(job.getStatus().getJob(), job));
       quarantined = image.getAccess().getQuarantine().getPeersList();
+      seated =
+          image.getAccess().getSeatHistory().getPeersList().stream()
+              .map(SeatedPeer::getName)
+              .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

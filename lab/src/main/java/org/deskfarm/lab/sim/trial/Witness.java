@@ -12,6 +12,7 @@ import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Orders;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.SeatedPeer;
 
 /** Stands round one seat's real coordinator, and tells the {@link AgreedLog} what it does. */
 final class Witness implements Replica {
@@ -100,6 +101,11 @@ final class Witness implements Replica {
       @Override
       public boolean isUncallable(String peer) {
         return leader.isUncallable(peer);
+      }
+
+      @Override
+      public void recordSeated(List<SeatedPeer> peers, Runnable recorded) {
+        leader.recordSeated(peers, recorded);
       }
 
       @Override

@@ -1,4 +1,4 @@
-package org.deskfarm.peer.owner;
+package org.deskfarm.engine.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -6,22 +6,27 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import org.deskfarm.engine.process.ProcessTree;
 
 /** How a short command ended, and the start of what it printed. */
-record CommandResult(int status, String output) {
+public record CommandResult(int status, String output) {
   /** What is left of the owner's two seconds after one pause between looks, and the clearing up. */
-  static final long LIMIT_MILLIS = 1_000;
+  public static final long LIMIT_MILLIS = 1_000;
 
   private static final int OUTPUT_BYTES = 200;
 
-  static CommandResult run(List<String> words) throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(words).redirectErrorStream(true).start();
+  public static CommandResult run(List<String> words) throws IOException, InterruptedException {
+    return run(new ProcessBuilder(words).redirectErrorStream(true), LIMIT_MILLIS);
+  }
+
+  public static CommandResult run(ProcessBuilder command, long limitMillis)
+      throws IOException, InterruptedException {
+    Process process = command.start();
     try (InputStream output = process.getInputStream()) {
       process.getOutputStream().close();
-      if (!process.waitFor(LIMIT_MILLIS, MILLISECONDS)) {
+      if (!process.waitFor(limitMillis, MILLISECONDS)) {
         ProcessTree.kill(process.toHandle());
-        throw new IOException(words.getFirst() + " gave no answer in " + LIMIT_MILLIS + " ms");
+        throw new IOException(
+            command.command().getFirst() + " gave no answer in " + limitMillis + " ms");
       }
       // Reading to the end would wait for any child that it left with the pipe open.
       byte[] start = output.readNBytes(Math.min(output.available(), OUTPUT_BYTES));
