@@ -50,7 +50,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 ## The coordinator
 
 - [A name on three PCs](three-pcs.md) before it is acknowledged
-- [When history is a tree](branches.md): restores, clones and recovery
+- [When history is a tree](branches.md): restores, clones and recovery, and [the rules of recovery](recovery-rules.md)
 - [A bookmark](bookmark.md) that tells a restored log from an original, and [the seats' limits](seat-limits.md) that remain
 - [At most once](answers.md), and refused means not made
 - [Deciding in turn](deciding-in-turn.md), on the state that a record is applied to
@@ -116,13 +116,13 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [When to copy a running job's output again](renewal.md)
 - [How long to wait for a run that no holder gives](lost-runs.md)
 - [What a job still waited for in a storm](storm-waits.md)
-- [What only 100 machines could say](fleet-runs.md)
+- [What only 100 machines could say](fleet-runs.md), and [what their storms waited for](fleet-storms.md)
 - [Rebuilds in a storm](rebuild-limit.md)
 - [A change of leader in the exodus](heirs.md)
 - [A small job beside a large one](small-jobs.md)
 - [The night across three buildings](night-across-buildings.md)
 - [What a night waits for](night-tails.md)
-- [Playing a company's night](quick-nights.md)
+- [Playing a company's night](quick-nights.md), and [the whole company's](whole-company.md)
 - [What starts cost in a storm](starts-in-a-storm.md)
 - [Real peers behind capped and delayed links](three-sites-bed.md)
 - [Messages on a slow link](messages-on-slow-links.md)
@@ -203,5 +203,5 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [Loading with sync](sync.md)
 - [The loading PC's processor](loading-speed.md)
 - [Quotas and alerts](quotas.md)
-
-Also: [what the Fleet's storms waited for](fleet-storms.md), [the whole company's night](whole-company.md) and [the rules of recovery](recovery-rules.md).
+- [An IT lead's commands, through changes of leader](it-walk-through.md)
+- [A stolen desktop](stolen-desktops.md): who has held the keys, and sealing them

@@ -131,3 +131,17 @@ and to audit the maps as they complete. That would move the last check away from
 - Snapshots, and a submit or put of a million files, are each still one action.
 - `lab/crowd` stays, since it loads real seats with Raft and TLS, and the Night has neither. The office's formula stays, since 100 full nights would take 12 hours.
   The fault seeds and the Night share `Node`, but still model its disk and tasks apart.
+
+## In detail
+
+`--full-size` runs the product's coordinator and the peers' deciding code in virtual time, after three days of the coarse model, which a large office plays on a sample of its PCs.
+Bytes are flows that share cores, disks and links, at the costs measured on [Desks](../docs/desks.md). Each of the ten busiest keys has 0.1% of the rows.
+The PCs keep tags, and two in three of those that leave fall silent. In a `--trace`, `sleep`, `cut` and `wipe` are silent. The clock is the client's.
+Every 30 s a line says what the attempts wait for, and how busy the links and the leader are. It leaves out:
+
+- seeks, Raft, TLS, snapshots and changes of leader;
+- in the shuffle, each reader's choice of holder, and the holders' cost when a range is gathered twice;
+- giving up on a peer for being slow.
+
+At commit 4a7fd73 the night had 2.7 million chunks. The leader's times are CPU time on an overloaded machine, and vary by a third between runs of one seed.
+At commit f261b55, a seat of 1 GB admitted 20 jobs over the whole history and ran one at a time, and a snapshot stopped it for 0.45 to 0.74 s.

@@ -46,3 +46,12 @@ With eight of the nine off and 30 s to start, each of them woke two PCs and ende
 - A large input no longer waits 30 s to be judged: until then a slot is taken to map 200 MB/s.
 
 **Sleeping again.** With a stand-in for logind, all eight peers without a seat let go 300 to 302 s after a job's commit. Each was then frozen, and none was called again in the next six minutes.
+
+## In detail
+
+The leader has PCs woken, 200 a second at most:
+
+1. As few holders as bring into reach what a job, a read or new parity waits for, and enough PCs for three copies.
+2. If a job needs over three minutes more: as many as would still find 90 s of work. If much of its kept state would have to be rebuilt: all, and its reduces wait for them.
+
+A PC that isn't there in 90 s is called again.

@@ -24,3 +24,15 @@ there the link is now loopback TCP, with the same secret, so that what ships is 
 
 Changed from reading alone: reparse points count as files, the listening backlog is 4,096, a rename of settings is retried, and Windows's statuses for
 a missing program or a shutdown aren't blamed on the job.
+
+## What Wine has shown
+
+`tools/wine-check RUNTIME PYTHON FOLDER` builds the archive and runs three peers from it under Wine 8. It was run on Java 24,
+with relabelled classes, and stands in for `Math.powExact`, and for two functions and three verbs of `sc.exe` that Wine lacks.
+
+| | |
+|---|---|
+| It checks | Founding, joining, installing and removing the service, the risk job and query against Linux's answer, a Python job, patterns and accents in arguments, a script's memory cap, and that no DLL is unpacked |
+| Run once by hand under Wine | `owner_command`, draining, a 0x1A byte, and unread input |
+| Not run | Java 25; the folder for each release, and a switch; the service's account, privileges and restarts; whether the folder's rights and the firewall rules take effect; staying awake, which Wine refuses; junctions and deduplicated files; a shutdown; a power cut on NTFS |
+| Not known | Whether the account may ask about sessions. If it may not, the log says "can't tell if the owner is here", and the PC needs an [`owner_command`](../docs/owners.md#a-sites-own-command) |
