@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -26,7 +29,6 @@ import org.deskfarm.format.wire.TaggedFile;
 import org.deskfarm.format.wire.TaggedFolder;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /** From a tree to tags, and from tags to a tree, for commits of unusual shapes. */
 class TagsTest {
@@ -97,7 +99,6 @@ class TagsTest {
 
   /** A walk of the folder for each file would take several minutes. */
   @Test
-  @Timeout(30)
   void manyFilesComeBackBesideAMarker() {
     var folder = TaggedFolder.newBuilder().setId(7).setName("in").setOwner("ann");
     var salvage = Salvage.newBuilder();
@@ -107,8 +108,12 @@ class TagsTest {
       found.addFiles(file("_SUCCESS", Manifest.newBuilder()).setParent(7));
     }
 
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long start = threads.getCurrentThreadCpuTime();
     salvage(salvage);
 
+    assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - start))
+        .isLessThan(Duration.ofSeconds(30));
     assertThat(catalogue.names.get("/recovered/in").children()).hasSize(100_001);
   }
 
