@@ -50,8 +50,8 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     this.loop = loop;
     sessionManager = new SessionManager(loop, log, this);
     store = new StoreLeader(loop, books.catalogue(), sessionManager, log);
-    store.quotas().consult(books.register(), jobTable);
-    jobs = new JobLeader(loop, jobTable, books.register(), sessionManager, store, log);
+    store.forJobs().quotas().consult(books.register(), jobTable);
+    jobs = new JobLeader(loop, jobTable, books.register(), sessionManager, store.forJobs(), log);
     authorizer = new Authorizer(loop, log, sessionManager, notary, books);
     quarantine =
         new QuarantineLeader(
@@ -94,7 +94,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
 
   @Override
   public int members() {
-    return store.members();
+    return store.forJobs().members();
   }
 
   @Override
@@ -104,7 +104,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
 
   @Override
   public boolean isUncallable(String peer) {
-    return store.departure(peer) == Departure.TOOK_NO_CALLS;
+    return store.forJobs().departure(peer) == Departure.TOOK_NO_CALLS;
   }
 
   @Override
@@ -129,7 +129,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   @Override
   public void reported(Session peer, Report report) {
     store.reported(peer, report);
-    if (!quarantine.convicts(peer, report, store.members())) {
+    if (!quarantine.convicts(peer, report, store.forJobs().members())) {
       jobs.reported(peer, report);
     }
   }

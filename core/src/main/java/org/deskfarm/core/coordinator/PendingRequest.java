@@ -239,7 +239,7 @@ final class PendingRequest implements Call {
     if (request.getStore().getOpen().getForPut() && reply.getStore().hasOpened()) {
       leader.store().whenTagged(reply.getStore().getOpened().getBase(), this, answer);
     } else if (level != DurabilityLevel.CATALOGUE) {
-      leader.store().confirmations().whenAnnounced(answer);
+      leader.store().forJobs().confirmations().whenAnnounced(answer);
     } else {
       answer.run();
     }

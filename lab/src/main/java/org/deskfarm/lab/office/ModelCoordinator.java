@@ -52,7 +52,7 @@ final class ModelCoordinator implements SessionManager.Listener {
     store = new StoreLeader(loop, catalogue, roster, log);
     ticker = new Ticker(timeline, scenario, store);
     if (scenario.rules().wakes()) {
-      keepWaking(new Waker(loop, roster, store, List::of));
+      keepWaking(new Waker(loop, roster, store.forJobs(), List::of));
     }
   }
 

@@ -3,7 +3,7 @@ package org.deskfarm.lab.office;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.deskfarm.core.store.leader.StoreLeader;
+import org.deskfarm.core.store.leader.ObjectLocations;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AddChunks;
@@ -122,7 +122,7 @@ final class ProductStore implements ModelledStore {
 
   double readable(List<ObjectRef> chunks) {
     return chunks.stream()
-        .mapToInt(chunk -> office.coordinator.store.readable(chunk.getId()) ? 1 : 0)
+        .mapToInt(chunk -> office.coordinator.store.forJobs().readable(chunk.getId()) ? 1 : 0)
         .average()
         .orElse(1);
   }
@@ -130,12 +130,12 @@ final class ProductStore implements ModelledStore {
   @Override
   public void reading(List<ObjectRef> chunks, boolean begun) {
     chunks.stream().map(ObjectRef::getId).forEach(begun ? catalogue::pin : catalogue::unpin);
-    office.coordinator.store.shuffling(begun);
+    office.coordinator.store.forJobs().shuffling(begun);
   }
 
   @Override
   public List<StoragePc> presentHolders(ObjectRef chunk) {
-    return office.coordinator.store.presentHolders(chunk.getId()).stream()
+    return office.coordinator.store.forJobs().presentHolders(chunk.getId()).stream()
         .map(holder -> office.holder(holder.name(), chunk.getId()))
         .toList();
   }
@@ -144,14 +144,18 @@ final class ProductStore implements ModelledStore {
   public boolean rebuildsOn(int zone, ObjectRef chunk) {
     // The scheduler reads a wide group only with slots that would idle, which is not modelled.
     Locations found =
-        office.coordinator.store.recipesOn(List.of(chunk.getId()), premises().zonePath(zone));
+        office
+            .coordinator
+            .store
+            .forJobs()
+            .recipesOn(List.of(chunk.getId()), premises().zonePath(zone));
     return found.getLocationsCount() > 0
         && found.getLocations(0).getRecipe().getTermsCount() <= NARROW_GROUP;
   }
 
   @Override
   public List<StoragePc> rebuild(ObjectRef chunk, StoragePc reader) {
-    StoreLeader leader = office.coordinator.store;
+    ObjectLocations leader = office.coordinator.store.forJobs();
     if (!leader.readable(chunk.getId())) {
       return List.of();
     }
@@ -179,7 +183,7 @@ final class ProductStore implements ModelledStore {
     return claims.stream()
         .map(ObjectRef::getId)
         .filter(id -> !office.copies.containsKey((long) id))
-        .filter(id -> !office.coordinator.store.readable(id))
+        .filter(id -> !office.coordinator.store.forJobs().readable(id))
         .count();
   }
 

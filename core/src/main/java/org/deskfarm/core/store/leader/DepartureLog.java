@@ -40,6 +40,13 @@ final class DepartureLog {
     }
   }
 
+  /** What is known of how it left stands, unless it turns out to take no calls. */
+  void stayedAway(String peer, Departure how) {
+    if (how == Departure.TOOK_NO_CALLS || of(peer) == Departure.NOT_KNOWN) {
+      left(peer, how);
+    }
+  }
+
   void returned(String peer) {
     seen.remove(peer);
     unlogged.remove(peer);

@@ -129,7 +129,11 @@ public final class FakeOffice {
     loop.run(millis);
   }
 
-  public StoreLeader leader() {
+  public ObjectLocations leader() {
+    return term.leader.forJobs();
+  }
+
+  public StoreLeader store() {
     return term.leader;
   }
 
@@ -288,7 +292,7 @@ public final class FakeOffice {
   /** Asks as often as the command does, until nothing is left or the time is up. */
   public Reliance awaitHandover(AccessRequest.Builder question, long millis) {
     for (long waited = 0; ; waited += 500) {
-      Reliance left = leader().reliance(question.build());
+      Reliance left = store().reliance(question.build());
       if (waited >= millis || left.getShortOfCopies() + left.getUnread() == 0) {
         return left;
       }
@@ -321,7 +325,7 @@ public final class FakeOffice {
 
   /** What a reader on this floor gets, from a holder or by a rebuild. */
   public byte @Nullable [] fetch(long id, String floor) {
-    Locations locations = term.leader.locate(List.of(id), floor);
+    Locations locations = leader().locate(List.of(id), floor);
     Location location = locations.getLocations(0);
     return location.hasRecipe()
         ? compute(location.getRecipe())

@@ -311,9 +311,9 @@ class PlacementTest {
     office.peer("0").join();
     office.peer("1").join();
     office.run(100);
-    assertThat(office.leader().candidates())
+    assertThat(office.store().candidates())
         .extracting(info -> info.getContact().getName())
         .containsExactly("2", "3", "1", "0");
-    assertThat(office.leader().eligible()).isEqualTo(4);
+    assertThat(office.store().eligible()).isEqualTo(4);
   }
 }

@@ -1,0 +1,283 @@
+package org.deskfarm.core.store.leader;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.deskfarm.core.env.TaskMemory;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.roster.SessionManager;
+import org.deskfarm.core.store.placement.Demands;
+import org.deskfarm.core.store.placement.Locator;
+import org.deskfarm.core.store.placement.Member;
+import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.placement.Placer;
+import org.deskfarm.core.store.repair.TrialCopies;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.ObjectPurpose;
+import org.deskfarm.core.store.state.ParityGroup;
+import org.deskfarm.core.store.state.PeerRecord;
+import org.deskfarm.core.store.tags.Confirmations;
+import org.deskfarm.format.topology.LinkGauge;
+import org.deskfarm.format.wire.Departure;
+import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.PeerInfo;
+
+/** The leader's store, as the scheduler sees it. */
+final class StoreForJobs implements ObjectLocations {
+  private final Catalogue catalogue;
+  private final SessionManager sessionManager;
+  private final Members members;
+  private final Locator locator;
+  private final Placer placer;
+  private final Demands demands;
+  private final ReplicaReports replicaReports;
+  private final DepartureLog departureLog;
+  private final MemoryLimit memory;
+  private final QuotaKeeper quotas;
+  private final Predicate<Session> spared;
+
+  StoreForJobs(
+      Catalogue catalogue,
+      SessionManager sessionManager,
+      Members members,
+      Locator locator,
+      Placer placer,
+      Demands demands,
+      ReplicaReports replicaReports,
+      DepartureLog departureLog,
+      MemoryLimit memory,
+      QuotaKeeper quotas,
+      Predicate<Session> spared) {
+    this.catalogue = catalogue;
+    this.sessionManager = sessionManager;
+    this.members = members;
+    this.locator = locator;
+    this.placer = placer;
+    this.demands = demands;
+    this.replicaReports = replicaReports;
+    this.departureLog = departureLog;
+    this.memory = memory;
+    this.quotas = quotas;
+    this.spared = spared;
+  }
+
+  @Override
+  public int members() {
+    return catalogue.peers.members();
+  }
+
+  @Override
+  public void awaited(String holder) {
+    if (sessionManager.session(holder) == null) {
+      departureLog.stayedAway(holder, Departure.SILENT);
+    }
+  }
+
+  @Override
+  public long absenceUnderEarlierLeaders(String peer) {
+    return departureLog.absenceUnderEarlierLeaders(peer);
+  }
+
+  @Override
+  public List<String> awayHoldersOfGroup(long object) {
+    ParityGroup group = catalogue.objects.contains(object) ? catalogue.objects.group(object) : null;
+    return group == null
+        ? List.of()
+        : group
+            .all()
+            .filter(block -> locator.present(block).isEmpty())
+            .boxed()
+            .flatMap(block -> awayHolders(block).stream())
+            .toList();
+  }
+
+  @Override
+  public List<Long> awaitedObjects() {
+    return replicaReports.repairer.awaited.review();
+  }
+
+  @Override
+  public List<PeerInfo> awayPeers() {
+    return catalogue.peers.all().stream()
+        .filter(peer -> !peer.lost && !members.here(peer))
+        .map(peer -> peer.info)
+        .toList();
+  }
+
+  @Override
+  public Departure departure(String peer) {
+    return departureLog.of(peer);
+  }
+
+  @Override
+  public List<Session> presentHolders(long object) {
+    return members.sessionsHolding(object, catalogue.objects);
+  }
+
+  @Override
+  public List<String> awayHolders(long object) {
+    if (!catalogue.objects.contains(object)) {
+      return List.of();
+    }
+    return catalogue.objects.holders(object).stream()
+        .filter(peer -> members.reconciled(peer) == null)
+        .map(PeerRecord::name)
+        .toList();
+  }
+
+  @Override
+  public LongStream taskOutputsOn(String name) {
+    PeerRecord peer = catalogue.peers.named(name);
+    return peer == null
+        ? LongStream.empty()
+        : LongStream.concat(
+            catalogue.objects.objectsOf(peer, ObjectPurpose.MAP_OUTPUT),
+            catalogue.objects.objectsOf(peer, ObjectPurpose.UNCOMMITTED));
+  }
+
+  @Override
+  public boolean storming() {
+    return replicaReports.repairer.monitor.storming();
+  }
+
+  @Override
+  public Confirmations confirmations() {
+    return replicaReports.tagger.confirmations;
+  }
+
+  @Override
+  public boolean readable(long object) {
+    return locator.readable(object);
+  }
+
+  @Override
+  public Locations locate(List<Long> objects, String readerFloor) {
+    return locator.locate(objects, new Locator.Reader("", readerFloor, Set.of()));
+  }
+
+  @Override
+  public List<Session> depotHolders(long run) {
+    List<Member> holders = locator.present(run);
+    boolean anyDepot = holders.stream().anyMatch(placer.depots::includes);
+    return holders.stream()
+        .filter(holder -> !anyDepot || placer.depots.includes(holder))
+        .map(holder -> holder.session)
+        .toList();
+  }
+
+  @Override
+  public boolean isAvoidableDepot(Session peer) {
+    return placer.depots.isAvoidable(peer.name());
+  }
+
+  @Override
+  public boolean rebuildableOn(long object, String floor) {
+    return locator.rebuildableOn(object, floor);
+  }
+
+  @Override
+  public Locations recipesOn(List<Long> objects, String floor) {
+    return locator.recipesOn(objects, floor);
+  }
+
+  @Override
+  public boolean restore(long object) {
+    return replicaReports.repairer.restore(object);
+  }
+
+  @Override
+  public void keepLive(long object, int copies) {
+    demands.keepLive(object, copies);
+    if (copies > 0 && catalogue.objects.contains(object)) {
+      placer.depots.won(object);
+    }
+    replicaReports.repairer.monitor.suspect(object);
+  }
+
+  @Override
+  public TrialCopies.Finding tryCopy(long run) {
+    return replicaReports.repairer.tryCopy(run);
+  }
+
+  @Override
+  public void doubt(long object, ByteString key) {
+    replicaReports.repairer.seals.order(object, key);
+  }
+
+  @Override
+  public boolean reconciled(Session peer) {
+    Member member = members.named(peer.name());
+    return member != null && member.reconciled && member.session.equals(peer);
+  }
+
+  @Override
+  public boolean spared(Session peer) {
+    return spared.test(peer);
+  }
+
+  @Override
+  public void shuffling(boolean shuffling) {
+    replicaReports.repairer.shuffling(shuffling);
+    replicaReports.tagger.sweep.shuffling = shuffling;
+    if (!shuffling) {
+      placer.depots.emptied();
+    }
+  }
+
+  @Override
+  public int loggedSlots() {
+    return catalogue.peers.all().stream()
+        .filter(peer -> !peer.away && !peer.lost)
+        .mapToInt(peer -> peer.info.getSlots())
+        .sum();
+  }
+
+  @Override
+  public long mostTaskMemory() {
+    long most = 0;
+    for (PeerRecord peer : catalogue.peers.all()) {
+      Session session = sessionManager.session(peer.name());
+      if (peer.stays() && (session == null ? !peer.lost : !spared(session))) {
+        most = Math.max(most, TaskMemory.allowance(session == null ? peer.info : session.info()));
+      }
+    }
+    return most;
+  }
+
+  @Override
+  public JobMemoryLimit jobMemoryLimit() {
+    return memory;
+  }
+
+  @Override
+  public QuotaKeeper quotas() {
+    return quotas;
+  }
+
+  @Override
+  public long memoryForJobs() {
+    return memory.forJobs();
+  }
+
+  @Override
+  public void reserveMemoryForJobs(long bytes) {
+    memory.reserveForJobs(bytes);
+  }
+
+  @Override
+  public String writeRefusal() {
+    return placer.writeRefusal();
+  }
+
+  @Override
+  public boolean outOfRoom() {
+    return placer.headroom.exhausted(members.everyReconciled());
+  }
+
+  @Override
+  public void linksCarry(LinkGauge gauge) {
+    replicaReports.repairer.linksCarry(gauge);
+  }
+}
