@@ -22,11 +22,6 @@ public final class Departures {
     return catalogue.peers.named(name) != null;
   }
 
-  /** False only in a cluster that has just been founded. */
-  public boolean knowsAny() {
-    return !catalogue.peers.all().isEmpty();
-  }
-
   /** The peers that are present, or are expected back. */
   public Stream<PeerInfo> members() {
     return catalogue.peers.all().stream().filter(peer -> !peer.lost).map(peer -> peer.info);

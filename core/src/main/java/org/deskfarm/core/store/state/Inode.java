@@ -439,16 +439,6 @@ public final class Inode {
     return isFolder() ? children.values().stream().flatMap(Inode::files) : Stream.of(this);
   }
 
-  void forEachFile(String path, BiConsumer<String, Manifest> visitor) {
-    walk(
-        path,
-        (at, node) -> {
-          if (!node.isFolder()) {
-            visitor.accept(at, node.manifest());
-          }
-        });
-  }
-
   Entry.Builder toEntry(String path) {
     var entry = naming == null ? Entry.newBuilder() : Entry.newBuilder().setNaming(naming);
     return entry
