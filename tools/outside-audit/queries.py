@@ -17,6 +17,12 @@ STATEMENTS = [
     " row_number() OVER (PARTITION BY policy ORDER BY paid, claim) AS place FROM {0}) WHERE place <= 2",
     "SELECT day, count(*), sum(paid) FROM {0} WHERE policy NOT IN (SELECT policy FROM {0} WHERE paid < 9000)"
     " GROUP BY day",
+    "SELECT day, sum(running % 1000), sum(place * tile) FROM (SELECT day, rank() OVER w AS place,"
+    " sum(paid) OVER w AS running, ntile(7) OVER (PARTITION BY policy ORDER BY claim) AS tile FROM {0}"
+    " WINDOW w AS (PARTITION BY policy ORDER BY paid % 50)) GROUP BY day",
+    "WITH RECURSIVE halves(day, rest) AS (SELECT day, policy FROM {0} WHERE paid < 30000"
+    " UNION ALL SELECT day, rest >> 1 FROM halves WHERE rest > 1)"
+    " SELECT day, count(*), sum(rest) FROM halves GROUP BY day",
     "SELECT claim, policy, paid FROM {0} WHERE claim IN (1000007, 2002500, 5011000)"]
 VERSIONS = " UNION ALL SELECT -day, version, count(*) FROM {0} GROUP BY day, version ORDER BY 1, 2, 3"
 

@@ -21,6 +21,9 @@ class Rights:
         self.owner.must("snapshot", "create", self.path, "kept")
         client.must("group", "add", self.group, f"{label}-ann")
         self.owner.must("share", self.path, "--with", self.group)
+        self.board = f"/{label}-board"
+        self.owner.must("put", write(client.folder / "local" / self.board[1:], {"notice": b"open\n"}), self.board)
+        self.owner.must("share", self.board, "--with", "everyone")
 
     def turn(self, draw: random.Random) -> None:
         by_name = draw.choice([False, True])
@@ -54,6 +57,13 @@ class Rights:
             ("rm", f"{self.path}/a.csv"), ("put", str(self.source), f"{self.path}/more"),
             ("share", self.path, "--with", "everyone"), ("snapshot", "remove", self.path, "kept")]))
         self.client.check("rights: a reader changes nothing", answer.status, answer)
+
+    def publish(self, draw: random.Random) -> None:
+        output = f"{self.board}/{draw.getrandbits(40):x}"
+        self.client.served(self.owner.call("sql", f"SELECT max(paid) FROM '{self.path}'", "--output", output))
+        answer = self.stranger.call(*draw.choice([("cat", output), ("sql", f"FROM '{output}'")]))
+        self.client.check("rights: an output in an open folder is as closed as its input",
+                          answer.status and SECRET not in answer.out + answer.error.encode(), answer)
 
     def judge_record(self) -> None:
         recorded = sum(each["who"] == self.name and each["path"].startswith(self.path)

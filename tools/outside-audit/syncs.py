@@ -47,21 +47,33 @@ class Table:
         """Two days never go, since a sync refuses a source that looks unmounted."""
         days = [draw.choice(DAYS[:2]), *draw.sample(DAYS[2:], 2)]
         self.export(draw, {day: ABSENT if day in DAYS[2:] and draw.random() < 0.2 else draw.randint(1, 10**9)
-                           for day in days})
+                           for day in days}, dying=draw.random() < 0.4)
         self.client.call("trash", "empty", self.path)
 
-    def export(self, draw: random.Random, versions: Versions) -> None:
+    def export(self, draw: random.Random, versions: Versions, dying: bool = False) -> None:
         sync = ("sync", self.source, self.path, "--delete", "--settle", "0s", "--chunk-size", "60KB",
                 "--index", "claim", "--drop-options")
         with ExitStack() as changes:
             for day, version in versions.items():
                 changes.enter_context(self.days[day].becoming(version))
                 write(self.source / folder_of(day), files_of(day, version))
+            if dying:
+                self.sync_half_written(draw, versions, sync)
             if draw.random() < 0.4:
                 self.client.interrupt(draw.uniform(0.5, 2), *sync)
             parts = draw.choice([1, 1, 2])
             with ThreadPoolExecutor() as pool:
                 list(pool.map(lambda part: self.client.insist(*sync, "--part", f"{part + 1}/{parts}"), range(parts)))
+
+    def sync_half_written(self, draw: random.Random, versions: Versions, sync: tuple[object, ...]) -> None:
+        """The export dies within a row's last amount, and is then run again."""
+        day = next(day for day, version in versions.items() if version != ABSENT)
+        name, whole = draw.choice(list(files_of(day, versions[day]).items()))
+        file = self.source / folder_of(day) / name
+        file.write_bytes(whole[:whole.rindex(b",") + 2])
+        answer = self.client.call(*sync)
+        self.client.check("sync: a file that is cut short is refused", answer.status, (file, answer))
+        file.write_bytes(whole)
 
     def read(self, _: random.Random) -> bool:
         answer, tree = fetch(self.client, self.path)

@@ -27,7 +27,7 @@ class Workday:
         self.backups = Backups(client, label, self.snapshots, self.rights, self.quota)
         self.roles: list[Role] = [
             self.table.correct, self.table.read, self.queries.printed, self.queries.stored, self.snapshots.turn,
-            self.rights.turn, self.rights.pry, self.quota.race, self.backups.back_up]
+            self.rights.turn, self.rights.pry, self.rights.publish, self.quota.race, self.backups.back_up]
 
     def run(self, faults: Callable[[], object]) -> None:
         Roles(self.client, self.draw, rest=1).play(faults, self.roles)
