@@ -27,32 +27,10 @@ import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
 import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
-import org.deskfarm.format.topology.Floors;
 import org.deskfarm.format.topology.LinkGauge;
-import org.jspecify.annotations.Nullable;
 
 /** Works through the repair queue: orders copies, rebuilds and parity, and trims the surplus. */
 public final class Repairer {
-  /** Last copies have a share of each link to themselves, so nothing else can hold them up. */
-  private static final double URGENT_SHARE = 0.3;
-
-  private static final double SHUFFLING_SHARE = 0.2;
-  private static final double IDLE_SHARE = 0.5;
-
-  /** Of what the trunk carries, if that is less than is stated. */
-  private static final double MOST_OF_TRUNK = 0.9;
-
-  /** With 120 s, twice as many chunks lost their last holder (journal/rescuing-across.md). */
-  private static final long RESCUE_WAIT_MILLIS = 30_000;
-
-  /** One more for a last copy. */
-  private static final int ACQUIRES_PER_PEER = 3;
-
-  /** A small copy takes far less time than a busy leader's next order, so a peer queues some. */
-  private static final long QUEUED_BYTES = 30_000_000;
-
-  private static final int MOST_QUEUED = 12;
-
   /** Copies are moved once no job has run for this long. */
   private static final long LULL_MILLIS = 5_000;
 
@@ -75,8 +53,6 @@ public final class Repairer {
   /** Where few peers fit, a search looks at them all. A line ends its turn once past so many. */
   private static final int WIDE_LOOKS_PER_MILLI = 30;
 
-  private static final int FEW_ZONES = 3;
-
   private static final int EARLY_PASSES_PER_TICK = 8;
 
   private enum Outcome {
@@ -98,8 +74,8 @@ public final class Repairer {
   private final Function<Member, Reconciler> reconcilers;
   private final RepairQueue queue = new RepairQueue();
   public final RedundancyMonitor monitor;
-  private final Budget urgentBudget;
-  private final Budget routineBudget;
+  private final RepairShares shares;
+  private final Recipients recipients;
   public final PendingRepairs underway;
   public final ReplicaVerifier verifier;
   public final SealChecks seals;
@@ -143,12 +119,14 @@ public final class Repairer {
     this.reconcilers = reconcilers;
     table = catalogue.objects;
     zones = members.zones;
-    urgentBudget = new Budget(zones);
-    routineBudget = new Budget(zones);
     targets = new RepairTargets(table, members, locator, placer);
     monitor = new RedundancyMonitor(catalogue, members, locator, placer.balance, demands, queue);
     awaited = new AwaitedObjects(loop, table, locator, monitor);
     underway = new PendingRepairs(loop, table, monitor);
+    shares = new RepairShares(zones, queue, monitor);
+    recipients =
+        new Recipients(
+            loop, catalogue, members, locator, placer, queue, shares, underway, reconcilers);
     diskLimit = new DiskLimit(catalogue, members, demands, underway);
     seals = new SealChecks(catalogue, locator);
     verifier = new ReplicaVerifier(loop, table, members, seals::orderOnceFound);
@@ -173,17 +151,16 @@ public final class Repairer {
       demands.jobEnded();
     }
     shuffling = value;
+    shares.shuffling = value;
     verifier.shuffling = value;
   }
 
   public void linksCarry(LinkGauge gauge) {
-    urgentBudget.gauge = gauge;
-    routineBudget.gauge = gauge;
+    shares.linksCarry(gauge);
   }
 
   public void ticksEvery(long millis) {
-    urgentBudget.sharedLookaheadMillis = millis;
-    routineBudget.sharedLookaheadMillis = millis;
+    shares.ticksEvery(millis);
   }
 
   public void left(PeerRecord peer) {
@@ -248,9 +225,7 @@ public final class Repairer {
   private void beginPasses(long now) {
     earlyPasses = 0;
     mostLooks = placer.looksBeyondSamples() + WIDE_LOOKS_PER_MILLI * (now - tickedAt);
-    long gap = monitor.storming() ? now - tickedAt : 0;
-    urgentBudget.nextTickIn(gap);
-    routineBudget.nextTickIn(gap);
+    shares.tickedAfter(now - tickedAt);
     tickedAt = now;
     bookedOut.clear();
   }
@@ -315,7 +290,7 @@ public final class Repairer {
         targets.forCopy(
             id,
             true,
-            eligible.and(member -> mayTake(member, id, Need.LAST_COPY)),
+            eligible.and(member -> recipients.mayTake(member, id, Need.LAST_COPY)),
             member -> member.acquiring == 0);
     if (target != null) {
       var repairTask = new RepairTask(table, locator, id, target);
@@ -338,11 +313,12 @@ public final class Repairer {
 
   /** For an object outside the catalogue. Gives the time that it must take, unless it must wait. */
   public OptionalDouble bookRescue(Budget.Flow flow) {
-    if (!routineBudget.allows(List.of(flow), loop.now())) {
+    if (!shares.routine.allows(List.of(flow), loop.now())) {
       return OptionalDouble.empty();
     }
     rescuedWhileMostlyAway += mostlyAway() ? flow.bytes() : 0;
-    return OptionalDouble.of(routineBudget.book(List.of(flow), true, routineShare(), loop.now()));
+    return OptionalDouble.of(
+        shares.routine.book(List.of(flow), true, shares.routineShare(), loop.now()));
   }
 
   public void discarded(long id) {
@@ -375,17 +351,17 @@ public final class Repairer {
     if (sourcesAreBooked(id, need)) {
       return Outcome.LINKS_BOOKED;
     }
-    Member target = need == Need.COVERED_LAST_COPY ? inAnotherZone(id, need) : null;
+    Member target = need == Need.COVERED_LAST_COPY ? recipients.inAnotherZone(id, need) : null;
     if (target == null) {
       // The trash needs no second floor, and its third copies would take the trunk from what does.
-      target = target(id, need, rescue || demand == Demand.TRASH);
+      target = recipients.target(id, need, rescue || demand == Demand.TRASH);
     }
     if (target == null) {
       monitor.trials.end(id, TrialCopies.Finding.NOT_COPIED, loop.now());
       underway.forgetFailures(id);
       return Outcome.NOT_POSSIBLE;
     }
-    if (!ready(target, id, need)) {
+    if (!recipients.ready(target, id, need)) {
       return Outcome.MUST_WAIT;
     }
     Outcome outcome = order(id, need, target);
@@ -398,7 +374,7 @@ public final class Repairer {
   /** Then no target need be chosen, which is most of the cost of an order. */
   private boolean sourcesAreBooked(long id, Need need) {
     List<Member> sources = need.repair() ? locator.present(id) : List.of();
-    Budget budget = need.urgent() ? urgentBudget : routineBudget;
+    Budget budget = shares.of(need.urgent());
     return !sources.isEmpty()
         && sources.stream().noneMatch(from -> budget.canSend(from, table.size(id), loop.now()));
   }
@@ -415,99 +391,6 @@ public final class Repairer {
         != Health.Cover.BARE;
   }
 
-  private @Nullable Member target(long id, Need need, boolean nearby) {
-    Predicate<Member> eligible = member -> mayTake(member, id, need);
-    if (need == Need.MOVE) {
-      eligible =
-          eligible
-              .and(placer.balance::welcomes)
-              .and(
-                  other ->
-                      !table.heldBy(id, other.peer) && !placer.balance.hasItsShare(id, other.peer));
-    }
-    Predicate<Member> ready = member -> ready(member, id, need);
-    if (table.kind(id) != ObjectPurpose.PARITY) {
-      if (need.protection() && table.copies(id) >= catalogue.holdings.wantedCopies(id)) {
-        // It has enough copies, but too many of them are in one place.
-        eligible = eligible.and(inAPlaceThatLacks(id, table.holders(id)));
-      }
-      List<PeerRecord> staying = placer.balance.staying(id, table.holders(id));
-      if (need == Need.MOVE && members.confined(staying)) {
-        // Or its floor would be given another copy as soon as this one had left.
-        eligible = eligible.and(inAPlaceThatLacks(id, staying));
-      }
-      if (need.protection()) {
-        // An extra copy waits for the peer whose turn it is: even counts matter more than haste.
-        // But of the floors that lack it alike, it goes to one whose link is free.
-        ready = members.confined(staying) ? this::linkIsFree : _ -> true;
-      }
-      return targets.forCopy(id, nearby, eligible, ready);
-    }
-    if (need == Need.PARITY && table.copies(id) > 0) {
-      eligible =
-          eligible
-              .and(placer.balance::hasRoom)
-              .and(other -> !placer.balance.hasItsShare(id, other.peer));
-    }
-    ParityGroup group = requireNonNull(table.group(id));
-    return targets.forParity(group, underway.targets(group.parity()), eligible, ready);
-  }
-
-  /**
-   * A rescue that crosses now, while the link is idle, saves the job that is due from sending its
-   * output across. It waits only briefly for the link, since the last holder may go meanwhile.
-   */
-  private @Nullable Member inAnotherZone(long id, Need need) {
-    List<Member> sources = locator.present(id);
-    if (shuffling || sources.size() != 1) {
-      return null;
-    }
-    Member source = sources.getFirst();
-    // About half of those that wait go each way.
-    long backlog = table.size(id) * (1 + queue.size(need) / 2);
-    if (!members.confined(List.of(source.peer))
-        || routineBudget.millisToLeave(source, backlog) > IDLE_SHARE * RESCUE_WAIT_MILLIS) {
-      return null;
-    }
-    Member target =
-        targets.forCopy(
-            id,
-            false,
-            member -> !zones.same(member, source) && mayTake(member, id, need),
-            member -> ready(member, id, need) && linkIsFree(member));
-    return target == null || zones.slowBetween(source.floor(), target.floor()) ? null : target;
-  }
-
-  private boolean linkIsFree(Member member) {
-    return routineBudget.canEnter(member, loop.now()) || urgentBudget.canEnter(member, loop.now());
-  }
-
-  private Predicate<Member> inAPlaceThatLacks(long id, List<PeerRecord> holders) {
-    String place = members.confinement(holders);
-    if (place != null) {
-      return member -> !Floors.contains(place, member.floor());
-    }
-    String site = placer.balance.thirdSite(id, holders);
-    if (site != null) {
-      return member -> Floors.contains(site, member.floor()) && placer.balance.hasRoom(member);
-    }
-    String zone = placer.balance.shortZone(id, holders);
-    // One at a time, or a disk could go from welcome to crowded, and have them moved back.
-    return member ->
-        zones.of(member.floor()).equals(zone)
-            && member.acquiring == 0
-            && placer.balance.welcomes(member);
-  }
-
-  /** Only repair is worth trying on a peer that keeps failing, and then as the last choice. */
-  private boolean mayTake(Member member, long id, Need need) {
-    return members.answers(member.peer)
-        && (need.repair() || !member.doubtful(loop.now()))
-        && (!need.optional() || placer.headroom.hasSpare(member, table.size(id)))
-        && !underway.failedAt(id, member)
-        && reconcilers.apply(member).canAcquire(id);
-  }
-
   private Outcome order(long id, Need need, Member target) {
     var repairTask = new RepairTask(table, locator, id, target);
     List<Budget.Flow> reads = repairTask.flows();
@@ -520,82 +403,20 @@ public final class Repairer {
     if (awaitsNearerCopies(repairTask, need)) {
       return Outcome.MUST_WAIT;
     }
-    boolean urgent =
-        need.urgent() || (mayBorrowUrgentShare(need, reads) && !routineBudget.allows(reads, now));
-    Budget budget = urgent ? urgentBudget : routineBudget;
-    if (!budget.allows(reads, now)) {
+    boolean urgent = shares.takesUrgentShare(need, reads, now);
+    if (!shares.of(urgent).allows(reads, now)) {
       return Outcome.LINKS_BOOKED;
     }
     if (repairTask.buildsParity()) {
-      addDeliveries(repairTask, need);
+      recipients.addDeliveries(repairTask, need);
     }
-    double share = !urgent ? routineShare() : need.urgent() ? URGENT_SHARE : borrowedShare(target);
-    double millis = budget.book(repairTask.flows(), repairTask.deliveries.isEmpty(), share, now);
+    double millis = shares.book(repairTask, need, urgent, now);
     // Paced, a large run would lack its copy for 20 s. The booking still holds the mean to the
     // share.
     repairTask.order(Placer.isLargeRun(table, id) ? 1 : millis);
     underway.started(repairTask, need.repair(), (long) millis);
     placer.charge(target, Member.Load.of(table.kind(id)));
     return Outcome.STARTED;
-  }
-
-  private double routineShare() {
-    // In a storm, renewal is the job's own work.
-    return shuffling && !monitor.storming() ? SHUFFLING_SHARE : IDLE_SHARE;
-  }
-
-  /** While that share is idle, and one order at a time, for protection that has to cross zones. */
-  private boolean mayBorrowUrgentShare(Need need, List<Budget.Flow> reads) {
-    return !shuffling
-        && need.protection()
-        && reads.stream().anyMatch(read -> !zones.same(read.from(), read.to()))
-        && queue.lines().stream().noneMatch(line -> line.need.urgent() && line.size() > 0);
-  }
-
-  /** With the idle share, it makes up both shares of the trunk's stated speed. */
-  private double borrowedShare(Member target) {
-    double both = (IDLE_SHARE + URGENT_SHARE) * urgentBudget.statedOverBooked(target);
-    return Math.min(both, MOST_OF_TRUNK) - IDLE_SHARE;
-  }
-
-  /**
-   * A peer that reads a whole group builds all the parity that its zone is to have of it. If the
-   * group is strewn over many zones, no other would read it more cheaply, so it builds theirs too.
-   */
-  private void addDeliveries(RepairTask repairTask, Need need) {
-    ParityGroup group = requireNonNull(table.group(repairTask.id));
-    long[] unbuilt =
-        group
-            .parity()
-            .filter(id -> id != repairTask.id && table.copies(id) == 0 && !underway.busy(id))
-            .toArray();
-    var building = new ArrayList<>(underway.targets(group.parity()));
-    building.add(repairTask.target.peer);
-    List<Member> chosen =
-        targets.forParity(
-            group,
-            building,
-            unbuilt.length,
-            member ->
-                !member.doubtful(loop.now()) && placer.headroom.hasSpare(member, group.length));
-    boolean strewn =
-        repairTask.terms.stream()
-                .map(term -> zones.of(term.holders().getFirst().floor()))
-                .distinct()
-                .count()
-            > FEW_ZONES;
-    Predicate<Member> served = to -> strewn || zones.same(to, repairTask.target);
-    long sharing = 1 + chosen.stream().filter(served).count();
-    if (routineBudget.quickerApart(repairTask.flows(), sharing)) {
-      return;
-    }
-    for (int i = 0; i < chosen.size(); i++) {
-      Member to = chosen.get(i);
-      if (served.test(to) && !to.equals(repairTask.target) && mayTake(to, unbuilt[i], need)) {
-        repairTask.deliveries.put(unbuilt[i], to);
-        placer.charge(to, Member.Load.PARITY);
-      }
-    }
   }
 
   /** Parity doesn't read across zones what is about to be copied to its own zone anyway. */
@@ -633,15 +454,6 @@ public final class Repairer {
     }
     trimmer.trim(surplus, id, others, underway.rest(id));
     return Outcome.STARTED;
-  }
-
-  private boolean ready(Member target, long id, Need need) {
-    int queued =
-        table.kind(id) == ObjectPurpose.MAP_OUTPUT
-            ? Math.clamp(QUEUED_BYTES / Math.max(1, table.size(id)), ACQUIRES_PER_PEER, MOST_QUEUED)
-            : ACQUIRES_PER_PEER;
-    return target.acquiring < queued + (need.urgent() ? 1 : 0)
-        && (need.urgent() ? urgentBudget : routineBudget).canReceive(target, loop.now());
   }
 
   private boolean mostlyAway() {
