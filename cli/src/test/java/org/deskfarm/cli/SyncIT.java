@@ -149,7 +149,7 @@ class SyncIT {
 
     try (var open = Files.newOutputStream(folder.resolve("bad/open.csv"))) {
       open.write("n\n5\n".getBytes(UTF_8));
-      assertThat(sync(1, "bad", "--types", "n BIGINT", "--delete"))
+      assertThat(sync(1, "bad", "--types", "n BIGINT", "--delete", "--together", "folders"))
           .contains(
               "b.csv is a broken link",
               "a-word.csv",
@@ -169,6 +169,17 @@ class SyncIT {
         .contains(
             "a.csv.gz: the gzip file is cut short", "b.parquet: the Parquet file is cut short");
     assertThat(stored("cut")).isEmpty();
+  }
+
+  @Test
+  void anUndatedDayWaitsForTextThatIsCutShort() throws Exception {
+    write("undated/home/today.csv", "id,paid\n1,500\n");
+    write("undated/rates.csv", "id,rate\n1,7\n");
+    write("undated/motor/today.csv", "id,paid\n2,1250\n3,12");
+    assertThat(sync(1, "undated")).contains("today.csv", "cut short", "--unended");
+    assertThat(stored("undated")).isEmpty();
+    sync(0, "undated", "--unended");
+    assertSame("undated");
   }
 
   @Test
@@ -300,7 +311,7 @@ class SyncIT {
         new SyncOptions(
             PutOptions.forFiles(CHUNK, true),
             SyncOptions.Missing.KEEP,
-            false,
+            false, false,
             SyncUnit.DAYS,
             SyncOptions.Part.ALL,
             Duration.ZERO);

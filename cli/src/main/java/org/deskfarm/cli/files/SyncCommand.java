@@ -1,5 +1,6 @@
 package org.deskfarm.cli.files;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,11 +55,17 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--together",
-      paramLabel = "days|all|none",
+      paramLabel = "days|folders|all|none",
       description =
           "What must appear in one step. Default: days, which are the files whose paths have the"
-              + " same date, or else each folder in SOURCE.")
-  private SyncUnit together = SyncUnit.DAYS;
+              + " same date, or have none. With folders, the default under --part, undated files"
+              + " go with their folder in SOURCE.")
+  private @Nullable SyncUnit together;
+
+  @Option(
+      names = "--unended",
+      description = "Take a last row with no line break to be whole, though it may be cut short.")
+  private boolean unended;
 
   @Option(
       names = "--settle",
@@ -74,6 +81,9 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(!source.isEmpty(), "SOURCE is empty");
+    SyncOptions.Part share = checked(() -> SyncOptions.Part.parse(part));
+    // PCs can't share one step.
+    SyncUnit usual = share.of() == 1 ? SyncUnit.DAYS : SyncUnit.FOLDERS;
     var options =
         checked(
             () ->
@@ -81,8 +91,7 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
                     storing.checked(true),
                     missing(),
                     verify,
-                    together,
-                    SyncOptions.Part.parse(part),
+                    unended, together == null ? usual : together, share,
                     settle));
     require(
         together != SyncUnit.ALL || options.part().of() == 1,

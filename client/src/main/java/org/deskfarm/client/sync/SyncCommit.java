@@ -84,6 +84,9 @@ final class SyncCommit implements Merging {
 
   @Override
   public CommitPut.Builder settle() throws IOException, InterruptedException {
+    if (steps.stream().allMatch(SyncStep::isHeldBack)) {
+      return commit;
+    }
     run.awaitSettling();
     // Before their times are looked at, or a writer could slip between the two.
     for (SourceFile.Rereadable file : run.source.beingWritten(due)) {
@@ -93,6 +96,9 @@ final class SyncCommit implements Merging {
       try {
         if (noTables.contains(file)) {
           Truncation.requireWhole(file);
+        }
+        if (!run.options.unended() && !same.contains(file)) {
+          LastRow.requireWhole(file, !noTables.contains(file));
         }
         file.requireUnchanged(file.size());
       } catch (IOException e) {

@@ -7,8 +7,10 @@ import org.deskfarm.core.store.state.Paths;
 
 /** Which files of a sync must change in one step, so that no job sees a part of them. */
 public enum SyncUnit {
-  /** Those whose paths have the same first date; and without one, each folder of the source. */
+  /** Those whose paths have the same first date; and all that have none, which may be one day. */
   DAYS,
+  /** The same days; and without a date, each folder or file at the top of the source. */
+  FOLDERS,
   ALL,
   NONE;
 
@@ -30,10 +32,10 @@ public enum SyncUnit {
     return switch (this) {
       case ALL -> DAY;
       case NONE -> Normalizer.normalize(name, Normalizer.Form.NFC);
-      case DAYS -> {
+      case DAYS, FOLDERS -> {
         Matcher date = DATE.matcher(Paths.join(folder, name));
         if (!date.find()) {
-          yield NONE.keyOf(folder, name.split("/", 2)[0]);
+          yield this == DAYS ? DAY + "undated" : NONE.keyOf(folder, name.split("/", 2)[0]);
         }
         int month = date.group(2) != null ? 2 : 4;
         yield DAY

@@ -31,9 +31,13 @@ final class Truncation {
 
   private Truncation() {}
 
-  static void requireWhole(SourceFile.Rereadable file) throws IOException {
+  static FileKind kindOf(SourceFile.Rereadable file) throws IOException {
     byte[] start = file.bytes().read(0, (int) Math.min(file.size(), FileKind.SIGNATURE_BYTES));
-    FileKind kind = FileKind.of(start, start.length);
+    return FileKind.of(start, start.length);
+  }
+
+  static void requireWhole(SourceFile.Rereadable file) throws IOException {
+    FileKind kind = kindOf(file);
     if (kind == FileKind.PARQUET
         && !Arrays.equals(
             PARQUET_END, file.bytes().read(file.size() - PARQUET_END.length, PARQUET_END.length))) {

@@ -34,7 +34,8 @@ final class SyncUnitTest {
   @ParameterizedTest
   @ValueSource(strings = {"top/2026-13-01", "top/120260501", "top/a/202605012", "top/2026/05"})
   void otherNumbersLeaveAFileWithItsTopFolder(String name) {
-    assertThat(key(name)).isEqualTo("top");
+    assertThat(SyncUnit.FOLDERS.keyOf("/claims", name)).isEqualTo("top");
+    assertThat(key(name)).isEqualTo(key("loose.csv")).matches(SyncUnit::isDay);
   }
 
   @ParameterizedTest
