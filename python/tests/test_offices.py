@@ -62,8 +62,21 @@ class Confined(unittest.TestCase):
 
         self.assertEqual(farm.map(total, [[1, 2]] * 8), [3] * 8)
 
-    def test_an_interpreter_serves_many_calls_of_one_user(self) -> None:
+    def test_an_interpreter_serves_many_tasks_of_one_call(self) -> None:
         with deskfarm.connect(self.office / "bob.profile") as bob:
             first, other, again = (set(user.map(lambda _: os.getppid(), range(40))) for user in [farm, bob, farm])
-        self.assertTrue(first & again)
+        self.assertLess(len(first), 40)
+        self.assertFalse(first & again)
         self.assertFalse(other & (first | again))
+
+    def test_a_function_cannot_write_among_the_files_of_another(self) -> None:
+        folders = set(farm.map(lambda _: os.getcwd(), range(40)))
+
+        def written(folder: str) -> bool:
+            try:
+                Path(folder, "stray").touch()
+                return True
+            except OSError:
+                return False
+
+        self.assertFalse(any(farm.map(lambda _: any(map(written, folders)), range(40))))

@@ -8,19 +8,17 @@ import org.deskfarm.format.wire.Task;
  * Tasks of equal tenants may use the same worker, whatever their code and parameters.
  *
  * @param owner a user; or one job, if workers are confined and its code can reach files, or if it
- *     ships a copy of stored files, which a busy worker would keep after they are purged. All of a
- *     user's Python functions have workers of their own
+ *     ships a copy of stored files, which a busy worker would keep after they are purged. Python
+ *     functions have workers of their own
  */
 record Tenant(String owner, long memoryBytes) {
   static Tenant of(Task task, Launcher launcher) {
-    if (callsFunction(task)) {
-      return new Tenant("functions:" + task.getUser(), task.getProgram().getMemoryBytes());
-    }
     boolean byJob =
         (launcher.keepsApart() && !isSelfContained(task))
             || task.getShippedList().stream().anyMatch(file -> file.getCopiedFromCount() > 0);
+    String kind = callsFunction(task) ? "functions" : "";
     return new Tenant(
-        (byJob ? task.getJob() : "") + ":" + task.getUser(), task.getProgram().getMemoryBytes());
+        kind + (byJob ? task.getJob() : "") + ":" + task.getUser(), task.getProgram().getMemoryBytes());
   }
 
   /** Whether it can reach no file and start no program. */
