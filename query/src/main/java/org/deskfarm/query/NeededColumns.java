@@ -16,8 +16,15 @@ import org.deskfarm.format.wire.SortKey;
 public final class NeededColumns {
   private final List<BitSet> needed;
   private final int[] readers;
+  private final Predicate<PlanExpression> ignored;
 
   public NeededColumns(QueryPlan plan) {
+    this(plan, _ -> false);
+  }
+
+  /** Counts no use within an expression that is {@code ignored}. */
+  public NeededColumns(QueryPlan plan, Predicate<PlanExpression> ignored) {
+    this.ignored = ignored;
     needed = Stream.generate(BitSet::new).limit(plan.getNodesCount()).toList();
     readers = new int[plan.getNodesCount()];
     readers[readers.length - 1] = 1;
@@ -94,8 +101,10 @@ public final class NeededColumns {
         .mapToObj(values::getItems);
   }
 
-  private static void mark(PlanExpression expression, BitSet columns) {
-    if (expression.hasColumn()) {
+  private void mark(PlanExpression expression, BitSet columns) {
+    if (ignored.test(expression)) {
+      return;
+    } else if (expression.hasColumn()) {
       columns.set(expression.getColumn());
     }
     PlanExpressions.parts(expression).forEach(part -> mark(part, columns));

@@ -31,7 +31,12 @@ final class ColumnSurvey {
 
   private static final int TEXT_SAMPLE = 32;
   private static final Pattern DAY_AND_MONTH =
-      Pattern.compile("\\d\\d?[-./]\\w{1,3}[-./]\\d\\d(\\d\\d)?( .*)?");
+      Pattern.compile(
+          "(?i)(%1$s[-./](%2$s|%3$s)|%2$s[-./]%1$s)[-./]\\d\\d(\\d\\d)?( .*)?"
+              .formatted(
+                  "(0?[1-9]|[12]\\d|3[01])",
+                  "(0?[1-9]|1[0-2])",
+                  "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"));
 
   private final TypedValue value;
   private final @Nullable TypedColumn declared;

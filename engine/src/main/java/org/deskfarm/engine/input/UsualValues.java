@@ -32,7 +32,7 @@ final class UsualValues {
     rows = header.sample().stream().filter(row -> row.size() >= width).toList();
   }
 
-  /** Whether the first row has nothing but words above columns of figures, as units are. */
+  /** Whether the first row has nothing but words or dashes above columns of figures, as units are. */
   boolean startsWithUnits() {
     if (rows.size() <= LEAST_ROWS) {
       return false;
@@ -41,7 +41,10 @@ final class UsualValues {
     List<List<String>> beneath = rows.subList(1, rows.size());
     List<Integer> filled =
         columns().filter(c -> !HeaderCheck.isNull(first.get(c))).boxed().toList();
-    return !filled.isEmpty()
+    boolean dashed =
+        columns().anyMatch(c -> first.get(c).equals("-") && holdsFigures(beneath, c))
+            && beneath.stream().noneMatch(row -> row.contains("-"));
+    return (dashed || !filled.isEmpty())
         && filled.stream()
             .allMatch(
                 c ->

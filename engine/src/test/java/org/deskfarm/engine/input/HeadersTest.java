@@ -56,6 +56,20 @@ class HeadersTest {
     assertThat(plainRows(DEFAULTS, fetched("/a.csv", text))).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Gross Paid,Net Paid\n", "makler;ort\r\n", "paid_cents\n"})
+  void aHeaderAloneIsAnEmptyTable(String text) throws IOException {
+    assertThat(plainRows(DEFAULTS, fetched("/a.csv", text))).isEmpty();
+  }
+
+  @Test
+  void unitsMayAllBeDashesUnlessTheRecordsHaveThemToo() throws IOException {
+    String text = "kind,paid,ratio\n,-,-\nroof,10,0.5\npipe,25,0.7\n";
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", text)))
+        .hasMessageContainingAll("units", "--skip-prefix");
+    assertThat(plainRows(DEFAULTS, fetched("/a.csv", text + "fire,-,0.1\n"))).hasSize(4);
+  }
+
   @Test
   void aHeaderThatLooksLikeDataCanBeDeclared() throws IOException {
     String text = "region,2023,2024\nnorth,1,2\n";

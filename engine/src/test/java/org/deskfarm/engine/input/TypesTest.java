@@ -57,6 +57,8 @@ class TypesTest {
           roof|pipe                   => VARCHAR WORDS
           1,5|2                       => VARCHAR UNMARKED_NUMBERS
           01/02/2024|31/12/2024       => VARCHAR UNFORMATTED_DATES
+          20-45-67|40-11-02           => VARCHAR MIXED_TEXT
+          12-AB-34                    => VARCHAR MIXED_TEXT
           true|FALSE                  => BOOLEAN
           2024-02-29|1-Mar-1850       => DATE 1850-03-01 2024-02-29
           2024-02-29|2023-02-29       => VARCHAR MIXED_TEXT
@@ -129,6 +131,9 @@ class TypesTest {
           999999999999999999 & 0.5       => DECIMAL(38,1) 0.5 999999999999999999.0
           1.25 & 1e+20                   => DOUBLE 1.25 1.0E20
           | & 7                          => BIGINT 7 7
+          1,5 & 2                        => VARCHAR UNMARKED_NUMBERS
+          1,5 & P7                       => VARCHAR MIXED_TEXT
+          1,5 & roof                     => VARCHAR MIXED_TEXT
           10115 & 01067                  => VARCHAR MIXED_TEXT
           2024-01-01 & 2024-01-02 08:00  => TIMESTAMP 2024-01-01 00:00:00 2024-01-02 08:00:00
           9007199254740993 & 1e+20       => no type holds them all

@@ -86,6 +86,8 @@ final class Widening {
     var widest = TypedColumn.newBuilder();
     if (found.isEmpty()) {
       return widest;
+    } else if (all(type -> type == ColumnType.VARCHAR)) {
+      return widest.setType(ColumnType.VARCHAR).setText(textKind());
     } else if (types().map(each -> ColumnTypes.spell(each.column)).distinct().count() == 1) {
       return types().findFirst().orElseThrow().column.toBuilder();
     } else if (!all(type -> type != ColumnType.UNSUPPORTED)) {
@@ -115,13 +117,12 @@ final class Widening {
             || all(type -> type == ColumnType.VARCHAR || type == ColumnType.BOOLEAN));
   }
 
-  /** WORDS only if no file has other text. */
+  /** Mixed, unless every file's text is of one kind. */
   private TextKind textKind() {
     return types()
         .filter(each -> each.type() == ColumnType.VARCHAR)
         .map(each -> each.column.getText())
-        .filter(kind -> kind != TextKind.WORDS)
-        .max(Comparator.naturalOrder())
+        .reduce((one, other) -> one == other ? one : TextKind.MIXED_TEXT)
         .orElse(TextKind.WORDS);
   }
 

@@ -88,10 +88,15 @@ public final class QueryPlanner implements AutoCloseable {
         run(LeafReader.standIn(plan.getTables(place), place));
       }
       String bound = SqlText.literal(parsed.withVariables(QueryParameters.listsAmong(parameters)));
-      plan.addAllNames(select("column_name FROM (DESCRIBE FROM query(" + bound + "))"));
+      try {
+        plan.addAllNames(select("column_name FROM (DESCRIBE FROM query(" + bound + "))"));
+      } catch (RefusedStatementException e) {
+        throw DoubtfulColumns.explain(e, plan.getTablesList());
+      }
       OperatorReader.read(
           select("json_serialize_plan(" + bound + ", optimize := true)::VARCHAR").getFirst(), plan);
       LeafReader.refuseUnreadable(plan.build());
+      DoubtfulColumns.refuseAsText(plan.build());
       refuseNestedRounds(plan.build());
       return plan.build();
     } finally {

@@ -1,5 +1,6 @@
 package org.deskfarm.sql.plan;
 
+import org.deskfarm.format.wire.TextKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,11 @@ public final class QueryTables {
         table.addUnreadable(column.getName());
       } else {
         table.addColumnsBuilder().setName(column.getName()).setType(SqlTypes.of(column));
+      }
+      if (column.getText() == TextKind.UNMARKED_NUMBERS) {
+        table.addUnmarkedNumbers(column.getName());
+      } else if (column.getText() == TextKind.UNFORMATTED_DATES) {
+        table.addUnformattedDates(column.getName());
       }
     }
     if (table.getColumnsCount() == 0) {

@@ -1,5 +1,8 @@
 package org.deskfarm.sql.plan;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.deskfarm.format.wire.TextKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +32,30 @@ class QueryTablesTest {
     assertThatThrownBy(() -> plan("FROM '/t'")).hasMessageContaining("column tags of /t");
     assertThatThrownBy(() -> plan("SELECT count(tags) FROM '/t'"))
         .hasMessageContaining("column tags of /t");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UNMARKED_NUMBERS  | --decimal-mark | replace(v, ',', '.')::DECIMAL(18, 2)
+          UNFORMATTED_DATES | --date-format  | strptime(v, '%d/%m/%Y')
+          UNFORMATTED_DATES | --date-format  | concat(v)
+          """)
+  void valuesWithTwoReadingsAreNotComparedAsText(TextKind kind, String option, String read) {
+    columns.addColumnsBuilder().setName("v").setType(ColumnType.VARCHAR).setText(kind);
+    for (String statement :
+        List.of(
+            "FROM '/t'",
+            "SELECT max(v) FROM '/t'",
+            "SELECT sum(v) FROM '/t'",
+            "SELECT code FROM '/t' WHERE v > '2024-01-01'",
+            "SELECT " + read + " FROM '/t' ORDER BY v")) {
+      assertThatThrownBy(() -> plan(statement)).hasMessageContainingAll("column v of /t", option);
+    }
+    assertThat(plan("SELECT code, max(" + read + ") AS n FROM '/t' GROUP BY 1").getNamesList())
+        .containsExactly("code", "n");
   }
 
   @Test
