@@ -12,7 +12,7 @@ The rejected options were argued, not built.
 | A failure after some rows | No last HTTP chunk, and a tail that ends inside an Arrow message or a quote | Only closing: Arrow's readers take an end between messages for the whole, and a pipe hides curl's status |
 | Where a function runs | As the sink of a query's last stage, so the ledger and retries are unchanged. `map` is `range(N)` | A streaming job: text, and a new confined worker for each job |
 | What outlasts a task | An interpreter that imports what earlier tasks did, and forks for each | Running in it: seeds, threads and settings would pass between tasks |
-| Who shares that worker | One user's functions, which can therefore reach each other's temporary files | One job: a JVM on each PC in each round |
+| Who shares that worker | One user's functions; but [one call](bugs/functions_of_one_user_share_folders.md) on a confined PC | One job: a JVM on each PC in each round |
 | Results | Pickles of listed types | Any pickle: a laptop's key would gain an analyst's account |
 
 ## Figures

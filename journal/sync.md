@@ -15,7 +15,7 @@ The nightly recipe made up for this with stamps in shell, which had [bug](bugs/n
 | Mark the folder, and have jobs wait or be refused | Right for any layout, but one killed sync blocks every analyst |
 | Each folder that holds files | Splits `DAY/motor` from `DAY/home` |
 | Each folder at the top | Splits `motor/DAY.csv` from `home/DAY.csv`, and makes one step of a year in `2026/05/01` |
-| **The first date in the stored path, or else the folder at the top** | It is a guess about names, so the manual spells the rule out. An undated day in loose files is not protected |
+| **The first date in the stored path, or else the folder at the top** | It is a guess about names, so the manual spells the rule out. It left an undated day unprotected, so [all undated files are now one step](bugs/sync_stores_half_written_text.md) |
 
 A bad file holds its day back, but not an undated folder: half a day is a wrong answer, while a year that waits for one unreadable file is only a delay.
 Small steps share a commit, from 64 MB up to 4 GB. The last ten days each have their own, because an incremental job tells recent data by its commit.

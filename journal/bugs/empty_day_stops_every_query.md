@@ -9,3 +9,5 @@
 **Test.** `SchemasIT.aDayWithNoRowsIsReadWithTheOthersOrAlone`
 
 **Cost.** A file of one record, with no header and no figure, such as `in_force,motor`, is read as empty. So it was in 0.3.0.
+
+**Later.** `Gross Paid,Net Paid` alone was still refused. Any lone row of several words is now a header, as in 0.3.0 (`HeadersTest.aHeaderAloneIsAnEmptyTable`).
