@@ -10,4 +10,5 @@
 
 **Cost.** A file of one record, with no header and no figure, such as `in_force,motor`, is read as empty. So it was in 0.3.0.
 
-**Later.** `Gross Paid,Net Paid` alone was still refused. Any lone row of several words is now a header, as in 0.3.0 (`HeadersTest.aHeaderAloneIsAnEmptyTable`).
+**Tried and undone.** `Gross Paid,Net Paid`, with no other file beside it, still needs `--has-header`. Taking any lone row of words for a header ended that,
+but then the one record `al,bath` was counted as no rows, in silence (`HeadersTest.aLoneRowOfWordsIsNotTakenForAnEmptyTable`).

@@ -96,7 +96,7 @@ final class SchemasIT extends OnOneFarm {
       farm.ok("put", write("none.csv", header), "/none.csv", "--replace");
       farm.ok("get", "/none.csv", "none-" + header.charAt(0) + ".csv", "--table");
     }
-    farm.ok("put", write("none.csv", "al,bath\nbo,york\n"), "/none.csv", "--replace");
+    farm.ok("put", write("none.csv", "al,bath\n"), "/none.csv", "--replace");
     assertThat(farm.refused("sql", "FROM '/none.csv'")).contains("--has-header");
   }
 

@@ -94,7 +94,7 @@ class SyncIT {
       write("parts/home/202605" + number + ".csv", "h" + number);
       write("parts/loose" + number, "l" + number);
     }
-    sync(0, "parts", "--part", "2/3", "--delete");
+    sync(0, "parts", "--part", "2/3", "--delete", "--together", "folders");
     List<String> some = stored("parts");
     assertThat(some).hasSizeBetween(6, 18);
     for (int number = 10; number < 22; number++) {
@@ -107,6 +107,23 @@ class SyncIT {
     assertThat(sync(0, "parts")).contains("13 files only in the store");
     syncInParts("parts");
     farm.ok("trash", "restore", "/parts/loose11");
+  }
+
+  @Test
+  void onePartStoresAllOfAnUndatedDay() throws Exception {
+    for (int line = 1; line <= 4; line++) {
+      write("today/line" + line + "/claims", "c" + line);
+    }
+    var said = new StringBuilder();
+    for (String part : List.of("1/2", "2/2")) {
+      said.append(sync(0, "today", "--part", part));
+      assertThat(stored("today").size()).isIn(0, 4);
+      if (!stored("today").isEmpty()) {
+        assertSame("today");
+        farm.ok("rm", "-r", "/today");
+      }
+    }
+    assertThat(said).contains("stored 4 files", "4 files with no date left to one other part");
   }
 
   @Test
@@ -297,7 +314,16 @@ class SyncIT {
     for (int part = 1; part <= 3; part++) {
       parts.add(
           farm.begin(
-              "sync", name, "/" + name, "--delete", "--settle", "0s", "--part", part + "/3"));
+              "sync",
+              name,
+              "/" + name,
+              "--delete",
+              "--settle",
+              "0s",
+              "--part",
+              part + "/3",
+              "--together",
+              "folders"));
     }
     for (Deskfarm part : parts) {
       part.await().expect(0);
@@ -311,7 +337,8 @@ class SyncIT {
         new SyncOptions(
             PutOptions.forFiles(CHUNK, true),
             SyncOptions.Missing.KEEP,
-            false, false,
+            false,
+            false,
             SyncUnit.DAYS,
             SyncOptions.Part.ALL,
             Duration.ZERO);

@@ -1,6 +1,5 @@
 package org.deskfarm.cli.files;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,9 +57,9 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
       paramLabel = "days|folders|all|none",
       description =
           "What must appear in one step. Default: days, which are the files whose paths have the"
-              + " same date, or have none. With folders, the default under --part, undated files"
-              + " go with their folder in SOURCE.")
-  private @Nullable SyncUnit together;
+              + " same date, or have none. With folders, undated files go with their folder in"
+              + " SOURCE.")
+  private SyncUnit together = SyncUnit.DAYS;
 
   @Option(
       names = "--unended",
@@ -81,9 +80,6 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(!source.isEmpty(), "SOURCE is empty");
-    SyncOptions.Part share = checked(() -> SyncOptions.Part.parse(part));
-    // PCs can't share one step.
-    SyncUnit usual = share.of() == 1 ? SyncUnit.DAYS : SyncUnit.FOLDERS;
     var options =
         checked(
             () ->
@@ -91,7 +87,9 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
                     storing.checked(true),
                     missing(),
                     verify,
-                    unended, together == null ? usual : together, share,
+                    unended,
+                    together,
+                    SyncOptions.Part.parse(part),
                     settle));
     require(
         together != SyncUnit.ALL || options.part().of() == 1,
@@ -130,6 +128,9 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
         + remark(tally.unchanged, "unchanged")
         + remark(tally.removed, "moved to the trash")
         + remark(tally.onlyStored, "only in the store")
+        + remark(
+            tally.undatedElsewhere,
+            "with no date left to one other part (--together folders shares them out)")
         + remark(tally.faults, "failed")
         + remark(tally.heldBack, "left to be stored or removed once that is mended");
   }

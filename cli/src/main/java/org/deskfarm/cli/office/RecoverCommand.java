@@ -247,7 +247,8 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     if (source.isBlank()) {
       return Units.count(survey.answers(), "peer")
           + " answered, and none has a catalogue that can be used. The new one begins empty, and"
-          + " files come back from the tags that their holders keep. Users, quotas, policy and jobs don't.";
+          + " files come back from the tags that their holders keep. Users, quotas, policy and jobs"
+          + " don't.";
     }
     List<String> lines = new ArrayList<>();
     lines.add(

@@ -52,7 +52,11 @@ final class LastRow {
     List<String> lines = tail.lines().map(line -> QUOTED.matcher(line).replaceAll("q")).toList();
     String last = lines.getLast();
     List<String> above =
-        lines.stream().limit(lines.size() - 1L).skip(fromStart ? 0 : 1).filter(line -> !line.isBlank()).toList();
+        lines.stream()
+            .limit(lines.size() - 1L)
+            .skip(fromStart ? 0 : 1)
+            .filter(line -> !line.isBlank())
+            .toList();
     OptionalInt delimiter =
         RecordScanner.DELIMITERS.chars().filter(each -> splitsAlike(above, each)).findFirst();
     boolean hasRows =
@@ -69,7 +73,11 @@ final class LastRow {
     int between = delimiter.orElse(',');
     String own = formOfLastValue(last, between);
     List<String> alike =
-        above.stream().map(line -> formOfLastValue(line, between)).filter(form -> form.startsWith(own)).distinct().toList();
+        above.stream()
+            .map(line -> formOfLastValue(line, between))
+            .filter(form -> form.startsWith(own))
+            .distinct()
+            .toList();
     return !alike.equals(List.of(own));
   }
 

@@ -22,6 +22,9 @@ final class SyncPlan {
   /** By key, so the latest day comes last. */
   final NavigableMap<String, SyncStep> steps = new TreeMap<>();
 
+  /** How many files are another part's only because they have no date to share them by. */
+  final int undatedElsewhere;
+
   private final StoredFolder stored;
   private final SyncOptions options;
 
@@ -50,6 +53,8 @@ final class SyncPlan {
       requireSameSource(source);
     }
     stored.files.values().stream().filter(file -> isGone(file.getName())).forEach(this::addMissing);
+    SyncStep undated = steps.get(SyncUnit.UNDATED);
+    undatedElsewhere = undated == null || options.part().has(undated.key) ? 0 : undated.due.size();
     steps.keySet().removeIf(key -> !options.part().has(key));
   }
 

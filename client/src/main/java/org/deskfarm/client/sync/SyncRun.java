@@ -117,6 +117,7 @@ public final class SyncRun {
       }
     }
     tally.heldBack -= tally.removed;
+    tally.undatedElsewhere = plan.undatedElsewhere;
     return tally;
   }
 

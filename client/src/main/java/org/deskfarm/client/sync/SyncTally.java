@@ -17,4 +17,7 @@ public final class SyncTally {
 
   /** Sound files that were not stored or removed, because of another's fault. */
   public long heldBack;
+
+  /** New or changed files with no date, all of which one other part stores. */
+  public long undatedElsewhere;
 }

@@ -27,6 +27,8 @@ public enum SyncUnit {
   /** No name has a slash, and days sort after all else. */
   private static final String DAY = Character.MAX_VALUE + "/";
 
+  static final String UNDATED = DAY + "undated";
+
   /** Equal for the names in a folder that go together. */
   String keyOf(String folder, String name) {
     return switch (this) {
@@ -35,7 +37,7 @@ public enum SyncUnit {
       case DAYS, FOLDERS -> {
         Matcher date = DATE.matcher(Paths.join(folder, name));
         if (!date.find()) {
-          yield this == DAYS ? DAY + "undated" : NONE.keyOf(folder, name.split("/", 2)[0]);
+          yield this == DAYS ? UNDATED : NONE.keyOf(folder, name.split("/", 2)[0]);
         }
         int month = date.group(2) != null ? 2 : 4;
         yield DAY

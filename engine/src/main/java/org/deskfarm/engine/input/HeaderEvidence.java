@@ -54,9 +54,9 @@ final class HeaderEvidence {
     if (columns.stream().anyMatch(ColumnForm::isAboveCodes)) {
       return true;
     } else if (rows == 0
-        && (columns.size() > 1
-            || columns.stream().anyMatch(column -> UsualNames.isLikely(column.name)))) {
-      // As the export of a day with nothing to report is. "Export failed" is not.
+        && columns.size() > 1
+        && columns.stream().anyMatch(column -> UsualNames.isLikely(column.name))) {
+      // As the export of a day with nothing to report is.
       return true;
     }
     List<ColumnForm> recurring = columns.stream().filter(column -> column.recurs).toList();

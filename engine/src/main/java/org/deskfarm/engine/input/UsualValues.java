@@ -32,7 +32,9 @@ final class UsualValues {
     rows = header.sample().stream().filter(row -> row.size() >= width).toList();
   }
 
-  /** Whether the first row has nothing but words or dashes above columns of figures, as units are. */
+  /**
+   * Whether the first row has nothing but words or dashes above columns of figures, as units are.
+   */
   boolean startsWithUnits() {
     if (rows.size() <= LEAST_ROWS) {
       return false;

@@ -18,7 +18,8 @@ record Tenant(String owner, long memoryBytes) {
             || task.getShippedList().stream().anyMatch(file -> file.getCopiedFromCount() > 0);
     String kind = callsFunction(task) ? "functions" : "";
     return new Tenant(
-        kind + (byJob ? task.getJob() : "") + ":" + task.getUser(), task.getProgram().getMemoryBytes());
+        kind + (byJob ? task.getJob() : "") + ":" + task.getUser(),
+        task.getProgram().getMemoryBytes());
   }
 
   /** Whether it can reach no file and start no program. */

@@ -57,9 +57,10 @@ class HeadersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Gross Paid,Net Paid\n", "makler;ort\r\n", "paid_cents\n"})
-  void aHeaderAloneIsAnEmptyTable(String text) throws IOException {
-    assertThat(plainRows(DEFAULTS, fetched("/a.csv", text))).isEmpty();
+  @ValueSource(strings = {"al,bath\n", "Meier;Bonn\r\n"})
+  void aLoneRowOfWordsIsNotTakenForAnEmptyTable(String text) {
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", text)))
+        .hasMessageContaining("--has-header");
   }
 
   @Test

@@ -59,10 +59,20 @@ final class DoubtfulColumns {
     String name = column.getName();
     if (table.getUnmarkedNumbersList().contains(name)) {
       return Optional.of(
-          DOUBT.formatted(name, table.getPath(), "numbers whose mark may start decimals or group thousands", "--decimal-mark", "replace"));
+          DOUBT.formatted(
+              name,
+              table.getPath(),
+              "numbers whose mark may start decimals or group thousands",
+              "--decimal-mark",
+              "replace"));
     } else if (table.getUnformattedDatesList().contains(name)) {
       return Optional.of(
-          DOUBT.formatted(name, table.getPath(), "dates in a spelling that has two readings", "--date-format", "strptime"));
+          DOUBT.formatted(
+              name,
+              table.getPath(),
+              "dates in a spelling that has two readings",
+              "--date-format",
+              "strptime"));
     }
     return Optional.empty();
   }

@@ -1,6 +1,5 @@
 package org.deskfarm.sql.plan;
 
-import org.deskfarm.format.wire.TextKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.TableHeader;
+import org.deskfarm.format.wire.TextKind;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.query.SqlTypes;
 

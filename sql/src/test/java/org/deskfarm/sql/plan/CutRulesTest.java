@@ -123,7 +123,8 @@ class CutRulesTest {
             + " 2), [0.001, 0.995, 1]), quantile_disc('x' || id, 0.7) FILTER (id < 3000 AND k < 99)"
             + " FROM '/hot' GROUP BY k",
         // As a double, 0.57 of a hundred cents is just under 57.
-        "SELECT id // 2, quantile_cont((id - 500.43)::DECIMAL(18, 2), [0.29, 0.57, 0.58, 0.575]) FROM '/hot' GROUP BY 1",
+        "SELECT id // 2, quantile_cont((id - 500.43)::DECIMAL(18, 2), [0.29, 0.57, 0.58, 0.575])"
+            + " FROM '/hot' GROUP BY 1",
         "SELECT quantile_disc(id, [0, 0.9]), quantile_cont((id * 99999999999937)::DECIMAL(18, 0),"
             + " 0.77) FROM '/hot'"
       })

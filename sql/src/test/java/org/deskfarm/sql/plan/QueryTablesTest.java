@@ -1,8 +1,5 @@
 package org.deskfarm.sql.plan;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.deskfarm.format.wire.TextKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,9 +11,12 @@ import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.format.wire.TextKind;
 import org.deskfarm.query.QueryExplanation;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryTablesTest {
   @AutoClose private final QueryPlanner planner = new QueryPlanner(new JdbcDatabase());
