@@ -29,3 +29,6 @@ One value in the last column, anywhere in the file, gets it refused.
 Under such a name it is still refused if the first values count from 1 and the second could be the key: they all differ, and none has decimals (`norAreRowNamesUnderTheNameOfAKey`).
 Without the test that they differ, an ordinary export of transactions was refused. One whose second column does differ now needs `--allow trailing`.
 What is left is a frame whose rows were filtered or named, as in `id,closed` above `3,30,` and `4,40,`. That is byte for byte a day's export, which must be read.
+
+**Refusing the rest** was weighed again, and not built. It would stop every export that starts with an id and ends its rows with a delimiter, to catch a frame for which three of R's defaults were changed and whose last column is all missing.
+Another file of the table with the same header could vouch for such an export, but not for one that stands alone, or whose fellows all end so.

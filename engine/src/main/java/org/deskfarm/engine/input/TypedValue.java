@@ -43,6 +43,10 @@ public final class TypedValue {
           Double.NEGATIVE_INFINITY);
   private static final int LONGEST_WORD = "-Infinity".length();
 
+  // Of a full-width character in UTF-8.
+  private static final int WIDE_BYTES = 3;
+  private static final byte FIRST_WIDE_BYTE = (byte) 0xEF;
+
   /** A telephone number, an area code and an open range. */
   private static final Pattern NO_AMOUNT =
       Pattern.compile("\\+[\\d\\h]+|\\(0\\d+\\)|(?!.*[.,]\\d\\d-).*\\d-\\D*");
@@ -102,7 +106,8 @@ public final class TypedValue {
    *
    * @throws BadRecordException if the type can't hold it without loss
    */
-  public boolean read(Text field, TypedColumn as) {
+  public boolean read(Text written, TypedColumn as) {
+    Text field = narrowed(written);
     ColumnType type = as.getType();
     if (strip(field).isEmpty()) {
       return false;
@@ -172,7 +177,8 @@ public final class TypedValue {
   /**
    * Reads a field as what it can only be. A whole number with no mark is a BIGINT, however long.
    */
-  ColumnType judge(Text field) {
+  ColumnType judge(Text written) {
+    Text field = narrowed(written);
     if (strip(field).isEmpty()) {
       return ColumnType.NO_VALUES;
     } else if (readTruth("true", "false")) {
@@ -336,6 +342,22 @@ public final class TypedValue {
       same = Character.toLowerCase(bare.byteAt(at)) == lowerCase.charAt(at);
     }
     return same;
+  }
+
+  /** A field that ends in a full-width digit, as East Asian keyboards type them, in ASCII. */
+  private static Text narrowed(Text field) {
+    int last = field.length() - WIDE_BYTES;
+    if (last < 0 || field.byteAt(last) != FIRST_WIDE_BYTE) {
+      return field;
+    }
+    var narrow = new StringBuilder();
+    string(field)
+        .chars()
+        .map(each -> each >= '！' && each <= '～' ? each - '！' + '!' : each)
+        .forEach(each -> narrow.append((char) each));
+    return Character.isDigit(narrow.charAt(narrow.length() - 1))
+        ? Text.of(narrow.toString())
+        : field;
   }
 
   private Text strip(Text field) {

@@ -50,6 +50,10 @@ class TypesTest {
           1e-05|2                     => DOUBLE 1.0E-5 2.0
           1.5|NaN                     => DOUBLE
           10115|01067                 => VARCHAR MIXED_TEXT
+          9|１２０|－３               => BIGINT -3 120
+          9|１２．５                  => DECIMAL(18,1) 9.0 12.5
+          10115|０１０６７            => VARCHAR MIXED_TEXT
+          ２０２４－０２－２９        => DATE 2024-02-29 2024-02-29
           1|NA                        => VARCHAR MIXED_TEXT
           +4420794609|+4930123        => VARCHAR MIXED_TEXT
           12E3|45E1                   => VARCHAR MIXED_TEXT
