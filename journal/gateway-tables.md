@@ -15,7 +15,7 @@ The manual teaches reading `part-*` with the names given, and that must keep wor
 | An unlisted `OUT.csv` | By fsspec's source, a name is missing if its folder's cached listing lacks it |
 | **Unlisted, under a prefix of its own: `.tables/OUT.csv`** | Changes no other answer, and serves files that have options too |
 
-A reader of a bare part still loses a row, and S3 has no way to tell it. The gateway prints the table's key when that happens.
+A reader of a bare part still lost a row, and the gateway only printed the table's key.
 
 ### A second look, for a way that needs no new key
 
@@ -46,6 +46,14 @@ One part that is read by its own key, and a folder read by polars, still lose a 
 
 pandas splits a file into rows before it looks at `names`, so there should be none. We tried 2,223 prefixes of up to four byte order marks, line ends, spaces, quotes, NULs and the like.
 Of those that left the reader with names right, none cured the other or made it fail. So the manual now teaches [queries](python-client.md), whose answers have their names.
+
+### The fifth: refuse
+
+Four looks had kept the old program working, and each left a row lost in silence. So now the libraries of tables, known by their `User-Agent`, are refused such a file, with the table's key in the message.
+`gateway --bare-parts` brings the old program back unchanged, which a new key for the parts would not. The blank line for Arrow had no job left, and went.
+
+Refusing every client was rejected: rclone and curl copy bytes, as `get` does. So a program that fetches with boto3 and parses by itself must still know that parts have no header.
+The same goes for an output whose job named no columns, since the store can't tell whether it has a header.
 
 ## Its bytes
 

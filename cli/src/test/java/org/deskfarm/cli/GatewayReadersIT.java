@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,22 +40,25 @@ final class GatewayReadersIT extends OnOneFarm {
   void everyClientGetsAnOutputWithItsHeaderAndAllItsRows() throws Exception {
     AnalystTools.assumeInstalled();
     commitRegions("/regions", 80);
+    reader = new S3Reader(begin("gateway", "--json", "--bare-parts"));
     String script =
         """
         python - <<'END'
-        import duckdb, pandas, polars, pyarrow.dataset, s3fs
+        import duckdb, pandas, polars, pyarrow.csv as csv, pyarrow.dataset as ds, pyarrow.fs, s3fs
         files = s3fs.S3FileSystem()
         parts = files.glob("deskfarm/regions/part-*")
         files.ls("deskfarm")
         url = "s3://deskfarm/.tables/regions.csv"
         duck = duckdb.connect(config={"autoinstall_known_extensions": False})
         duck.register_filesystem(files)
+        store = pyarrow.fs.S3FileSystem(endpoint_override=files.s3.meta.endpoint_url)
+        named = ds.CsvFileFormat(csv.ParseOptions(delimiter="\\t"), read_options=csv.ReadOptions(column_names=["region", "paid"]))
         for frame in (
             pandas.concat(pandas.read_table("s3://" + part, names=["region", "paid"]) for part in parts),
             pandas.read_csv(url),
             polars.scan_csv(url).collect().to_pandas(),
-            pyarrow.dataset.dataset("deskfarm/.tables/regions.csv", format="csv",
-                filesystem=pyarrow.fs.S3FileSystem(endpoint_override=files.s3.meta.endpoint_url)).to_table().to_pandas(),
+            ds.dataset("deskfarm/.tables/regions.csv", format="csv", filesystem=store).to_table().to_pandas(),
+            ds.dataset("deskfarm/regions", format=named, filesystem=store).to_table().to_pandas(),
             duck.read_csv(url).df(),
         ):
             print(len(set(frame.region)), frame.paid.sum())
@@ -67,53 +68,35 @@ final class GatewayReadersIT extends OnOneFarm {
           writeLines(paste(length(unique(frame$region)), sum(frame$paid)))'
         """;
     assertThat(AnalystTools.bash(folder, reader.variables(), script).out())
-        .isEqualTo("80 3160\n".repeat(6));
+        .isEqualTo("80 3160\n".repeat(7));
   }
 
   @Test
-  void arrowReadsAnOutputsFolderWholeOrNotAtAll() throws Exception {
-    AnalystTools.assumeInstalled();
-    commitRegions("/guarded", 80);
-    String script =
-        """
-        python - <<'END'
-        import os, pyarrow.csv as csv, pyarrow.dataset as ds, pyarrow.fs, s3fs
-        store = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"])
-        for names in (["region", "paid"], None):
-            form = ds.CsvFileFormat(csv.ParseOptions(delimiter="\\t"), read_options=csv.ReadOptions(column_names=names))
-            try:
-                print(ds.dataset("deskfarm/guarded", format=form, filesystem=store).count_rows())
-            except pyarrow.ArrowInvalid:
-                print("refused")
-        print(sum("header" in key for key in s3fs.S3FileSystem().ls("deskfarm/guarded")))
-        END
-        """;
-    assertThat(AnalystTools.bash(folder, reader.variables(), script).out())
-        .isEqualTo("80\nrefused\n0\n");
-  }
-
-  @Test
-  @KnownBug(
-      slug = "bare_part_loses_first_row",
-      failsWith = "the rows that pandas read",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Through the gateway, pandas and polars take the first row of an output's part for its"
-              + " header, unless they are given the names or read `.tables/PATH.csv`.")
-  void pandasReadsAllRowsOfAnOutputsParts() throws Exception {
+  void noLibraryTakesAFirstRowForTheHeader() throws Exception {
     AnalystTools.assumeInstalled();
     commitRegions("/bare", 80);
+    farm.ok("put", write("rows", "a,1\nb,2\n"), "/rows", "--columns=region,paid");
     String script =
         """
         python - <<'END'
-        import pandas, s3fs
-        parts = s3fs.S3FileSystem().glob("deskfarm/bare/part-*")
-        print(sum(len(pandas.read_table("s3://" + part)) for part in parts))
+        import os, pandas, polars, pyarrow.csv, pyarrow.dataset, pyarrow.fs
+        store = pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"])
+        for read in (
+            lambda: pandas.read_table("s3://deskfarm/bare/part-00000"),
+            lambda: pandas.read_csv("s3://deskfarm/rows"),
+            lambda: polars.scan_csv("s3://deskfarm/bare/part-00000").collect(),
+            lambda: pyarrow.csv.read_csv(store.open_input_stream("deskfarm/bare/part-00000")),
+            lambda: pyarrow.dataset.dataset("deskfarm/bare", format="csv", filesystem=store).to_table(),
+        ):
+            try:
+                print(len(read()))
+            except OSError as refusal:
+                print("refused" if "--bare-parts" in str(refusal) else refusal)
         END
+        rclone cat --s3-provider Other --s3-env-auth --s3-endpoint "$AWS_ENDPOINT_URL" :s3:deskfarm/bare | wc -l
         """;
     assertThat(AnalystTools.bash(folder, reader.variables(), script).out())
-        .as("the rows that pandas read")
-        .isEqualTo("80\n");
+        .isEqualTo("refused\n".repeat(5) + "80\n");
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.store.state.OpenedVersion;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.OpenedFiles;
@@ -49,6 +50,11 @@ final class CsvTables implements AutoCloseable {
 
   static String pathOf(String stored) {
     return "/.tables" + stored + ".csv";
+  }
+
+  /** That of the table which a file belongs to. */
+  static String pathFor(String file, TextOptions reading) {
+    return pathOf(reading.hasOutput() ? Paths.parent(file) : file);
   }
 
   /** The stored name that a table's path stands for, or null if it is not a table's. */

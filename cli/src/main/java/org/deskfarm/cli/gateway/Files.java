@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.format.wire.Entry;
+import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
 /** What the gateway reads. Paths are exact, and never patterns. */
@@ -14,9 +15,8 @@ interface Files {
   /** Null unless a file or folder has this path. */
   @Nullable Entry find(String path) throws IOException, InterruptedException;
 
-  /** Whether a job wrote this folder, whose path ends in a slash, and named its columns. */
-  default boolean isNamedOutput(String folder) throws IOException, InterruptedException {
-    return false;
+  default TextOptions readingOf(Entry file) throws IOException, InterruptedException {
+    return TextOptions.getDefaultInstance();
   }
 
   /** Reads the very content that the entry stands for, or fails. */

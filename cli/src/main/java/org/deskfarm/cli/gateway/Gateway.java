@@ -48,13 +48,14 @@ final class Gateway implements AutoCloseable {
       Signatures signatures,
       Files files,
       CsvTables tables,
+      BareParts bareParts,
       SqlEndpoint sql,
       Consumer<String> log)
       throws IOException {
     this.signatures = signatures;
     this.log = log;
     views = new Views(files, PATHS_REMEMBERED);
-    reads = new ObjectReads(files, tables);
+    reads = new ObjectReads(files, tables, bareParts);
     this.sql = sql;
     http = new LoopbackServer(port, this::handle);
   }

@@ -29,6 +29,13 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
   private boolean json;
 
   @Option(
+      names = "--bare-parts",
+      description =
+          "Serve files with no header to pandas and the like. Give them the columns' names, or they"
+              + " lose each file's first row.")
+  private boolean bareParts;
+
+  @Option(
       names = "--attached",
       description =
           "For the Python package: end when standard input does, and let queries store their"
@@ -49,7 +56,9 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
       cluster.names().list("/");
       var files = new StoredFiles(cluster.names(), reader, terminal()::message);
       var sql = new SqlEndpoint(cluster, terminal(), attached);
-      try (var gateway = new Gateway(port, signatures, files, tables, sql, terminal()::message)) {
+      BareParts parts = bareParts ? BareParts.SERVED : BareParts.REFUSED;
+      try (var gateway =
+          new Gateway(port, signatures, files, tables, parts, sql, terminal()::message)) {
         announce(gateway.endpoint(), signatures);
         giveBackMemoryWhenIdle(reader, tables, sql);
       }

@@ -43,8 +43,7 @@ final class Listings {
         new Walk.Query(
             request.parameter("prefix"),
             request.parameter("delimiter"),
-            token.isEmpty() ? after : keyOf(token),
-            HeaderGuard.isShownTo(request));
+            token.isEmpty() ? after : keyOf(token));
     int most = mostKeys(request.query().getOrDefault("max-keys", "" + MOST_KEYS));
     Page page = page(view, query, most);
 

@@ -33,10 +33,12 @@ final class ObjectReads {
 
   private final Files files;
   private final CsvTables tables;
+  private final BareParts bareParts;
 
-  ObjectReads(Files files, CsvTables tables) {
+  ObjectReads(Files files, CsvTables tables, BareParts bareParts) {
     this.files = files;
     this.tables = tables;
+    this.bareParts = bareParts;
   }
 
   void answer(View view, S3Request request, Exchange exchange)
@@ -45,16 +47,8 @@ final class ObjectReads {
     Entry file = view.find(path);
     if (file != null) {
       requireOneVersion(view, request, file);
+      bareParts.check(request, file, files);
       send(request, file, (from, to, target) -> files.read(file, from, to, target), exchange);
-      return;
-    }
-    String guarded = HeaderGuard.folderOf(path);
-    if (guarded != null && view.isNamedOutput(guarded)) {
-      send(
-          request,
-          HeaderGuard.in(guarded),
-          (_, _, target) -> target.open().write(HeaderGuard.CONTENT),
-          exchange);
       return;
     }
     String source = CsvTables.sourceOf(path);

@@ -10,7 +10,6 @@ import org.deskfarm.client.Names;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.PackedManifest;
-import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.text.OptionWords;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Entry;
@@ -54,13 +53,8 @@ final class StoredFiles implements Files {
   }
 
   @Override
-  public boolean isNamedOutput(String folder) throws IOException, InterruptedException {
-    Entry part = find(folder + "part-00000");
-    if (part == null || part.getFolder()) {
-      return false;
-    }
-    TextOptions reading = open(part).getManifest().getReading();
-    return reading.hasOutput() && !reading.getHasHeader();
+  public TextOptions readingOf(Entry file) throws IOException, InterruptedException {
+    return open(file).getManifest().getReading();
   }
 
   @Override
@@ -75,11 +69,13 @@ final class StoredFiles implements Files {
   private void remarkOnOptions(NamedFile file) {
     TextOptions reading = file.getManifest().getReading();
     if (OptionsInForce.any(reading) && remarked.add(reading)) {
-      String table = reading.hasOutput() ? Paths.parent(file.getPath()) : file.getPath();
       log.accept(
           "%s is served as it is stored, and its reader must apply `%s`. s3://%s%s has that done, and a header."
               .formatted(
-                  file.getPath(), OptionWords.of(reading), Views.BUCKET, CsvTables.pathOf(table)));
+                  file.getPath(),
+                  OptionWords.of(reading),
+                  Views.BUCKET,
+                  CsvTables.pathFor(file.getPath(), reading)));
     }
   }
 

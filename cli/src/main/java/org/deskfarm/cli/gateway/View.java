@@ -35,10 +35,6 @@ final class View {
     }
   }
 
-  boolean isNamedOutput(String folder) throws IOException, InterruptedException {
-    return files.isNamedOutput(folder);
-  }
-
   /** Null unless a file has this path. */
   @Nullable Entry find(String path) throws IOException, InterruptedException {
     while (true) {

@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.List;
 import org.deskfarm.format.wire.Entry;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +17,8 @@ final class Walk {
   /** A file, or with no file, a prefix that several keys may share. */
   record Item(String key, @Nullable Entry file) {}
 
-  /**
-   * The keys after {@code after}, with those that have the delimiter past the prefix rolled up. If
-   * {@code guarded}, each {@link HeaderGuard} is among them.
-   */
-  record Query(String prefix, String delimiter, String after, boolean guarded) {
-    Query(String prefix, String delimiter, String after) {
-      this(prefix, delimiter, after, false);
-    }
-  }
+  /** The keys after {@code after}, with those that have the delimiter past the prefix rolled up. */
+  record Query(String prefix, String delimiter, String after) {}
 
   private static final Comparator<String> BY_BYTES =
       Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
@@ -77,17 +68,11 @@ final class Walk {
 
   /** The query for what is left. */
   Query rest() {
-    return new Query(query.prefix, query.delimiter, last, query.guarded);
+    return new Query(query.prefix, query.delimiter, last);
   }
 
   private void enter(String folder) throws IOException, InterruptedException {
-    List<Entry> entries = new ArrayList<>(view.list("/" + folder));
-    if (query.guarded
-        && entries.stream().anyMatch(entry -> keyOf(entry).startsWith(folder + "part-"))
-        && view.isNamedOutput("/" + folder)) {
-      entries.add(HeaderGuard.in("/" + folder));
-    }
-    entries.stream()
+    view.list("/" + folder).stream()
         .filter(entry -> keyOf(entry).startsWith(query.prefix))
         .sorted(Comparator.comparing(Walk::keyOf, BY_BYTES.reversed()))
         .forEach(pending::addFirst);
