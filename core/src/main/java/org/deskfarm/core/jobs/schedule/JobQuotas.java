@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.LoggedJob;
-import org.deskfarm.core.store.state.Usage;
 import org.deskfarm.format.wire.JobRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ public final class JobQuotas {
   static @Nullable String objection(LoggedJob job, SchedulerContext context) {
     return job.winners.usage().size() <= (job.publishes() ? 0 : SMALL_STAGE_BYTES)
         ? null
-        : context.store.quotas().objection(job.history.user(), Usage.NONE);
+        : context.store.quotas().objectionToJobs(job.history.user());
   }
 
   /** The largest goes first, since that may be enough. */

@@ -1,11 +1,10 @@
 package org.deskfarm.core.store.leader;
 
-import static org.deskfarm.format.Replication.COPIES;
-
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.access.state.PrincipalRegistry;
@@ -13,7 +12,6 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.JobUsage;
-import org.deskfarm.core.store.placement.Headroom;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.Quotas;
@@ -33,24 +31,14 @@ public final class QuotaKeeper {
   /** However full the store is, the default allows one part in so many. */
   private static final int LEAST_SHARE = 100;
 
-  /** What the disks hold of protected data, over one copy of it. */
-  private static final int PROTECTED_COPIES = 5;
-
-  private static final long SURVEY_MILLIS = 1_000;
-
   private final Catalogue catalogue;
-  private final Members members;
-  private final Loop loop;
+  private final RoomSurvey survey;
   private Predicate<String> ordinary = _ -> false;
   private Function<Predicate<String>, Map<String, Usage>> work = _ -> Map.of();
 
-  private long room;
-  private long roomDueAt = Long.MIN_VALUE;
-
   QuotaKeeper(Loop loop, Catalogue catalogue, Members members) {
-    this.loop = loop;
     this.catalogue = catalogue;
-    this.members = members;
+    survey = new RoomSurvey(loop, catalogue, members);
   }
 
   /** Tells it what the store doesn't know: whom the default is for, and what their jobs hold. */
@@ -61,6 +49,15 @@ public final class QuotaKeeper {
 
   /** For people: why the user may not have so much more. Null if they may. */
   public @Nullable String objection(String user, Usage more) {
+    return objection(user, more, survey::now);
+  }
+
+  /** Why the user's jobs must end. That can't be undone, so a passing shortage doesn't count. */
+  public @Nullable String objectionToJobs(String user) {
+    return objection(user, Usage.NONE, survey::mostOfLate);
+  }
+
+  private @Nullable String objection(String user, Usage more, LongSupplier room) {
     UserQuota quota = catalogue.names.quotas.of(user);
     if (!quota.hasBytes() && !ordinary.test(user)) {
       return null;
@@ -76,7 +73,7 @@ public final class QuotaKeeper {
                       user, ByteSizes.spell(quota.getBytes()), ByteSizes.spell(wanted.size()))
               + advice(account);
     }
-    long limit = defaultLimit(more.packed());
+    long limit = defaultLimit(room.getAsLong(), more.packed());
     return wanted.packed() <= limit
         ? null
         : "%s would have %s once packed, and the default quota is the %s that would be left for all others"
@@ -91,7 +88,7 @@ public final class QuotaKeeper {
       users.addAll(jobs.keySet());
       UserAccount.users(catalogue).forEach(users::add);
     }
-    long limit = defaultLimit(0);
+    long limit = defaultLimit(survey.now(), 0);
     var report = UserUsages.newBuilder();
     for (String user : users) {
       UserAccount account = UserAccount.of(user, catalogue, jobs.getOrDefault(user, Usage.NONE));
@@ -111,32 +108,10 @@ public final class QuotaKeeper {
     return report;
   }
 
-  /** Absent PCs are taken to have the room that present ones have, so it is the same by day. */
-  private long defaultLimit(long morePacked) {
-
-    if (members.reconciledCount() < COPIES) {
-      return Quotas.NO_LIMIT;
-    }
-    if (loop.now() >= roomDueAt) {
-      roomDueAt = loop.now() + SURVEY_MILLIS;
-      double each =
-          members.everyReconciled().stream()
-              .filter(member -> !member.peer.info.getStoresNothing())
-              .mapToLong(Headroom::usableBytes)
-              .average()
-              .orElse(0);
-      long peers =
-          catalogue.peers.all().stream()
-              .filter(peer -> !peer.lost && peer.stays() && !peer.info.getStoresNothing())
-              .count();
-      room =
-          (long)
-              (each
-                  * peers
-                  / Math.min(
-                      (double) Math.min(peers, PROTECTED_COPIES), catalogue.holdings.diskLimit()));
-    }
-    return Math.max(room / LEAST_SHARE, room - catalogue.dataBytes() - morePacked);
+  private long defaultLimit(long room, long morePacked) {
+    return room == RoomSurvey.UNKNOWN
+        ? Quotas.NO_LIMIT
+        : Math.max(room / LEAST_SHARE, room - catalogue.dataBytes() - morePacked);
   }
 
   private static String advice(UserAccount account) {
