@@ -238,7 +238,16 @@ public final class JobExecution implements Winners.Listener {
       order(attempt);
     } else {
       // The count is logged first, so that it can't fall with this leader.
-      records.append(JobRecord.newBuilder(), () -> order(attempt));
+      records.append(JobRecord.newBuilder(), () -> orderIfStillLost(attempt));
+    }
+  }
+
+  /** A holder may have come back while the log was slow. */
+  private void orderIfStillLost(Attempt attempt) {
+    if (losses.stillLost(attempt.task, attempt.replaces, context.now())) {
+      order(attempt);
+    } else {
+      attempts.discardAll(attempt::equals);
     }
   }
 

@@ -62,6 +62,11 @@ final class ModelAttempt extends AttemptSteps {
     flip = pc.defect == Pc.Defect.BAD_MEMORY ? BitFlip.draw(loop.random()) : BitFlip.NONE;
   }
 
+  /** Whether its task had been finished before. */
+  boolean isRerun() {
+    return order.getReplaces() != 0;
+  }
+
   @Override
   protected void getInput() {
     note("starts");

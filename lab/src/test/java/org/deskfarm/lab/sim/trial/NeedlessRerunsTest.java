@@ -49,6 +49,22 @@ class NeedlessRerunsTest {
     assertThat(scene.office.now() - sleptAt).isBetween(120_000L, 150_000L);
   }
 
+  /** The story is played twice. The first time shows when the map would be ordered again. */
+  @EverySeed
+  void holdersThatWakeWhileTheRerunIsBeingLoggedPreventIt(long seed) {
+    var rehearsal = new Scene(seed, 20);
+    loseARunUnderASlowLog(rehearsal);
+    rehearsal.awaitAttempt(ModelAttempt::isRerun);
+
+    var scene = new Scene(seed, 20);
+    List<Runnable> alarms = loseARunUnderASlowLog(scene);
+    scene.office.runFor(rehearsal.office.now() - scene.office.now() - 400);
+    alarms.forEach(Runnable::run);
+    scene.office.await("the job ends", 300_000, () -> scene.office.ledger.runningJobs().isEmpty());
+
+    assertThat(scene.office.attempts).noneMatch(ModelAttempt::isRerun);
+  }
+
   /** The floor may have no other PC to take the copy. */
   @EverySeed
   void aLastCopyIsRescuedSoThatItsHolderMaySleepToo(long seed) {
@@ -128,6 +144,17 @@ class NeedlessRerunsTest {
     assertThat(scene.awaitEnd(job).getFigures().getFinishedMapsRerun())
         .as("finished maps that ran again")
         .isZero();
+  }
+
+  /** Returns what wakes the run's holders. */
+  private static List<Runnable> loseARunUnderASlowLog(Scene scene) {
+    scene.office.runFor(60_000);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 6));
+    scene.awaitWinners(job, false, 1);
+    scene.office.pcs.forEach(pc -> pc.seatDisk.syncsTake(() -> 450_000));
+    return scene.office.contents.holders(firstRun(scene, job)).stream()
+        .map(pc -> pc.sleep(false))
+        .toList();
   }
 
   private static long firstRun(Scene scene, long job) {
