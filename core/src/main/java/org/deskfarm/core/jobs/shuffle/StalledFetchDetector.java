@@ -132,7 +132,7 @@ public final class StalledFetchDetector {
         wantsOf(attempt).objects.forEach(run -> trials.missed(run, attempt.worker.session));
       }
     }
-    trials.withheld().forEach(disputed::add);
+    trials.withheld(lastSuccessOn).forEach(disputed::add);
     List<Attempt> makingWay = new ArrayList<>();
     for (List<Attempt> rivals : byTask.values()) {
       if (rivals.size() > 1) {

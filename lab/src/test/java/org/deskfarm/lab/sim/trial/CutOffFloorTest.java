@@ -50,6 +50,19 @@ class CutOffFloorTest {
     scene.awaitCommit(job);
   }
 
+  /** Each PC holds all its floor's runs, so no trial copy succeeds to show which floor is sound. */
+  @EverySeed
+  void floorsThatBlameEachOtherDoNotWaitForTheLastResort(long seed) {
+    var scene = new Scene(seed, new Office.Plan(6, 2, 1, 40_000_000), 24);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 8).setPureMap(true));
+    List<Pc> floor = scene.office.pcs.subList(3, 6);
+    awaitRunOnlyOn(floor, scene, job);
+
+    floor.forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
+
+    scene.awaitCommit(job);
+  }
+
   /** Too many PCs for a writer to try them all, with finished maps that only they hold. */
   @Test
   void aJobOutlastsALargeFloorOfThem() {
@@ -57,13 +70,7 @@ class CutOffFloorTest {
     long job = scene.submit(scene.job(Code.Kind.STEADY, 300, 8).setPureMap(true));
     scene.awaitWinners(job, false, 10);
     List<Pc> floor = scene.office.pcs.subList(20, 40);
-    scene.office.await(
-        "only that floor has some run",
-        120_000,
-        () ->
-            scene.winners(job, false).stream()
-                .flatMap(winner -> Books.objects(winner).stream())
-                .anyMatch(run -> floor.containsAll(scene.office.contents.holders(run))));
+    awaitRunOnlyOn(floor, scene, job);
 
     floor.forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
     scene.office.runFor(120_000);
@@ -107,6 +114,16 @@ class CutOffFloorTest {
       // The scene judges each rerun. One is right if the three happen to hold a run's copies.
       rerunsWithIllReaders(new Scene(seed, new Office.Plan(12, 2, 1, 40_000_000), 12), 3);
     }
+  }
+
+  private static void awaitRunOnlyOn(List<Pc> floor, Scene scene, long job) {
+    scene.office.await(
+        "only that floor has some run",
+        120_000,
+        () ->
+            scene.winners(job, false).stream()
+                .flatMap(winner -> Books.objects(winner).stream())
+                .anyMatch(run -> floor.containsAll(scene.office.contents.holders(run))));
   }
 
   /** The one reduce loses its home, and the next PCs to be given it stop passing data. */
