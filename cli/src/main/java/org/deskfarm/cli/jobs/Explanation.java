@@ -142,7 +142,7 @@ final class Explanation {
         "Coordinator",
         figures.getLeaderChanges(),
         "change",
-        "of leader. PCs and attempts that went with a leader are not counted");
+        "of leader. Attempts that began in a leader's last second are not counted");
     if (figures.getOutageMillis() > 0) {
       findings.add("Outage: no leader for about " + duration(figures.getOutageMillis()) + ".");
     }

@@ -97,9 +97,10 @@ public final class JobExecution implements Winners.Listener {
     this.roomMade = roomMade;
     this.job = job;
     this.context = context;
-    records = new JobLogWriter(job.id(), context, changed);
-    tally = records.tally;
     planner = new Planner(job, context);
+    attempts = new RunningAttempts(job, context, planner, this::discarded);
+    records = new JobLogWriter(job, context, attempts::open, changed);
+    tally = records.tally;
     losses = new LostOutputs(job, context.store);
     liveCopies = new LiveCopies(context.loop, job, context.store);
     stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
@@ -108,7 +109,6 @@ public final class JobExecution implements Winners.Listener {
     base = new BaseReach(job, context);
     lease = new AttemptLease(job, context);
     commit = new JobCommit(job, context, losses, records::append);
-    attempts = new RunningAttempts(job, context, planner, this::discarded);
     orders = new AttemptOrders(job, context, planner);
     hadBase = job.kept.hasBase();
     openFeeds();
@@ -394,6 +394,7 @@ public final class JobExecution implements Winners.Listener {
       records.append(JobRecord.newBuilder(), () -> awaitingLog = false);
     } else {
       takeLeaseIfDue();
+      records.logOpenAttemptsIfStale();
     }
   }
 
@@ -490,6 +491,7 @@ public final class JobExecution implements Winners.Listener {
       boolean open = job.winners.open(task);
       if (open || (replaces != 0 && losses.stillLost(task, replaces, context.now()))) {
         lease.voidWork.adopted(id);
+        records.adopted();
         rerun.add(replaces);
         return attempts.enter(id, task, worker, open ? 0 : replaces, true);
       }
@@ -501,7 +503,7 @@ public final class JobExecution implements Winners.Listener {
   /** The host keeps the result until it is retired, in case this leader falls before the commit. */
   private void propose(Attempt attempt, AttemptDone done) {
     attempt.reported = true;
-    attempts.computed(attempt);
+    attempts.proposed(attempt);
     attempt.worker.attempts.remove(attempt);
     planner.succeeded(attempt, done);
     losses.stored(done.getStoredList());

@@ -1,26 +1,63 @@
 package org.deskfarm.core.jobs.schedule;
 
+import java.util.function.IntSupplier;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.Tally;
 
 /** Logs one job's records. Each takes along what has been counted since the one before. */
 final class JobLogWriter {
+  /** How long the log may have a wrong number of open attempts. */
+  private static final long STALE_MILLIS = 1_000;
+
   final Tally.Builder tally = Tally.newBuilder();
 
   private final long job;
   private final SchedulerContext context;
   private final Runnable changed;
+  private final IntSupplier openAttempts;
+  private int openAsLogged;
+
+  /** The earlier leader's attempts that no PC has brought to this one. They count as departed. */
+  private int unclaimed;
+
   private long appendedAt;
   private long appliedAsOf;
 
   /** {@code changed} is called whenever a record has been applied. */
-  JobLogWriter(long job, SchedulerContext context, Runnable changed) {
-    this.job = job;
+  JobLogWriter(
+      LoggedJob job, SchedulerContext context, IntSupplier openAttempts, Runnable changed) {
+    this.job = job.id();
+    this.openAttempts = openAttempts;
     this.context = context;
     this.changed = changed;
     appendedAt = context.now();
     appliedAsOf = appendedAt;
+    openAsLogged = job.history.openAttempts();
+    if (job.leaseOf(context.mark) == 0) {
+      countUnclaimed(openAsLogged);
+    }
+  }
+
+  /** A PC has brought an attempt that this leader didn't know. */
+  void adopted() {
+    if (unclaimed > 0) {
+      countUnclaimed(-1);
+    }
+  }
+
+  /** A job of long tasks has no other record on which the number could ride. */
+  void logOpenAttemptsIfStale() {
+    if (openAttempts.getAsInt() != openAsLogged && context.now() - appendedAt >= STALE_MILLIS) {
+      append(JobRecord.newBuilder(), () -> {});
+    }
+  }
+
+  private void countUnclaimed(int more) {
+    unclaimed += more;
+    tally.setDiscardedAttempts(tally.getDiscardedAttempts() + more);
+    tally.setDepartedAttempts(tally.getDepartedAttempts() + more);
   }
 
   long appendedAt() {
@@ -37,7 +74,8 @@ final class JobLogWriter {
   }
 
   void append(JobRecord.Builder record, boolean mayWait, Runnable applied) {
-    record.setJob(job).setTally(tally.build());
+    openAsLogged = openAttempts.getAsInt();
+    record.setJob(job).setTally(tally.setOpenAttempts(openAsLogged).build());
     tally.clear();
     long now = context.now();
     appendedAt = now;

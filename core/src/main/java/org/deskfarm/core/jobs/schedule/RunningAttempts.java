@@ -26,6 +26,7 @@ final class RunningAttempts {
   private final Consumer<Attempt> discarded;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Set<Attempt> pastComputing = new HashSet<>();
+  private final Set<Attempt> proposed = new HashSet<>();
 
   /** The attempts whose orders may still be on their way. */
   private final Set<Long> unheard = new HashSet<>();
@@ -67,6 +68,17 @@ final class RunningAttempts {
     pastComputing.add(attempt);
   }
 
+  /** Its result is on the way to the log. */
+  void proposed(Attempt attempt) {
+    computed(attempt);
+    proposed.add(attempt);
+  }
+
+  /** How many have yet to report. */
+  int open() {
+    return attempts.size() - proposed.size();
+  }
+
   /** Whether another map is still to report, or for a reduce, another reduce. */
   boolean anyUnreportedLike(Attempt attempt) {
     return attempts.values().stream()
@@ -101,6 +113,7 @@ final class RunningAttempts {
     }
     attempt.worker.attempts.remove(attempt);
     pastComputing.remove(attempt);
+    proposed.remove(attempt);
     unheard.remove(attempt.id);
     planner.ended(attempt);
     context.attemptTimeline.ended(attempt);

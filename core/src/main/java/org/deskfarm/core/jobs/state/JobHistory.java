@@ -51,6 +51,7 @@ public final class JobHistory {
   private @Nullable FileMarks filesRead;
 
   private boolean inputPurged;
+  private int openAttempts;
 
   JobHistory(JobImage image) {
     status = image.getStatus().toBuilder();
@@ -59,13 +60,14 @@ public final class JobHistory {
     doubtedPeer = image.getDoubtedPeer();
     filesRead = image.hasFilesRead() ? FileMarks.parse(image.getFilesRead()) : null;
     inputPurged = image.getInputPurged();
+    openAttempts = image.getOpenAttempts();
     recipe = image.getRecipe();
     byAdmin = image.getByAdmin();
     logs = new ArrayList<>(image.getLogsList());
   }
 
   JobImage.Builder image() {
-    var image = JobImage.newBuilder().setInputPurged(inputPurged);
+    var image = JobImage.newBuilder().setInputPurged(inputPurged).setOpenAttempts(openAttempts);
     if (filesRead != null) {
       image.setFilesRead(filesRead.toByteString());
     }
@@ -272,7 +274,15 @@ public final class JobHistory {
     logs.subList(0, Math.max(0, logs.size() - LOGS_KEPT)).clear();
   }
 
+  /** The attempts that had yet to report when a leader last said. */
+  public int openAttempts() {
+    return openAttempts;
+  }
+
   void add(Tally tally) {
+    if (tally.hasOpenAttempts()) {
+      openAttempts = tally.getOpenAttempts();
+    }
     JobFigures.Builder figures = status.getFiguresBuilder();
     figures
         .setAttempts(figures.getAttempts() + tally.getDiscardedAttempts())
@@ -381,6 +391,7 @@ public final class JobHistory {
   void ended(JobState state, String failure, long time) {
     status.setState(state).setFailure(failure).setElapsedMillis(time - status.getSubmittedMillis());
     status.clearWaiting();
+    openAttempts = 0;
     status.setLate(status.getDeadlineMillis() != 0 && time > status.getDeadlineMillis());
     if (state == JobState.COMMITTED) {
       status.setProgress(1).setMappedBytes(status.getInputBytes());

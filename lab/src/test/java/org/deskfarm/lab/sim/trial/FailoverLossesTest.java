@@ -3,24 +3,14 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 
 /** What a job counts of the PCs that leave together with its leader. */
 @Tag("slow")
 class FailoverLossesTest {
-  @Test
-  @KnownBug(
-      slug = "attempts_lost_with_leader_uncounted",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "A job's `departed_attempts` leaves out the attempts of PCs that left together with the"
-              + " leader.",
-      failsWith = "but was: 0L")
-  void attemptsLostWithTheLeaderAreCountedAndThoseThatOutliveItAreNot() {
-    var scene = new Scene(1, 12);
+  @EverySeed
+  void attemptsLostWithTheLeaderAreCountedAndThoseThatOutliveItAreNot(long seed) {
+    var scene = new Scene(seed, 12);
     long job = scene.submit(scene.generator(60_000, 12));
     scene.office.runFor(5_000);
     Pc leader = scene.office.leader();
