@@ -101,6 +101,23 @@ class BranchesTest {
     assertThat(office.reigns).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aClientThatWasSentToTheLeadersCloneFindsTheLeader(int seed) {
+    var office = new Office(seed, 3);
+    Pc leader = office.leader();
+    var clone = new Pc(office, leader.info, leader.disk.fileCopy());
+    clone.moveTo("elsewhere");
+    clone.start();
+    office.timeline.runFor(5_000);
+    Client client = office.client();
+
+    client.directory.addresses().put(clone.info.getContact());
+
+    assertThat(client.await(true, 10_000)).isPresent();
+    assertThat(office.reigns).isOne();
+  }
+
   @Test
   void aCloneThatMayNotVoteLeavesItsOriginalFreeTo() {
     var office = new Office(1, 3);

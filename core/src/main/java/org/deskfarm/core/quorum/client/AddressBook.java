@@ -97,8 +97,7 @@ public final class AddressBook {
     if (known == null) {
       return;
     }
-    // What has displaced a configured address may be a clone's, or be long out of date.
-    Contact fallback = fallbacks.getOrDefault(name, configured.get(name));
+    Contact fallback = fallback(name);
     if (fallback == null || fallback.equals(known)) {
       failing.add(name);
     } else {
@@ -106,6 +105,11 @@ public final class AddressBook {
       fallbacks.put(name, known);
       put(fallback);
     }
+  }
+
+  @Nullable Contact fallback(String name) {
+    // What has displaced a configured address may be a clone's, or be long out of date.
+    return fallbacks.getOrDefault(name, configured.get(name));
   }
 
   public @Nullable Contact find(String name) {

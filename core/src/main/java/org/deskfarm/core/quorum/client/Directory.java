@@ -475,6 +475,9 @@ public final class Directory implements Network.Receiver {
       addresses.neverForget(seating);
     }
     if (news.hasLeader() && !trusted && (sameTerm ? firstHand : newer)) {
+      if (firstHand) {
+        addresses.put(news.getLeader());
+      }
       seating = seating.toBuilder().setLeader(news.getLeader()).build();
       trusted = true;
       heardAt = loop.now();

@@ -104,9 +104,18 @@ final class Search {
     if (loop.now() >= discoverAt) {
       discoverAt = loop.now() + Math.min(elapsed, LONGEST_DISCOVERY_GAP_MILLIS);
       directory.discover();
+      seating.getSeatsList().forEach(this::askAtOtherAddress);
     }
     loop.after(Math.max(gap, Timing.leaderBeatMillis(directory.size())), this::round);
     gap = Math.min(LONGEST_GAP_MILLIS, gap * 3 / 2);
+  }
+
+  /** A clone answers in the leader's name that it doesn't lead, so its address never fails. */
+  private void askAtOtherAddress(Contact seat) {
+    Contact other = directory.addresses().fallback(seat.getName());
+    if (other != null && !other.equals(directory.addresses().current(seat))) {
+      directory.ask(other);
+    }
   }
 
   private int share(int questions) {
