@@ -61,7 +61,7 @@ final class Office implements Requests, Closeable {
   private final EventLoop loop = new EventLoop();
   private final List<Closeable> closeables = new ArrayList<>();
   private final Map<Long, StoredObject> stored = new ConcurrentHashMap<>();
-  private volatile List<TestPeer> preferred = List.of();
+  private volatile List<TestPeer> only = List.of();
 
   /** Each letter of {@code floors} is a peer on that floor. */
   Office(Path folder, String floors) throws IOException, InterruptedException {
@@ -106,14 +106,21 @@ final class Office implements Requests, Closeable {
     return record(client.store(sample.ref(), sample.bytes(), Purpose.FILE));
   }
 
+  /** However slow one of them is, no other peer takes its place. */
+  void putOnFirstThree(Sample sample) throws IOException, InterruptedException {
+    only = List.copyOf(peers.subList(0, 3));
+    put(sample);
+    only = List.of();
+  }
+
   /** The same with a client of its own, which has no placements in hand. */
   void putOn(Sample sample, int... holders) throws IOException, InterruptedException {
-    preferred = IntStream.of(holders).mapToObj(this::peer).toList();
+    only = IntStream.of(holders).mapToObj(this::peer).toList();
     Transfers writer = peer(holders[0]).storage.transfers(this);
     Path file = Files.write(folder.resolve(ObjectIds.name(sample.id())), sample.array());
     record(writer.store(sample.ref(), file, Place.getDefaultInstance(), _ -> {}));
     Files.delete(file);
-    preferred = List.of();
+    only = List.of();
   }
 
   List<String> record(StoredObject object) {
@@ -149,14 +156,14 @@ final class Office implements Requests, Closeable {
   private Placements.Builder place(Place place) {
     int wanted = 3 - place.getHoldersCount();
     List<Contact> targets =
-        Stream.concat(preferred.stream(), peers.stream())
-            .map(peer -> peer.contact)
-            .distinct()
-            .filter(peer -> !place.getHoldersList().contains(peer.getName()))
-            .filter(peer -> !place.getAvoidList().contains(peer.getName()))
-            .filter(peer -> !place.getSuspectsList().contains(peer.getName()))
-            .limit(wanted)
-            .toList();
+        (only.isEmpty() ? peers : only)
+            .stream()
+                .map(peer -> peer.contact)
+                .filter(peer -> !place.getHoldersList().contains(peer.getName()))
+                .filter(peer -> !place.getAvoidList().contains(peer.getName()))
+                .filter(peer -> !place.getSuspectsList().contains(peer.getName()))
+                .limit(wanted)
+                .toList();
     if (targets.size() < wanted) {
       throw new Refused(Refusal.Reason.UNAVAILABLE, "too few peers");
     }

@@ -23,7 +23,7 @@ class OrdersTest extends OfficeTest {
   void aDamagedOnlySourceIsNotCopiedAndHealsWhenAGoodOneReturns() throws Exception {
     open("aaaa");
     Sample sample = Sample.of(700_000);
-    office.put(sample);
+    office.putOnFirstThree(sample);
     peer(0).rot(sample.id(), 600_000);
 
     peer(3).acquire(from(sample, 0));
@@ -86,7 +86,7 @@ class OrdersTest extends OfficeTest {
   void aCopyKeepsToItsBudget() throws Exception {
     open("aaaa");
     Sample sample = Sample.of(2_000_000);
-    office.put(sample);
+    office.putOnFirstThree(sample);
     long start = System.nanoTime();
 
     peer(3).acquire(from(sample, 0).setBytesPerSecond(4_000_000));
@@ -119,7 +119,7 @@ class OrdersTest extends OfficeTest {
   void aDeleteOvertakesAnEarlierAcquireButNotALaterOne() throws Exception {
     open("aaaa");
     Sample sample = Sample.of(1_000_000);
-    office.put(sample);
+    office.putOnFirstThree(sample);
 
     peer(3).acquire(from(sample, 0).setBytesPerSecond(500_000));
     peer(3).delete(sample.id());
@@ -137,7 +137,7 @@ class OrdersTest extends OfficeTest {
     List<Sample> samples = new ArrayList<>();
     for (int i = 0; i < 6; i++) {
       samples.add(Sample.of(1000));
-      office.put(samples.getLast());
+      office.putOnFirstThree(samples.getLast());
     }
 
     samples.forEach(sample -> peer(3).acquire(from(sample, 0).setBytesPerSecond(1000)));

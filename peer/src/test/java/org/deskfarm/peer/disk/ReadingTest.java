@@ -121,7 +121,7 @@ class ReadingTest extends OfficeTest {
   void aReadFallsOverFromGoneAndSilentHolders() throws Exception {
     open("aaba");
     Sample sample = Sample.of(4_000_000);
-    office.put(sample);
+    office.putOnFirstThree(sample);
     peer(0).close();
     office.silenceAfter(1, 1_000_000);
 
@@ -132,7 +132,7 @@ class ReadingTest extends OfficeTest {
   void aReadFallsOverFromHoldersThatAnswerPingsButSendNothing() throws Exception {
     open("aaba");
     Sample sample = Sample.of(900_000);
-    office.put(sample);
+    office.putOnFirstThree(sample);
     var disks = new CountDownLatch(1);
     peer(0).mayServe = disks;
     peer(1).mayServe = disks;
@@ -147,7 +147,7 @@ class ReadingTest extends OfficeTest {
   void aHolderThatPausesIsTriedAgainWhenTheOthersFail() throws Exception {
     open("abba");
     Sample sample = Sample.of(4_000_000);
-    office.put(sample);
+    office.putOnFirstThree(sample);
     peer(1).close();
     peer(2).close();
     Relay relay = office.silenceAfter(0, 1_000_000);
@@ -160,7 +160,7 @@ class ReadingTest extends OfficeTest {
   void damagedCopiesAreNeverDeliveredAndAreReported() throws Exception {
     open("aaba");
     Sample sample = Sample.of(900_000);
-    office.put(sample);
+    office.putOnFirstThree(sample);
     peer(0).rot(sample.id(), 500_000);
     Files.write(peer(1).fileOf(sample.id()), Arrays.copyOf(sample.array(), 800_000));
 
@@ -232,7 +232,7 @@ class ReadingTest extends OfficeTest {
   void aFetchStopsAtTheOwnersReserve() throws Exception {
     open("aaaa");
     Sample sample = Sample.of(1000);
-    office.put(sample);
+    office.putOnFirstThree(sample);
     peer(3).volume.free.set(TestPeer.RESERVE + 500);
 
     assertThatThrownBy(() -> office.fetch(peer(3), List.of(sample.piece(0))))
@@ -243,7 +243,7 @@ class ReadingTest extends OfficeTest {
   void aFetchThatFailsGivesItsRoomBack() throws Exception {
     open("aaaa");
     Sample sample = Sample.of(100, 1000);
-    office.put(sample);
+    office.putOnFirstThree(sample);
     peer(3).volume.free.set(TestPeer.RESERVE + 500);
     Path scratch = Files.createDirectory(folder.resolve("pieces"));
     List<ObjectSlice> pieces = List.of(sample.piece(0), sample.piece(1));
