@@ -136,10 +136,16 @@ final class Speculator {
 
   private double gainMillis(Attempt attempt, int running, boolean alone, long now) {
     TaskDurations pace = pace(attempt.task);
-    return pace.represent(running)
-        ? pace.gainMillis(
-            attempt, bytes.applyAsLong(attempt), !sizer.warm(attempt.worker.session), now)
-        : TaskDurations.guessedGainMillis(attempt, alone, now);
+    if (!pace.represent(running)) {
+      return TaskDurations.guessedGainMillis(attempt, alone, now);
+    }
+    long size = bytes.applyAsLong(attempt);
+    double gain = pace.gainMillis(attempt, size, !sizer.warm(attempt.worker.session), now);
+    return attempt.task.hasRange()
+        ? Math.max(
+            gain,
+            pace.queueGainMillis(attempt, size, attempt.worker.attempts, attempt.worker.slots()))
+        : gain;
   }
 
   /** Whether its peer is likely enough to go before it has computed, at the rate that others do. */

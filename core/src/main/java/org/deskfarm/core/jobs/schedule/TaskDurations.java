@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
+import java.util.List;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskTimes;
@@ -70,7 +71,25 @@ final class TaskDurations {
   }
 
   /**
-   * The same with no other task to go by.
+   * How much sooner an idle peer could begin a reduce than its own, which has others to do first. A
+   * PC that came late may have several waves left when all others are done.
+   */
+  double queueGainMillis(Attempt reduce, long taskBytes, List<Attempt> onItsPeer, int slots) {
+    if (reduce.stage == Stage.COMPUTING || reduce.stage == Stage.STORING) {
+      return 0;
+    }
+    double ahead = 0;
+    for (Attempt other : onItsPeer) {
+      if (other.job == reduce.job && other.id < reduce.id) {
+        ahead += 1 - other.computed();
+      }
+    }
+    double fetching = Math.max(GUESSED_TRANSFER_MILLIS, taskBytes / FETCHED_BYTES_PER_MILLI);
+    return (ahead + 1 - slots) / slots * meanMillis() - fetching;
+  }
+
+  /**
+   * As {@link #gainMillis}, with no other task to go by.
    *
    * @param alone all of the job's attempts are on one peer, so a slow one would never stand out
    */

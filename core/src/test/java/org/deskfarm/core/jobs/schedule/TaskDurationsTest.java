@@ -2,6 +2,7 @@ package org.deskfarm.core.jobs.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.state.Tasks;
@@ -47,5 +48,30 @@ class TaskDurationsTest {
 
     assertThat(pace.gainMillis(fetching, 2_000_000_000, false, 61_000)).isNegative();
     assertThat(pace.gainMillis(fetching, 1_000_000, false, 61_000)).isPositive();
+  }
+
+  @Test
+  void aLongReduceIsLateIfAWholeWaveIsAheadOfItOnItsPeer() {
+    pace.finished(350_000_000, TaskTimes.newBuilder().setRunMillis(11_000).build());
+
+    assertThat(lateAmongSixOnTwoSlots(350_000_000)).containsExactly(3L, 4L, 5L);
+  }
+
+  @Test
+  void quickReducesStayInTheirQueue() {
+    pace.finished(1_000_000, QUICK);
+
+    assertThat(lateAmongSixOnTwoSlots(1_000_000)).isEmpty();
+  }
+
+  private List<Long> lateAmongSixOnTwoSlots(long bytes) {
+    List<Attempt> queue =
+        IntStream.range(0, 6)
+            .mapToObj(id -> new Attempt(id, 1, 0, Tasks.reduce(id), null, 0, 0))
+            .toList();
+    return queue.stream()
+        .filter(each -> pace.queueGainMillis(each, bytes, queue, 2) > 0)
+        .map(each -> each.id)
+        .toList();
   }
 }
