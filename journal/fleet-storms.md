@@ -41,12 +41,12 @@ The [rescue of unread input](rebuild-limit.md) was removed. It passed the disk l
 
 **So the model shows no gain in time, and more reruns in two storms of three,** most of them from the depots. Our guess is that mappers, as depots, spread renewal more widely.
 The changes were kept on the evidence of the real logs. The model has no change of leader, no saturated leader, no shared cores and no `FetchPlanner`, so it can't judge most of them. Its last 30 s are reduces, which take five times as long as real ones.
+[A closer model](fleet-model.md) later cleared the depots.
 
 On 100 real peers, on a busy machine and with no run of the old code beside it, an exodus took 1.45 times calm, sleepers 0.88 and a storm 1.80. No map ran again.
 
 ## What is left
 
-- The cap on a pair's writers is loose. One that moves counts at both pairs for 10 s, which raises the mean. When 40 writers moved at once in a test, some of the 16 pairs got more than five.
 - Rebuilds for reruns are hedged, so each runs twice, and both meet the same sleepers.
 - A run whose input has no holder costs far more to lose than another, but is renewed no sooner.
 - In an exodus, 7% of the leader goes on offering backups to reserves, and 9% on choosing renewal's targets.

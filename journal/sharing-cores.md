@@ -78,7 +78,7 @@ These are single runs, with every change above but for the leader's machine in t
 | 200 MB beside the big job, ten runs | 3 s | 1.9 to 4.2 s at a client on the same full cores; 0.8 to 2.2 from submit to commit |
 
 An exodus adds 2 to 3 s, and once 6.7, to a job that is now half as long. Three workers start cold, for about 3 CPU s each, their ranges are gathered again, and runs are renewed.
-Putting the call-up off while most of a pool is still staffed might save a few percent, and was not built.
+Putting the call-up off while most of a pool is still staffed might save a few percent. That is now done [in a storm](fleet-model.md).
 
 ## Where the rest goes
 
