@@ -122,6 +122,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [A small job beside a large one](small-jobs.md)
 - [The night across three buildings](night-across-buildings.md)
 - [What a night waits for](night-tails.md)
+- [Sparing the floors' links](floors-links.md), which gained nothing
 - [Playing a company's night](quick-nights.md), and [the whole company's](whole-company.md)
 - [What starts cost in a storm](starts-in-a-storm.md)
 - [Real peers behind capped and delayed links](three-sites-bed.md)

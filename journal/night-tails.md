@@ -22,6 +22,21 @@ That is 1.20 times calm, which **misses the target of 1.15**. The mid exodus tak
 - **A wrong guess** was that the tags mattered most. They went nearly one to a message, and now fill half a window first. The commit comes a few seconds after the last range, where it took ten. That helps the calm night as much.
 - **Not changed:** a rerun first waits as long as its map took, even if the office is idle. That cost over 30 s in the fourth row.
 
+## Reduces that wait in a queue
+
+In a later early exodus, 99.4% of the ranges were done at 280 s, and the commit came at 307. A few PCs each had several reduces waiting for a slot, while thousands idled.
+A queued attempt counted as late only once it had waited as long as a task takes, and those that had waited longest came first. They are the ones that are about to start.
+
+Now a reduce is also late if the work ahead of it on its PC will take longer than fetching its range again, and 5 s at least. The limit keeps quick jobs as they were.
+
+| Early exodus; each pair differs in this alone | Before | After | Backups |
+|---|---|---|---|
+| 4,000 PCs, whose calm night took 259 s before | 307.1 s | **296.7 s** | 226, then 226 |
+| 1,000 PCs and 15 TB, whose reduces are half as long | 266.3 s | 264.6 s | 40, then 41 |
+
+The maps still end 26 s later than in a calm night, with the uplinks full.
+The leader's longest actions are at the commit: 0.53 s to apply its record, and 0.38 s for the audit and the manifests before it. Neither has one large part, and neither was changed.
+
 ## A company's next night
 
 At a twentieth of its size, the job woke nobody, since it had little to map. So it rebuilt much of its base from parity across the buildings' links.
