@@ -224,7 +224,7 @@ public final class JobExecution implements Winners.Listener {
     if (job.spec.getProgram().hasStage()) {
       worker.noteQueryOf(job.history.user(), servedAt);
     }
-    if (planner.contested(task)) {
+    if (planner.claims.contested(task)) {
       tally.setBackupAttempts(tally.getBackupAttempts() + 1);
     }
     if (old != null && rerun.add(old.getAttempt())) {
@@ -535,7 +535,7 @@ public final class JobExecution implements Winners.Listener {
   }
 
   private void discardRivals(Attempt attempt, BiPredicate<TaskName, TaskName> rivals) {
-    if (planner.contested(attempt.task)) {
+    if (planner.claims.contested(attempt.task)) {
       attempts.discardAll(other -> rivals.test(other.task, attempt.task));
     }
   }

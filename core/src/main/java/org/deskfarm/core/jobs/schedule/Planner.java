@@ -74,6 +74,7 @@ final class Planner {
   final JobCrew crew;
   final SmallJobRules small;
   final BaseWait baseWait;
+  final TaskClaims claims;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -91,8 +92,6 @@ final class Planner {
   private final Speculator speculator;
   private final AttemptQuota quota;
   private final VainLooks vainLooks = new VainLooks();
-  private final Set<TaskName> retries = new LinkedHashSet<>();
-  private final List<TaskName> reruns = new ArrayList<>();
   private final long startedAt;
   private Backlog backlog;
   private long progressedAt;
@@ -117,6 +116,7 @@ final class Planner {
         new RebuildLimit(split -> job.splits.bytes(split) > 0 && index.holders(split).isEmpty());
     maps = new MapPlanner(job, context, index, bands, sizer, crossings, rebuildLimit);
     homes = new ReducerAssignment(job, context, bands, sizes);
+    claims = new TaskClaims(job, homes, index, maps, () -> backlog);
     costs = new TaskCosts(job, context, index, bands, blocklist, crew::onDuty);
     failures = new FailureClassifier(job, context, blocklist);
     job.winners
@@ -216,8 +216,8 @@ final class Planner {
   boolean hasWork() {
     return job.shuffle.laidOut()
         ? !backlog.isEmpty()
-            || !retries.isEmpty()
-            || !reruns.isEmpty()
+            || !claims.retries.isEmpty()
+            || !claims.reruns.isEmpty()
             || backups.count() > 0
             || purity.hasWork()
             || (reducing() && !job.winners.complete())
@@ -230,8 +230,8 @@ final class Planner {
       return sampler.hasWork() ? job.splits.count() : 0;
     }
     return backlog.size()
-        + retries.size()
-        + reruns.size()
+        + claims.retries.size()
+        + claims.reruns.size()
         + backups.count()
         + (reducing() ? homes.unclaimed() : 0);
   }
@@ -377,7 +377,7 @@ final class Planner {
       sampler.started(task);
       return;
     }
-    claim(task);
+    claims.claim(task);
     backups.started(task);
     if (task.hasRange()) {
       reduces.started(attempt);
@@ -413,47 +413,13 @@ final class Planner {
                     > QUICK_IMPORT_SECONDS));
   }
 
-  private void claim(TaskName task) {
-    if (task.hasRange()) {
-      homes.claim(task.getRange());
-    } else {
-      backlog.claim(task);
-      index.taken(task, backlog);
-    }
-    reruns.remove(task);
-    if (retries.remove(task)) {
-      release(task);
-    }
-  }
-
-  private void release(TaskName task) {
-    if (task.hasRange()) {
-      homes.release(task.getRange());
-    } else {
-      backlog.release(task);
-      index.returned(task, backlog);
-      maps.backlogChanged();
-    }
-  }
-
-  boolean contested(TaskName task) {
-    return task.hasRange()
-        ? homes.contested(task.getRange())
-        : !task.getSample() && backlog.contested(task);
-  }
-
-  /** Whether it has a backup, or is one. Much quicker than {@link #contested}. */
-  boolean doubled(TaskName task) {
-    return task.hasRange() ? contested(task) : !task.getSample() && backlog.doubled(task);
-  }
-
   void ended(Attempt attempt) {
     if (attempt.task.getCheck()) {
       purity.ended(attempt.task);
     } else if (attempt.task.getSample()) {
       sampler.ended();
     } else {
-      release(attempt.task);
+      claims.release(attempt.task);
       backups.ended(attempt);
     }
   }
@@ -485,9 +451,9 @@ final class Planner {
 
   /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
   FailureClassifier.Verdict failed(Attempt attempt, TaskResult result) {
-    boolean contested = contested(attempt.task);
+    boolean contested = claims.contested(attempt.task);
     if (!attempt.task.getCheck()) {
-      retry(attempt);
+      claims.retry(attempt);
     }
     return failures.weigh(attempt, result, contested);
   }
@@ -496,21 +462,13 @@ final class Planner {
   void gaveUp(Attempt attempt) {
     if (runnable(attempt.task)) {
       blocklist.gaveUp(Tasks.key(attempt.task), attempt.worker.name());
-      retry(attempt);
+      claims.retry(attempt);
     }
   }
 
   /** It stood still, so other peers are offered its task first. */
   void madeWay(Attempt attempt) {
     blocklist.gaveUp(Tasks.key(attempt.task), attempt.worker.name());
-  }
-
-  private void retry(Attempt attempt) {
-    // If a rival is at work, a retry could start after that one has won.
-    if (attempt.replaces == 0 && !contested(attempt.task)) {
-      claim(attempt.task);
-      retries.add(attempt.task);
-    }
   }
 
   /** Looks up where some more of the input is. */
@@ -540,20 +498,11 @@ final class Planner {
               .filter(worker -> !small.shuns(worker))
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
-    for (TaskName retry : List.copyOf(retries)) {
-      if (!job.winners.open(retry) && retries.remove(retry)) {
-        release(retry);
-      }
-    }
-    reruns.clear();
-    reruns.addAll(lost);
-    if (!reruns.isEmpty()) {
-      attempts.forEach(attempt -> reruns.remove(attempt.task));
-    }
-    backups.review(attempts, lost, excused, this::doubled);
+    claims.review(attempts, lost);
+    backups.review(attempts, lost, excused, claims::doubled);
     costs.offer(
-        Stream.concat(reruns.stream(), backups.wanted()).toList(),
-        Stream.concat(reruns.stream(), retries.stream()).toList());
+        Stream.concat(claims.reruns.stream(), backups.wanted()).toList(),
+        Stream.concat(claims.reruns.stream(), claims.retries.stream()).toList());
   }
 
   /** The splits that the job needs and can't read: some of them, and how many more there are. */
@@ -563,7 +512,7 @@ final class Planner {
     List<Integer> stranded = new ArrayList<>(index.someStranded());
     int more = index.strandedCount() - stranded.size();
     stranded.addAll(purity.stranded());
-    for (Collection<TaskName> tasks : List.of(retries, reruns)) {
+    for (Collection<TaskName> tasks : List.of(claims.retries, claims.reruns)) {
       for (TaskName task : tasks) {
         task.getSplitsList().stream().filter(s -> !index.readable(s)).forEach(stranded::add);
       }
@@ -572,19 +521,15 @@ final class Planner {
   }
 
   private @Nullable TaskName urgent(WorkerState worker, Predicate<TaskName> wanted) {
-    if (reruns.isEmpty() && retries.isEmpty()) {
+    if (claims.reruns.isEmpty() && claims.retries.isEmpty()) {
       return null;
     }
-    return Stream.concat(reruns.stream(), retries.stream().filter(this::needsAttempt))
+    return claims
+        .urgent()
         .filter(rebuildLimit::admits)
         .filter(task -> wanted.test(task) && costs.cheapest(worker, task) && runnable(task))
         .findFirst()
         .orElse(null);
-  }
-
-  /** Lists that were drawn up at the last review may name tasks that have been won since. */
-  private boolean needsAttempt(TaskName task) {
-    return job.winners.open(task) && !contested(task);
   }
 
   private boolean runnable(TaskName task) {
@@ -620,7 +565,7 @@ final class Planner {
             wanted.test(late)
                 && rebuildLimit.admits(late.task)
                 && (late.replaces != 0 || job.winners.open(late.task))
-                && (!contested(late.task) || backups.unbacked(late.task)),
+                && (!claims.contested(late.task) || backups.unbacked(late.task)),
         this::runnable);
   }
 }
