@@ -116,7 +116,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [When to copy a running job's output again](renewal.md)
 - [How long to wait for a run that no holder gives](lost-runs.md)
 - [What a job still waited for in a storm](storm-waits.md)
-- [What only 100 machines could say](fleet-runs.md), and [what their storms waited for](fleet-storms.md)
+- [What only 100 machines could say](fleet-runs.md), [what their storms waited for](fleet-storms.md), and [a closer model of them](fleet-model.md)
 - [Rebuilds in a storm](rebuild-limit.md)
 - [A change of leader in the exodus](heirs.md)
 - [A small job beside a large one](small-jobs.md)

@@ -57,6 +57,7 @@ public final class FakePeer {
 
   public boolean up;
   public boolean asleep;
+  public boolean runsTasks;
   public boolean failsAcquires;
 
   /** Behind a firewall, one way or the other. */
@@ -254,6 +255,7 @@ public final class FakePeer {
         state.setUsedBytes(used).setFreeBytes(diskBytes - used);
       }
       return Report.newBuilder()
+          .setBusyBeatMillis(runsTasks ? 500 : 0)
           .setSession(session)
           .setNumber(reports++)
           .setDisk(state)

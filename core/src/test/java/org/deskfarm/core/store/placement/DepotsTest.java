@@ -51,6 +51,20 @@ class DepotsTest {
         .allMatch(writers -> writers <= 5);
   }
 
+  @Test
+  void aMachinesDepotIsThePeerThatRunsNoTasks() {
+    var shared = new FakeOffice(0, 4);
+    shared.peersPerMachine = 4;
+    shared.add(320);
+    IntStream.range(0, 320).forEach(peer -> shared.peers.get(peer).runsTasks = peer % 4 != 3);
+    shared.run(4_000);
+
+    assertThat(IntStream.range(0, WRITERS))
+        .flatMap(writer -> shared.place(request(writer)).getFirst())
+        .hasSize(2 * WRITERS)
+        .noneMatch(depot -> depot.runsTasks);
+  }
+
   /** The writers take turns, and each run wins at once. */
   private List<List<FakePeer>> write(int runs) {
     return IntStream.range(0, runs).mapToObj(run -> writeOne(run % WRITERS)).toList();

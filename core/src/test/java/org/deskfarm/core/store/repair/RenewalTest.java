@@ -194,6 +194,34 @@ class RenewalTest {
     assertThat(office.acquires()).hasSizeBetween((int) atAFifth + 1, (int) atAHalf);
   }
 
+  @Test
+  void aRebuildDoesWithoutHoldersThatAreLateThoughNotYetSuspected() {
+    List<Long> chunks = office.putProtected("/claims", 16);
+    office.publishedSize = 1_000;
+    office.holders(chunks.getFirst()).forEach(FakePeer::leave);
+    office.run(100);
+    long source = termsOf(chunks.getFirst()).getFirst();
+
+    office.holders(source).forEach(peer -> peer.asleep = true);
+    office.run(2_000);
+
+    assertThat(office.term.sessionManager.present())
+        .noneMatch(session -> session.silent(office.loop.now()));
+    assertThat(termsOf(chunks.getFirst())).isNotEmpty().doesNotContain(source);
+  }
+
+  private List<Long> termsOf(long chunk) {
+    return office
+        .leader()
+        .locate(List.of(chunk), "low")
+        .getLocations(0)
+        .getRecipe()
+        .getTermsList()
+        .stream()
+        .map(term -> term.getObject().getId())
+        .toList();
+  }
+
   private long written(Purpose purpose, int liveCopies) {
     long id = office.store(purpose, holders);
     office.leader().keepLive(id, liveCopies);
