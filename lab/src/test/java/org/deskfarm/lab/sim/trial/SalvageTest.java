@@ -106,8 +106,11 @@ class SalvageTest {
     List<Pc> late = office.contents.holders(chunk);
     Rescuer admin = loseCatalogue(office, late);
     Pc only = late.getFirst();
+    // Or repair would soon make a second copy, and the PC could rightly be revoked.
+    office.pcs.forEach(pc -> pc.disk.refusesObjects = true);
     only.start();
     office.runFor(CALM_MILLIS);
+    assertThat(office.contents.holders(chunk)).filteredOn(Pc::up).containsExactly(only);
     var drain = AccessRequest.newBuilder().setRelianceOn(only.name());
     var revoke = AccessRequest.newBuilder().setRelianceOn("").addToRevoke(only.name());
 
@@ -115,6 +118,7 @@ class SalvageTest {
       assertThatThrownBy(() -> admin.ask(Request.newBuilder().setAccess(question)))
           .hasMessageContaining("admin recover");
     }
+    office.pcs.forEach(pc -> pc.disk.refusesObjects = false);
     admin.salvage(true);
     office.runFor(CALM_MILLIS);
     assertThat(admin.ask(Request.newBuilder().setAccess(drain)).hasAccess()).isTrue();
