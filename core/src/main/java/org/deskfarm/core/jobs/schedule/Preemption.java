@@ -35,6 +35,9 @@ final class Preemption {
    */
   static final long SOON_MILLIS = 1_000;
 
+  /** A small range is soon fetched again, so its home is worth only this much more lost work. */
+  private static final long HOME_MILLIS = 5_000;
+
   /** A job that has no task for so many peers is held up by something else. */
   private static final int MOST_REFUSALS = 50;
 
@@ -76,11 +79,7 @@ final class Preemption {
       JobExecution claimant, long credit, Victims victims, Dealer dealer, long now) {
     int refusals = 0;
     boolean saving = false;
-    Map<Boolean, List<Victim>> preferred =
-        victims.cheapestFirst().stream()
-            .collect(
-                Collectors.partitioningBy(each -> claimant.planner.prefers(each.attempt.worker)));
-    for (Victim first : Stream.of(true, false).map(preferred::get).flatMap(List::stream).toList()) {
+    for (Victim first : nearInputFirst(victims.cheapestFirst(), claimant)) {
       if (refusals == MOST_REFUSALS) {
         break;
       } else if (surplus(first.run, claimant) == 0 || !victims.beside(first).contains(first)) {
@@ -101,6 +100,23 @@ final class Preemption {
       }
     }
     return saving ? credit : 0;
+  }
+
+  private static List<Victim> nearInputFirst(List<Victim> cheapestFirst, JobExecution claimant) {
+    long least =
+        cheapestFirst.stream()
+            .filter(each -> surplus(each.run, claimant) > 0)
+            .mapToLong(Victim::lostMillis)
+            .findFirst()
+            .orElse(0);
+    long most = claimant.job.winners.mapsComplete() ? least + HOME_MILLIS : Long.MAX_VALUE;
+    Map<Boolean, List<Victim>> preferred =
+        cheapestFirst.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    each ->
+                        each.lostMillis <= most && claimant.planner.prefers(each.attempt.worker)));
+    return Stream.of(true, false).map(preferred::get).flatMap(List::stream).toList();
   }
 
   /**
