@@ -40,3 +40,20 @@ Six lanes need almost 15 minutes for the clusters alone, so the whole run still 
 - `SkippingIT` once read 0.41% of a table, where it allows 0.3%. We suspected Bloom filters, or a backup attempt. But the table has no filter, and the share is fixed before any task runs.
   DuckDB's `COPY ... PARTITION_BY` had written the input, and in 3 of 8 trials it interleaved two threads' rows. A chunk with rows of both has a wide range, and is rightly read. The test now writes sorted files, and keeps its bounds.
 - `SwitchIT` could not delete its folder. A peer ends when its caretaker is killed, but first gives notice, as it should. `LeftoverProcesses` now ends what any test started in its folder before that is deleted.
+
+## Failures under load
+
+Beside other work, at a load of 100 to 230 on 32 cores, more tests failed. Each had a cause that a quiet machine only makes rare.
+
+| Failed | Cause | Mended by |
+|---|---|---|
+| `WorkersTest`, `PolicyIT` | Probably starvation. Linux shares cores between sessions first. Local peers each have one, but these tests' workers, at the lowest priority, were in the runner's, with every simulator | A session for each test's JVM. Both then passed at a load of 220, in one run |
+| Everything, for want of memory | The seeds' JVM grew to its default of 30 GB, with 1 to 5 GB in use. Three ran at once | 8 GB, and four collecting threads |
+| `TagsTest`, three times | It ruled out a quadratic walk by 30 s on the clock | 30 s of its own thread's processor time |
+| `OrdersTest` | Probably a slow put that turned to the spare peer, which the test took to be empty. A dozen tests assumed the same | Their set-up offers no spare |
+| `SeatFaultsIT` | The product: a client that had the address of the leader's clone never tried another | See [the bugs](bugs) |
+
+Reading found three more. A task that timed its own stop missed one that came between two readings of the clock, and never ended. Two tests could be given the same free port.
+And a whole page of the manual ran under one command's limit. We suspected random keys in the Bloom filters again, but they have none.
+
+`ControlTest` once took over 30 s to pass 100 MB, at a load of 200, and is unchanged. So is `OwnerIT`, whose 2 s are the product's promise.
