@@ -13,6 +13,7 @@ So after any theft, an insurer had to report that everything was exposed.
 | **Log each acceptance, and propose the member once that is committed** | Chosen. It costs one commit, and only the first time that a PC stands by |
 
 Only the last was built. It can name a PC that accepted and was then not needed, which errs on the safe side.
+With the wait for the commit taken out, `SeatHistoryTest` finds a log on an unrecorded PC in three seeds of five.
 A founder is never invited, so each leader also logs the members that it finds.
 An upgrade or a recovery leaves a gap, so the record has the date from which it is complete, and the answer gives that in place of an all-clear.
 
@@ -28,6 +29,14 @@ An upgrade or a recovery leaves a gap, so the record has the date from which it 
 
 The log is not the only place: a large snapshot's parts are spooled to nameless files, whose blocks outlive them. They are sealed too.
 A keeper's copy was sealed already, for the authority.
+
+The cost was timed on `SeatFiles` alone, three times in turn, with only the quick compiler, at a load of 65 on 32 cores:
+
+| | In the clear | Sealed |
+|---|---|---|
+| Saving a snapshot of 100 MiB, ms | 283, 100, 109 | 622, 194, 212 |
+| Loading it, ms | 423, 201, 180 | 711, 532, 484 |
+| Syncing an entry of 300 bytes, ms | 0.84, 0.98, 0.49 | 0.99, 0.88, 0.97 |
 
 A job runs under the peer's account, and so can run the key command. If confined it can't read the log, but its author could keep the key for a later theft.
 Only files have stood in for a TPM or a key server. Changing the files' keys, or the issuer's, is not built.
