@@ -28,7 +28,7 @@ The changes went in together, so we can't say what each gains by itself.
 | Changes of seats | 11 | 0 |
 | Another client's longest wait for a commit, s | 11.4 | 7.1 |
 
-With the leader's site cut off, the job then took 58.5 s, and the longest wait was 7.2 s. One seed of the unchanged model gave 29.1 s for the calm job, so most of its error had been the product's fault.
+With the leader's site cut off, the job then took 58.5 s, and the longest wait was 7.2 s. One seed of the model then gave 29.1 s for the calm job. [Later runs](three-sites-bed.md#with-messages-counted) have every event, waits under 2 s, and the model's misses.
 
 **The waits include the start of a command,** on cores that the PCs fill. Of the 11.4 s, over 5 passed before the client began to connect.
 
