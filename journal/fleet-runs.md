@@ -161,3 +161,21 @@ What is in the way, largest first:
 
 Since then renewal starts sooner and has half of each link in a storm, depots have fewer writers each, scarce input is mapped first, and a storm starts fewer cold workers. Control messages now count against a link.
 The model gives all that a tenth at most, but its storms are half as long as the real ones. One machine shows nothing either way. So: are the same three storms shorter, and is the calm job no slower?
+
+`06f76ae2`, for 89 core-hours. One machine was lost during the calm jobs. Every answer was right.
+
+| Run | Seconds | Maps done at | CPU s/GB: workers, peers, machines | Repair, GB | Maps run again | Leader changes |
+|---|---|---|---|---|---|---|
+| Cold; the second job; warm | 40.8; 27.8; 26.0, 24.0, 27.3 | 16.4 at best | 5.5, 5.4, 15.4 at best | 0 | 0 | 0 |
+| Exodus | 31.2 | 21.5 | 5.7, 7.9, 20.3 | 14 | 85 | 0 |
+| Sleepers | 34.3 | 25.0 | 5.5, 6.7, 18.2 | 1 | 0 | 0 |
+| Storm 1 | 76.1 | 54.9 | 7.3, 20.5, 42.4 | 55 | 20 | 2 |
+| Storm 2 | 78.7 | 39.9 | 6.9, 19.9, 41.8 | 81 | 75 | 3 |
+| Storm 3 | 89.0 | 67.3 | 8.4, 23.9, 48.7 | 71 | 938 | 1 |
+| 200 MB alone; beside the big job | 2.8 to 4.0; 4.1 to 16.4 | | | | | |
+
+**The storms were no shorter:** 81 s on average, against 80. Their ratios fell to about 3 only because the calm job took 26 s and not 19, which also spreads a storm's departures more thinly.
+We put that down to the machines, since the workers needed a quarter more CPU for the same maps. But no older build ran on them, so the second half of the question is unanswered. That was a mistake in the plan.
+
+Reruns fell where the exodus came during the maps, from 114 and 141. Where it came late, with most runs already made, they rose from 583 to 938. [In the model](fleet-model.md) a fourth copy halves reruns, and costs more time than it saves.
+The small job was slower, alone too, and we have not traced that.

@@ -111,3 +111,34 @@ text. One run each, in seconds, **on a machine with a load of 55 to 115**.
 | PageRank, 3 steps | 34.5 | 30.6 | 26.7 | 0.8 |
 
 The geometric mean is 1.10. It is 1.66 without the last three, whose SQL is probably not DuckDB's best.
+
+## What the manual said of 0.2.0
+
+"The release" here is `ebe29b8`.
+
+`bench/open --seeds= --keep FOLDER`, three times, on a draft of `b83d46d`: 8 GB on 12 peers of 2 slots. The first time follows
+the put, and the others a restart. The rivals ran afterwards, with `--maps 96`, which suits Spark better than 360.
+
+| | Every run | Median | CPU s/GB |
+|---|---|---|---|
+| deskfarm, cold | 6.0, 4.2, 4.0 | 4.2 | 10.9 |
+| The release, cold | 5.2, 5.3, 3.9 | 5.2 | 12.5 |
+| Spark, cold | 24.7, 19.0 | 21.9 | 56.9 |
+| deskfarm, warm | 3.3, 3.1, 3.3; 3.5, 3.1, 2.9; 2.9, 2.7, 2.6 | 3.1 | 7.8 |
+| deskfarm, warm, in the release's 360 maps | 3.1, 3.0, 2.9 | 3.0 | 8.0 |
+| The release, warm | 3.7, 3.5, 3.3; 4.7, 3.5, 3.6; 3.4, 3.6, 3.0 | 3.5 | 9.0 |
+| Spark, warm | 9.3, 7.5, 7.4 | 7.5 | 20.2 |
+| Spark, warm, on Parquet | 6.3, 6.7, 6.3 | 6.3 | 15.6 |
+| DuckDB, on local files | 5.2, 5.5, 5.3 | 5.3 | 14.6 |
+
+Today's code was timed only on 6 GB, after the put, on three clusters: 3.4, 4.0 and 3.6 s cold, and 2.1 to 2.4 s warm.
+
+**deskfarm's put stores CSV by column, so its jobs skip parsing that the rivals do on every run.** The put took 11.4 s and its
+parity 13 more; HDFS's took 12.2.
+
+**Storms.** With `--maps 360`, six jobs took 25.7, 25.9 and 19.9 s in seeds 1 to 3, and 21.0 when calm. No finished map ran again.
+
+## 0.4.0 gained nothing here
+
+[In turn with 0.3.0](../docs/benchmarks.md#open), its cold job was level, and its warm one 6 to 9% slower in all three pairs, on 6 to 14% more CPU. What halved the Fleet's time was sharing cores and a cheaper leader.
+Twelve peers with their own cores need neither. The first map ends about 0.2 s later than it did, in two pairs of three. We did not find out why.

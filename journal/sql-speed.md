@@ -94,3 +94,8 @@ A tiny query costs all processes 0.2 CPU s, and the task is under a tenth of tha
 The command takes 1.1 to 1.3 s on the loaded machine, where `ls` takes 0.64, and no part of its profile stands out.
 A user's first query starts a worker: 1.9 CPU s in one run, and 1.5 to 1.7 in four with a query's tasks in the start-up cache. Nearly half is the compilers'.
 **Workers are for one user and stay two minutes, so most of 500 analysts would pay that each time.** That is the next thing to work on.
+
+## In turn with Spark, on a quiet machine
+
+[The manual](../docs/benchmarks.md#sql) has the three turns. By their medians, the second round is 3.6 times as fast as Spark's from CSV, and 2.9 from Parquet.
+The worst pair gives 2.3 and 1.5, which would miss. In that turn of ours the host kept the cores waiting for 60 s, and plain DuckDB slowed as much as we did. Spark's second round was 16% quicker than its first, so a third might gain a little more.
