@@ -43,6 +43,14 @@ Those times are from three peers on a machine with three to seven times as much 
 All 99 TPC-DS queries on three peers, from Parquet, were equal to DuckDB's. So were 110 TPC-H queries at scale 1 on 12 peers, for 44 of which five peers left together every 22 s.
 A query of 31 stages was right though every object on every disk was deleted four times: it redid ten stages.
 
+Counted again at ca901d6e, through `deskfarm sql`, comparing rows but not their order:
+
+| Queries | Cluster | Equal |
+|---|---|---|
+| TPC-H at scale 0.5, from Parquet | 10 peers, calm; then with 4 gone and 1 asleep within 40 s | 22 and 22 |
+| The risk query on 200 MB of CSV | The same; six times in that storm | 1 and 6 |
+| TPC-DS at scale 0.2, from Parquet | 3 peers, calm | 99, in 103 statements, of which 13 give no rows |
+
 ## What is left
 
 - All intermediates are kept until the query ends, so a long chain needs room for them all.

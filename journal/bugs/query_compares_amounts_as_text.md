@@ -13,6 +13,6 @@ Codes such as `20-45-67` no longer pass for dates, and other text in any file li
 
 **Cost.** A column of nothing but lists such as `1,2` needs `--types` or `concat`.
 
-One number in full-width digits made its column text too. It has only one reading, so it is now read (`TypesTest`), at the cost of a look at one byte of each field. Jobs refuse it, as before.
+One number in full-width digits made its column text too. It has only one reading, so it is now read (`TypesTest`), at the cost of a look at one byte of each field. Nothing changes for jobs.
 
 **What is left.** One `NA` makes a column plain text, as it does in DuckDB, and it is then compared as text.
