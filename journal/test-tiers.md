@@ -51,7 +51,8 @@ Beside other work, at a load of 100 to 230 on 32 cores, more tests failed. Each 
 | Everything, for want of memory | The seeds' JVM grew to its default of 30 GB, with 1 to 5 GB in use. Three ran at once | 8 GB, and four collecting threads |
 | `TagsTest`, three times | It ruled out a quadratic walk by 30 s on the clock | 30 s of its own thread's processor time |
 | `OrdersTest` | Probably a slow put that turned to the spare peer, which the test took to be empty. A dozen tests assumed the same | Their set-up offers no spare |
-| `SeatFaultsIT` | The product: a client that had the address of the leader's clone never tried another | See [the bugs](bugs) |
+| `SeatFaultsIT` | The product: a client that had the address of the leader's clone never tried another | [A fix](bugs/leaders_clone_holds_client.md) |
+| `KeptStateIT` | A cluster of an interrupted run was still alive, and the archives have fixed ports and keys | Not mended. Two runs of it on one machine collide |
 
 Reading found three more. A task that timed its own stop missed one that came between two readings of the clock, and never ended. Two tests could be given the same free port.
 And a whole page of the manual ran under one command's limit. We suspected random keys in the Bloom filters again, but they have none.

@@ -93,6 +93,7 @@ public record StoredSeat(
           entries.subList(before, entries.size()).clear();
           entries.add(record.getEntry());
         }
+        case SEALED -> throw new IllegalStateException("a record of the log is still sealed");
         case COPY_PIECE, KIND_NOT_SET ->
             throw new IllegalStateException("the log is from a newer deskfarm");
       }
