@@ -1,7 +1,7 @@
 # Benchmarks of the first release
 
 These were taken before the scheduler and shuffle were rebuilt, against that time's targets, by
-[the same method](../docs/benchmarks.md#method). Peers then warmed a worker up whenever data was put.
+[the same method](../bench/README.md#method). Peers then warmed a worker up whenever data was put.
 
 Figures are seconds from submit to commit, with the whole command's in brackets. Every answer was checked, and was right.
 They are of commit `5f14221`, on a virtual machine with 32 AMD EPYC cores and 125 GB. Other work shared its eight spare cores, at a

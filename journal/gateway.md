@@ -62,3 +62,6 @@ Three runs with three local peers, over loopback, on a busy 32-core virtual mach
 | A file of two lines with pandas | 12 to 16 ms |
 
 The gateway starts at 150 MB, and reached 890 MB with 32 readers. It gives back its cache of chunks after 20 idle seconds.
+
+The gateway serves ListBuckets, HeadBucket, GetBucketLocation, both versions of ListObjects, HeadObject, and GetObject with one range and the `If-` conditions.
+Requests use paths and Signature Version 4. An entity tag is not an MD5, and `Last-Modified` is when the file got its path.

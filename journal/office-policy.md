@@ -33,3 +33,7 @@ One run of `bench/coordinator office --peers 1000 --objects 18000`, on a machine
 | Resume | 9.1 | 1.19 | 998 ms |
 
 Each peer opened one new session. It has not been run with 4,000 peers or a full catalogue.
+
+## In detail
+
+A running peer whose place changes reconnects.

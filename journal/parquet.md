@@ -58,3 +58,7 @@ On 1 GB of claims the warm risk job took 0.6 to 0.9 s from CSV, and 1.9 to 3.5 s
 | Dates, times and timestamps | `2024-05-31`, `13:45:00`, `2024-05-31 13:45:00.25`; an instant is in the zone that pandas or R noted, or else UTC, with its offset: `+02:00`. DuckDB's `infinity` is passed to a script, and refused by `Row` |
 | Booleans, UUIDs, strings and bytes | `true`, the usual hex, and as they are |
 | A zone that is neither an offset nor in the zone database, such as `CST` or `GMT-2`; lists, maps, structs, intervals, durations, periods and 128-bit integers | Refused by the column's name, if it is asked for |
+
+## Rarer cases
+
+One map reads the whole of a file that release 0.1.0 stored.

@@ -72,3 +72,7 @@ change time where the system has one. A `chmod` then costs a fresh start, which 
 - `ls >/dev/full` exited 0, because `PrintStream` swallows errors. Results are now written directly.
 - Reading the code showed that a `--token` reused with another `--output` would have joined the old job and reported success for
   an output that nobody wrote. It is refused.
+
+## In detail
+
+A `get` that is killed may leave a `.deskfarm-get-*` folder, which you can remove.

@@ -66,3 +66,14 @@ be needless, so one map reads such a file whole.
 ## What is still not caught
 
 See [what has two readings](two-readings.md).
+
+## In detail
+
+What a Java job's `Row` takes for a number or a date:
+
+| Accessor | Reads | Refuses |
+|---|---|---|
+| `getLong` | `-12`, `12-`, `(12)`, `12.00`, `1 234`, `$1,234.00`, `1e+05`, `1.0E7`, and an accountant's padded dash for 0 | Fractions, anything past 64 bits, and `1.23457E+11`, whose last digits a spreadsheet may have dropped |
+| `getScaled(column, 2)` | The same with fractions, exactly: `12.5` gives 1250 | More decimals than asked for |
+| `getDecimal`, `getDouble` | Any fraction or exponent | `NaN`, infinities |
+| `getDate`, `getEpochDay`, `getYear` | `2024-02-01`, `2024/2/1`, `20240201`, `1-Feb-24`, `01FEB2024`, `Feb 1, 2024`, `Thursday, 1 February 2024`. It is the date as written: a time and a zone after it don't move it | Impossible dates and times, ranges, spreadsheet serial numbers |

@@ -59,3 +59,9 @@ The record has no request id. With one it would count as a client's change, and 
 - Two ways in were not reads at all: `fsck` was given every key, and a job could ship another user's stored code by its path.
 - A restore from the trash undid an `unshare`, and made a closed parent again as an open one. `unshare` now reaches the trash, and an item remembers what closed it.
 - A group of 4,000 in every tag would be 40 kB for each file. Eight tags of each sweep list it.
+
+## In detail
+
+A group whose eight tags are all lost must be added again.
+
+A replacement, or an administrator's output in a user's folder, stays with that user if they could read the inputs.

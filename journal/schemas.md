@@ -51,3 +51,9 @@ Text has no range, and no message is stored, because a seat's log is not sealed 
 | **A job judges each split, and the client joins the results** | Built. 1 GB took 4.5 s on three busy local peers, and 1.5 s once it was kept |
 
 What is kept has no verdict, so a running job reads the file as before, and no tag changes. Only the file's owner or an administrator may keep one, since a false range would change others' answers.
+
+## In detail
+
+If the first reading of a file with no schema is interrupted, it may leave a folder `/.schemas-…`, which can be removed.
+
+Full-width digits, as in `１２０`, make a number too.

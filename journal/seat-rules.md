@@ -55,7 +55,7 @@ A leader that is only swamped goes on letting callers in, so it meets neither co
 ### Addresses
 
 Addresses are hints. Whichever peer answers at a remembered address is noted under its own name. A process
-that has found no leader for 3 s also asks by [UDP broadcast](../docs/network.md#identity). Every 30 s the leader calls on
+that has found no leader for 3 s also asks by [UDP broadcast](../docs/formats/connections.md). Every 30 s the leader calls on
 the peers that it remembers. A running peer whose address changes starts again at the new one, within 5 s.
 
 So an office finds itself after any change of addresses within its subnets, provided that its subnets are
@@ -286,7 +286,7 @@ A leader gives up its place if most members, or a quarter of the peers, can't op
 
 #### Addresses and clocks
 
-Every process remembers the seats and up to 128 peers, and after 3 s without a leader also asks by [UDP broadcast](../docs/network.md#identity).
+Every process remembers the seats and up to 128 peers, and after 3 s without a leader also asks by [UDP broadcast](../docs/formats/connections.md).
 So an office survives any change of addresses while one remembered address links its subnets. For a move to new subnets, join the desktops with DNS names.
 
 No lease or expiry of data depends on a wall clock. Dates come from the median of the members' clocks.
