@@ -25,7 +25,7 @@ It was off by default for that reason. Nor is it as safe: the model has 2,000 ch
 
 ## Making it a default
 
-Waking removes both objections, so **the limit follows from `wake`** unless it is set. These are 20 nights of an eighth of the brief's office. The last column is the stranded groups that [the odds](dark-nights.md) expect in all 20 at 60 TB.
+Waking removes both objections, so **the limit follows from `wake`** unless it is set. These are 20 nights of an eighth of the full-size office. The last column is the stranded groups that [the odds](dark-nights.md) expect in all 20 at 60 TB.
 
 | `--office any`; `same` | The history on disk | Median, minutes | Stranded |
 |---|---|---|---|

@@ -55,7 +55,7 @@ A model that wrote none of them read each change. These are not as strict as bef
 
 - `SeatMovesTest`: a moved seat that a majority needs now votes only after `peer moved`. `BookmarkTest` takes even a tidy move for a copy. Nothing on a PC tells a move from a restore.
 - `UpgradeTest` counts the logs that are marked against the older release, and no seat goes back in it. That 0.2.0 refuses such a log was shown only by hand, by its author and by a tester.
-- `JigsawTest` accepts a late part as an incomplete commit. `RecoveredFoldersTest.theLatePartsOfAnAlteredOutputComeBackWithTheRest` is stricter than the old test.
+- `FileReassemblerTest` accepts a late part as an incomplete commit. `RecoveredFoldersTest.theLatePartsOfAnAlteredOutputComeBackWithTheRest` is stricter than the old test.
 - `ScriptRunTest`'s failing writer that reads no pipe, and `BookmarkTest`'s later backup that is put back in place, are expected failures.
 
 ## Tests that changed with the last fixes

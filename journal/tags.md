@@ -1,6 +1,6 @@
 # Letting a file outlive every copy of the catalogue
 
-The brief promises that a put reads back unless all three of its holders are lost. Its name and key were only on the members and
+deskfarm promises that a put reads back unless all three of its holders are lost. Its name and key were only on the members and
 [keepers](keepers.md), 23 PCs at most, so losing those lost every file, with all its chunks sound on other disks.
 
 | Design | For | Against |

@@ -4,7 +4,7 @@
 
 **How it showed.** A chunk had no copy left, and the headline was not "Data lost".
 
-**Cause.** The page went by how `fsck`'s line ended. A fix in this round had added a hint about lost PCs to that end.
+**Cause.** The page went by how `fsck`'s line ended. A recent fix had added a hint about lost PCs to that end.
 
 **Fix.** The page knows both endings.
 

@@ -1,6 +1,6 @@
 # `peer drain` said "safe to wipe" before the new copies had tags
 
-**Found by** a model, as tester of this round's fixes.
+**Found by** a model, as tester of recent fixes.
 
 **How it showed.** A file's three holders were drained and wiped, and every catalogue was lost a moment later. The file was whole on three new PCs, but they had no tags yet, so it did not come back.
 

@@ -9,3 +9,5 @@
 **Fix.** Only the first epoch does so. A recovery's empty catalogue begins at the level that all who answered know. Letting it always begin at 1 and rise later failed 8 of 100 seeds, in which the salvage came too early. An older PC that is off then is still told to upgrade when it returns.
 
 **Test.** `SalvageTest.anEmptyCatalogueInTheMiddleOfARolloutShutsNoPcOut`.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

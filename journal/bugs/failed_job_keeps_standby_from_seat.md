@@ -11,3 +11,5 @@
 **Test.** `UpgradeTest.aFailedJobKeepsNoOlderPcFromAnEmptySeat`.
 
 **Cost.** Those jobs must be submitted again, not retried. A running job still holds the promotion back until an older PC is given one of its tasks.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

@@ -12,4 +12,4 @@
 
 **Cost.** The job stays failed even if a lost PC returns with the part. Its name isn't given back to the old output, since readers may have seen the new one.
 
-**Later.** [The tags now come before the commit](../confirmations.md), so such a part is made again.
+**Later.** [The tags now come before the commit](../confirmations.md), so such a part is made again. The test is now `aPartThatIsLostBeforeItHasTagsIsMadeAgainAndTheOldOutputStaysUntilThen`.

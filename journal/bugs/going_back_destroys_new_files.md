@@ -13,3 +13,5 @@
 **Cost.** A PC that holds nothing that the second release wrote can't go back to it.
 
 **On the way.** Nothing can keep the first release off a folder that the second may still open, since both check the same label.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the second test has gone.

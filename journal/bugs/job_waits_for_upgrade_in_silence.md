@@ -8,4 +8,4 @@
 
 **Fix.** The status names it. For any twin, a job that starts nothing for two minutes while all PCs are idle says that.
 
-**Tests.** `NewOptionsTest` and `HeadwayTest.aJobThatStartsNothingForNoKnownReasonSaysSo`.
+**Test.** `JobStallDetectorTest.aJobThatStartsNothingForNoKnownReasonSaysSo`.

@@ -8,4 +8,4 @@
 
 **Fix.** [A ring](../rings.md) links the parts, whatever is added beside them, so the first run names none and the second all. `--discard-unnamed` first brings back every whole file.
 
-**Test.** `RecoveredFoldersTest.theLatePartsOfAnAlteredOutputComeBackWithTheRest` and `discardingKeepsTheWholeFilesOfAFolderThatLostOne`. The expected failure in `JigsawTest` was written in the old tags' fields, and is now `aPartThatComesAfterTheOthersHaveNamesCanStillComeBack`.
+**Test.** `RecoveredFoldersTest.theLatePartsOfAnAlteredOutputComeBackWithTheRest` and `discardingKeepsTheWholeFilesOfAFolderThatLostOne`. The expected failure in `FileReassemblerTest` was written in the old tags' fields, and is now `aPartThatComesAfterTheOthersHaveNamesCanStillComeBack`.

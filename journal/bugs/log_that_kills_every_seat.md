@@ -8,7 +8,7 @@
 `admin recover` then refuses and names the entry, and `--before ENTRY` founds the new epoch without it and what follows.
 Skipping only that record would renumber later jobs and leases. Cutting without being asked could undo changes that a seat with more memory had acknowledged.
 
-**Test.** `RecoveryTest.aRecordThatStopsEverySeatIsLeftOut`, and `SeatFilesTest.anEntryIsFatalOnceTwoProcessesInARowHaveEndedInIt`.
+**Test.** `RecoveryTest.aRecordThatStopsEverySeatIsLeftOut`, and `SeatFilesTest.theProcessesThatEndInOneEntryInARowAreCounted`.
 On three real peers, a put of deep folders killed the last release's seats. This one, restarted whenever a peer died, stayed up from the seventh round, was recovered, and had the earlier file.
 
 **Cost.** Two unsynced writes for each entry that is replayed. A seat that dies outside the entry, as a leader that plans a huge job does, gets no such help.

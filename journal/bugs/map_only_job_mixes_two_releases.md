@@ -11,3 +11,5 @@
 **Test.** `UpgradeTest.noOutputMixesTheWorkOfReleasesWhoseTasksFollowOtherRules`, whose five seeds fail without the fix, and `KeptStateIT`.
 
 **Cost.** A job that runs through an upgrade does its tasks again.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

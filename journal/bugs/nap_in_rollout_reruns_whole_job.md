@@ -13,3 +13,5 @@
 **Cost.** If the last older PC is switched off, jobs wait for two minutes. A longer absence still restarts them.
 
 **On the way.** The longer wait alone passed the test and not the tester's script. A new leader, such as the one that follows a sleeping older leader, knew of no older member at all. It now starts from the releases in the log, and the test changes the leader too.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

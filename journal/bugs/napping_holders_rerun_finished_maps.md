@@ -12,6 +12,6 @@
 
 **Cost.** Up to two minutes when three holders lose power or their cable together. A new leader doesn't know how earlier peers left, so it waits the two minutes too.
 
-**On the way.** This weighs two rules against each other: never rerun a durable map because its host left, and don't wait for what can be recomputed. Two minutes covers the brief's 90-second sleep, and bounds the wait.
+**On the way.** This weighs two rules against each other: never rerun a durable map because its host left, and don't wait for what can be recomputed. Two minutes covers a 90-second sleep, and bounds the wait.
 
 **Since 0.4.0** that wait is a job's option, `--holder-wait`. As the default it [idled the whole office](../lost-runs.md).

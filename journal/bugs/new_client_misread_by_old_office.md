@@ -13,3 +13,5 @@
 **Cost.** One round trip for each connection.
 
 **On the way.** Raising the TLS protocol name would have cured this and its twin at once, and also ended rollouts from the second release.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

@@ -5,3 +5,5 @@
 **Cause:** `Arrivals` took an office with under half present to be starting up, and waited while peers kept coming. A storm returns ten a second.
 
 **Fix:** peers that have only just left don't count as usually away. See [the Fleet's storms](../fleet-storms.md).
+
+**Test:** `ArrivalsTest.anOfficeThatHasJustLostHalfIsNotTakenToBeStartingUp`.

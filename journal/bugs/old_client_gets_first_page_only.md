@@ -11,3 +11,5 @@
 **Test.** `AnswersTest.aClientFromBeforeThisLevelIsToldWhatToInstall`. The refusal of a second page at level 1 has no test of its own.
 
 **Cost.** Analysts' PCs must be upgraded with the office. During a rollout the second release's commands are refused long listings too, since nothing tells them from the first's.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

@@ -11,3 +11,5 @@
 **Test.** `SourceChoiceTest.aDesktopOfAnOlderReleaseFoundsOnlyWhatThatReleaseHoldsAndOnlyIfNoOtherCan`. The tester's script now recovers.
 
 **Cost.** If only upgraded laptops have the newest copy, one desktop must be upgraded first, even where the catalogue is still at the old level.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

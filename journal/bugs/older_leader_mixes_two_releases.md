@@ -34,3 +34,5 @@ If most go back there is no leader, until they are upgraded again or the older `
 They replace an expected failure that asked for no newer work at all, which is only one way to keep it from an older leader.
 
 **Cost.** That outage, in place of a wrong answer. The mark outlasts the job by up to 10 s, until the next record. The older release's word for it, "damaged", is misleading, and the manual explains it.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

@@ -11,3 +11,5 @@
 **Test.** `UpgradeTest.anOlderPcIsNotMadeAStandbyAtTheCostOfAJobsWork`.
 
 **Cost.** Late in a rollout, a small office may have fewer standbys. Filling a seat with an older PC still restarts running jobs: the seats come first.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

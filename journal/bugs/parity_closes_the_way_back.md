@@ -9,3 +9,5 @@
 **Test.** `RestartTest.aPcMayGoBackOneReleaseUntilTheOfficeHasMovedOn`, which now has 150 newer parity objects.
 
 **Cost.** At feature level 1, a start reads the header of each parity object that is newer than the newest chunk.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

@@ -1,6 +1,6 @@
 # Parity of an abandoned history counted, though it was summed in another order
 
-**Found by** a model, as tester of this round's fixes.
+**Found by** a model, as tester of recent fixes.
 
 **How it showed.** PCs were put back to images of their disks, and both histories planned parity for the same chunks. A PC of the abandoned one returned with a block of the same id and other bytes.
 It counted, `fsck` was clean, and a rebuild that the group should have survived failed with "Parity did not add up".

@@ -8,6 +8,6 @@
 
 **Fix.** A put or an output comes back only when [its ring](../rings.md) closes, and then in one step. Three twins went with it: a run that was cut short left part of a folder, a folder was split if some tags had missed its move, and it was mixed with the one that it had replaced.
 
-**Test.** `RecoveredFoldersTest.anAlteredOutputComesBackWholeOrNotAtAll`, `aFolderThatWasPutWaitsWholeForHoldersThatReturnLater` and one for each twin. `JigsawTest.tagsOfAnyAgesNeverHideAMissingPart` tries every mix of ages for five parts.
+**Test.** `RecoveredFoldersTest.anAlteredOutputComesBackWholeOrNotAtAll`, `aFolderThatWasPutWaitsWholeForHoldersThatReturnLater` and one for each twin. `FileReassemblerTest.tagsOfAnyAgesNeverHideAMissingPart` tries every mix of ages for five parts.
 
 **Cost.** The whole files of a put that has lost one need `--incomplete`.

@@ -16,7 +16,7 @@
 
 The same searches had two other failures, 3,000,788 and 3,000,107, on commits during this work. Both were the harness's: it removed a state while a job that would write it still ran. In 3,000,788 the trace shows the seed's own fault destroying every copy of a run that was then reported lost. It now waits for the jobs first, and both passed.
 
-**Is the lag that remains a bug?** No. The two minutes are the simulator's limit, for its own small files. The promises give repair an order and shares of each link, and no time, and the brief asks that it be throttled.
+**Is the lag that remains a bug?** No. The two minutes are the simulator's limit, for its own small files. The promises give repair an order and shares of each link, and no time, and it is meant to be throttled.
 After [the second fix](copies_cross_twice_and_stall_on_three_floors.md), three things make up the time:
 
 | Part | Evidence |

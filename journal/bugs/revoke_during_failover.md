@@ -1,6 +1,6 @@
 # Just after a failover, `peer revoke` shut out a running PC with the only copy
 
-**Found by** a model, as tester of this round's fixes.
+**Found by** a model, as tester of recent fixes.
 
 **How it showed.** Two of a file's holders were dead, and revoking the third was refused. When the leader changed as the command ran, and that PC was 1.5 s late in finding the new one, it passed, and the file could not be read.
 

@@ -11,3 +11,5 @@
 **Test.** `NewOptionsTest`.
 
 **Cost.** Such a job then waits until the newer PCs work again, and its status does not say why. A put still needs level 2.
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.

@@ -11,3 +11,5 @@
 **Test.** `LevelNeededTest`.
 
 **Cost.** Those options are refused for part of an upgrade. At first that was [too large a part](rollout_demands_option_it_refuses.md).
+
+**From 0.4.0** an office runs [one release at a time](../one-release.md), so the tests named here have gone.
