@@ -66,10 +66,7 @@ final class FileChecker {
   /** Tells the chunks that await extra copies or parity, as of now. */
   LongPredicate unprotected() {
     Map<ParityGroup, Boolean> parityBuilt = new HashMap<>();
-    List<Member> takers =
-        members.everyReconciled().stream()
-            .filter(member -> member.stores() && !member.failing())
-            .toList();
+    List<Member> takers = members.everyReconciled().stream().filter(members::takesData).toList();
     return id -> lacksProtection(id, parityBuilt, takers);
   }
 

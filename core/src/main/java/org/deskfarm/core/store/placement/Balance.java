@@ -77,8 +77,7 @@ public final class Balance {
     for (Member member : present) {
       if (hasRoom(member)
           && member.peer.stays()
-          && !member.failing()
-          && member.stores()
+          && members.takesData(member)
           && !members.zones.isOutpost(member.floor())) {
         String zone = members.zones.of(member.floor());
         if (welcomes(member)) {

@@ -68,6 +68,9 @@ public final class Member {
   public long evictedAt = Long.MIN_VALUE;
   public long reportsSinceEviction;
 
+  /** When it last came under suspicion, or out of it. */
+  long suspicionChangedAt;
+
   private int failures;
   private long restsUntil = Long.MIN_VALUE;
 
@@ -107,7 +110,7 @@ public final class Member {
   }
 
   /** Whether it has heartbeats but takes no data, as behind a firewall or with a failing disk. */
-  public boolean failing() {
+  boolean failing() {
     return failures > FAILURES_EXCUSED;
   }
 

@@ -34,6 +34,9 @@ public final class Members {
   /** A site with more floors is sampled as a whole, as if it had this many. */
   private static final int FLOORS_SAMPLED = 3;
 
+  /** A PC that is merely busy for a moment is suspected for less. */
+  private static final long BRIEF_SUSPICION_MILLIS = 30_000;
+
   public final Zones zones;
 
   private final Loop loop;
@@ -134,6 +137,17 @@ public final class Members {
     return here(peer) && !quiet.get(peer.number);
   }
 
+  /**
+   * Whether a copy that only this peer could take is worth waiting for. Repair sends nothing to a
+   * suspect, so its failures alone would never tell.
+   */
+  public boolean takesData(Member member) {
+    return member.stores()
+        && !member.failing()
+        && (answers(member.peer)
+            || loop.now() - member.suspicionChangedAt < BRIEF_SUSPICION_MILLIS);
+  }
+
   /** Returns the peers that have come under suspicion since the last review, or out of it. */
   public List<Member> reviewSuspects() {
     long now = loop.now();
@@ -141,6 +155,7 @@ public final class Members {
     for (Member member : byNumber) {
       if (member != null && member.session.quiet(now) != quiet.get(member.peer.number)) {
         quiet.flip(member.peer.number);
+        member.suspicionChangedAt = now;
         changed.add(member);
       }
     }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.deskfarm.format.wire.Fsck;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -14,13 +12,6 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class MuteRecipientTest {
   @Test
-  @KnownBug(
-      slug = "mute_recipient_awaited",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "If an extra copy can go only to a PC that silently takes no data, `fsck` may say for"
-              + " minutes that the copy is to come.",
-      failsWith = "but was: 1L")
   void fsckStopsWaitingForItInTheTimeThatSeedsAllowForRepair() {
     var scene = new Scene(1, 5);
     scene.office.pcs.getLast().defect = Pc.Defect.DROPS_STREAMS;
