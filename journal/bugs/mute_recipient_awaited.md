@@ -1,12 +1,18 @@
-# `fsck` waits minutes for a copy that can't be made
+# `fsck` waited minutes for a copy that couldn't be made
 
-**Found by** the fault simulator. It is still open.
+**Found by** the fault simulator.
 
-**How it shows.** One of five PCs answers the leader and takes no data. Small files have four of their five copies, and two minutes after the faults `fsck` still calls them unprotected.
-In that seed it stopped after 140 s. No data is at risk.
+**How it showed.** One of five PCs answered the leader and took no data. Small files had four of their five copies, and two minutes after the faults `fsck` still called them unprotected.
+In that seed it stopped after 140 s. No data was at risk.
 
-**Cause.** `fsck` stops counting on a PC once two rounds of copies to it have failed. But repair sends nothing to a PC that others complain of, and that suspicion doubles, up to 320 s.
+**Cause.** `fsck` stopped counting on a PC once two rounds of copies to it had failed. But repair sends nothing to a PC that others complain of, and that suspicion doubles, up to 320 s.
 
-**Rejected.** Leaving suspected PCs out in `fsck`. A busy PC is suspected for seconds, and files would be called protected meanwhile.
+**Fix.** Nor does `fsck`, or the evening out of floors, count on a PC that has been suspected for 30 s without a break. The first two suspicions last 10 s and 20 s, so only a third gets that far.
+As with a PC that is away, the copy is awaited again, and tried, when the suspicion ends.
 
-**Test.** `MuteRecipientTest`, as a known bug.
+**Rejected,** neither of them built:
+
+- Leaving out every suspected PC. A busy PC is suspected for seconds, and files would be called protected meanwhile.
+- Sending the copy to the suspect anyway, to see it fail. An object has one transfer at a time, so an extra copy that hangs could hold up its rescue for a minute.
+
+**Tests.** `MuteRecipientTest`, and `RepairTest.fsckAwaitsASuspectsCopyOnlyBrieflyAndTheCopyIsMadeAfterTheSuspicion`.

@@ -138,6 +138,10 @@ public final class FakePeer {
     report(setAside.stream().map(id -> StoreEvent.newBuilder().setSetAside(id).build()).toList());
   }
 
+  public void complainOf(FakePeer other) {
+    report(List.of(StoreEvent.newBuilder().setFailedPeer(other.name).build()));
+  }
+
   private void report(List<StoreEvent> events) {
     Connection current = connection;
     if (current != null && !asleep) {

@@ -321,6 +321,26 @@ class RepairTest {
   }
 
   @Test
+  void fsckAwaitsASuspectsCopyOnlyBrieflyAndTheCopyIsMadeAfterTheSuspicion() {
+    var five = new FakeOffice(5, 1);
+    FakePeer suspect = five.peers.getLast();
+    // Each suspicion is twice as long as the one before, so the last is of 80 s.
+    for (long millis : List.of(11_000L, 21_000L, 41_000L, 1_000L)) {
+      five.peers.subList(0, 2).forEach(peer -> peer.complainOf(suspect));
+      five.run(millis);
+    }
+    long id = five.put("/small", 1).getFirst();
+
+    five.run(20_000);
+    assertThat(five.fsck().getUnprotected()).isOne();
+    five.run(15_000);
+    assertThat(five.fsck().getUnprotected()).isZero();
+    assertThat(five.holders(id)).hasSize(4);
+    five.run(60_000);
+    assertThat(five.holders(id)).hasSize(5);
+  }
+
+  @Test
   void repairKeepsToHalfOfASwitchsUplink() {
     var wide = new FakeOffice(3, 1);
     wide.switches = 1;
