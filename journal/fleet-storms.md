@@ -59,3 +59,22 @@ On 100 real peers, on a busy machine and with no run of the old code beside it, 
 |---|---|---|---|---|---|
 | `6e4138ed` | 8.9, 7.9, 7.8 | 12.6, 10.0, 10.0 | 1.44, 1.27, 1.25 | 1.77, 1.37, 1.11 | 17 of 456, once |
 | `71c722c9` | 8.1, 8.6, 9.0 | 10.0, 11.0, 11.1 | 1.43, 1.35, 1.12 | 1.47, 0.96, 1.11 | 0 |
+
+## Waves, after them
+
+The same bed, in turn, with seeds 1 to 5. Every answer was right.
+
+| | `6e4138ed` | `572fbc7e` |
+|---|---|---|
+| Cold, s | 11.8, 10.6, 12.8, 16.5, 9.2 | 11.4, 10.5, 9.8, 9.0, 10.6 |
+| Calm, s | 8.6, 8.4, 8.7, 11.1, 7.7 | 7.9, 7.6, 7.8, 7.5, 7.5 |
+| Exodus, s | 13.2, 10.7, 10.2, 12.3, 11.7 | 10.2, 10.2, 9.7, 9.4, 9.4 |
+| Exodus, over calm | 1.55, 1.27, 1.17, 1.11, 1.51 | 1.29, 1.33, 1.24, 1.25, 1.24 |
+| Sleepers, over calm | 1.11, 0.96, 0.96, 0.89, 1.08 | 1.01, 1.20, 0.99, 1.05, 1.05 |
+| Storm, s | 10.2, 7.9, 8.1, 9.2, 8.6 | 11.3, 9.1, 10.7, 9.3, 8.6 |
+| Storm, over calm | 1.20, 0.94, 0.93, 0.83, 1.12 | 1.44, 1.19, 1.36, 1.24, 1.15 |
+| Maps run again, of 456 | 27, once | 2, once |
+
+The old build's fourth run waited for its cores, so its ratios are too kind. The calm job and the exodus are shorter with every seed, but the worst exodus still misses 1.25.
+The storm is shorter with none, and longer by 1.1 to 2.6 s with three. That may be spread, since the old build's first two seeds gave 1.77 and 1.37 in the table above.
+It may also be the price of starting fewer cold workers. We have not timed that change alone.
