@@ -7,12 +7,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.deskfarm.format.BulkOutputStream;
 
 /**
  * Writes on a virtual thread, where an interrupt ends a write that a socket is blocked in, by
  * closing the socket. A platform thread would stay in it. No call returns before its write has.
  */
-final class InterruptibleOutput extends OutputStream {
+final class InterruptibleOutput extends BulkOutputStream {
   private static final int LINGER_SECONDS = 2;
 
   private final OutputStream stream;
@@ -29,11 +30,6 @@ final class InterruptibleOutput extends OutputStream {
 
   InterruptibleOutput(OutputStream stream) {
     this.stream = stream;
-  }
-
-  @Override
-  public void write(int oneByte) throws IOException {
-    write(new byte[] {(byte) oneByte}, 0, 1);
   }
 
   @Override

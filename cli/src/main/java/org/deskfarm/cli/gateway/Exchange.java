@@ -24,6 +24,7 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.time.Instant;
 import java.util.Date;
+import org.deskfarm.format.BulkOutputStream;
 
 /** One request and its answer, for a thread that may block. */
 final class Exchange {
@@ -88,12 +89,7 @@ final class Exchange {
         response, status != 304 && !HttpUtil.isContentLengthSet(response));
     HttpUtil.setKeepAlive(response, keepsAlive());
     send(response.setStatus(HttpResponseStatus.valueOf(status)));
-    return new OutputStream() {
-      @Override
-      public void write(int oneByte) throws IOException {
-        write(new byte[] {(byte) oneByte});
-      }
-
+    return new BulkOutputStream() {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         send(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes, offset, length)));

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.CountDownLatch;
 import org.deskfarm.client.Crew;
+import org.deskfarm.format.BulkOutputStream;
 
 /**
  * Fetches pieces ahead, and writes them in order. Once it is closed, however the work ended, it
@@ -57,17 +58,12 @@ final class OrderedWriter implements AutoCloseable {
     gate.awaitIdle();
   }
 
-  private static final class Gate extends OutputStream {
+  private static final class Gate extends BulkOutputStream {
     private final OutputStream stream;
     private volatile boolean open = true;
 
     Gate(OutputStream stream) {
       this.stream = stream;
-    }
-
-    @Override
-    public void write(int oneByte) throws IOException {
-      write(new byte[] {(byte) oneByte}, 0, 1);
     }
 
     @Override

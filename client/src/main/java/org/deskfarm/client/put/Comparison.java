@@ -4,7 +4,6 @@ import static org.deskfarm.format.Replication.COPIES;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -19,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.get.Download;
+import org.deskfarm.format.BulkOutputStream;
 import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
@@ -129,17 +129,12 @@ public final class Comparison {
   }
 
   /** Fails as soon as it is written anything but the bytes of these files, end to end. */
-  private static final class Expected extends OutputStream {
+  private static final class Expected extends BulkOutputStream {
     private final Iterator<SourceFile> files;
     private InputStream file = InputStream.nullInputStream();
 
     Expected(List<SourceFile> files) {
       this.files = files.iterator();
-    }
-
-    @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.input.ChunkIndexer;
+import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.schema.IndexSections;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * A file's bytes for its judge, read back from its chunks while those are on their way. Sealing has
  * split the rows into columns and parsed their numbers, so the judge need do neither.
  */
-final class SealedText extends InputStream implements TableSource {
+final class SealedText extends BulkInputStream implements TableSource {
   /**
    * A table that ends this near to its chunk's end is given as text, as a file's last row must be.
    */
@@ -120,12 +121,6 @@ final class SealedText extends InputStream implements TableSource {
   void endOfChunks(boolean whole) {
     cutShort = !whole;
     expect(0).body.complete(InputStream.nullInputStream());
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.zip.ZipEntry;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.client.Crew;
 import org.deskfarm.engine.input.Unpacker;
+import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.FileKind;
 
@@ -75,7 +76,7 @@ final class UnpackedCopy {
   }
 
   /** Passes on what is read through it. Closing it closes nothing. */
-  private static final class Tee extends InputStream {
+  private static final class Tee extends BulkInputStream {
     private final InputStream in;
     private final ChunkCutter copy;
     long count;
@@ -83,12 +84,6 @@ final class UnpackedCopy {
     Tee(InputStream in, ChunkCutter copy) {
       this.in = in;
       this.copy = copy;
-    }
-
-    @Override
-    public int read() throws IOException {
-      byte[] one = new byte[1];
-      return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.apache.commons.io.IOUtils;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.engine.input.FileBytes;
+import org.deskfarm.format.BulkInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an object. Every request names its tag, so no bytes of another can be read. */
@@ -76,7 +77,7 @@ record S3Object(S3Bucket bucket, String key, String name, long size, String tag,
   }
 
   /** Carries on where a broken connection left off, and fails rather than end early. */
-  private final class Range extends InputStream {
+  private final class Range extends BulkInputStream {
     private final long end;
     private long position;
     private @Nullable InputStream body;
@@ -84,12 +85,6 @@ record S3Object(S3Bucket bucket, String key, String name, long size, String tag,
     Range(long position, long end) {
       this.position = position;
       this.end = end;
-    }
-
-    @Override
-    public int read() throws IOException {
-      byte[] one = readNBytes(1);
-      return one.length == 0 ? -1 : Byte.toUnsignedInt(one[0]);
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.Head;

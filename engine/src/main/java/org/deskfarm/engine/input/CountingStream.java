@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import java.io.IOException;
 import java.io.InputStream;
+import org.deskfarm.format.BulkInputStream;
 
 /** Counts the bytes that pass. It leaves closing the stream beneath to whoever opened that. */
 final class CountingStream extends BulkInputStream {

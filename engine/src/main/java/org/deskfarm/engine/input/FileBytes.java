@@ -6,6 +6,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.deskfarm.format.BulkInputStream;
 
 /** A file that is read at any position, and by any thread. */
 public interface FileBytes {

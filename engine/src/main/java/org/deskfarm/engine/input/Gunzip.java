@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.deskfarm.format.BulkInputStream;
 
 /**
  * Unpacks gzip of one member or many. The JDK takes a damaged header of a later member for the end

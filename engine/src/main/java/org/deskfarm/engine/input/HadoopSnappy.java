@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
+import org.deskfarm.format.BulkInputStream;
 
 /**
  * Unpacks Hadoop's .snappy files. Each block is its plain length, and then pieces of raw snappy,

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 import java.util.zip.ZipException;
+import org.deskfarm.format.BulkInputStream;
 
 /**
  * Unpacks zlib streams, one after another, as Hadoop reads .deflate files that were joined. The

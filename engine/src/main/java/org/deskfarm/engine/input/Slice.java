@@ -3,6 +3,7 @@ package org.deskfarm.engine.input;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.Predicate;
+import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.table.Table;
 import org.deskfarm.format.table.TableSource;

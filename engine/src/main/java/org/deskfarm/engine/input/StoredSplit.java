@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ExtentFiles;

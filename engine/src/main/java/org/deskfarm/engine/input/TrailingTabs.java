@@ -3,6 +3,7 @@ package org.deskfarm.engine.input;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import org.deskfarm.format.BulkInputStream;
 
 /** Text without the tab that Streaming, like Hadoop, writes after a line that has no value. */
 final class TrailingTabs extends BulkInputStream {

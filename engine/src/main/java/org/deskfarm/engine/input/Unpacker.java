@@ -12,6 +12,7 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
 import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorInputStream;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.text.FileKind;
 import org.jspecify.annotations.Nullable;
 import org.tukaani.xz.MemoryLimitException;

@@ -13,6 +13,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CoderResult;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.format.BulkInputStream;
 
 /** Text in some character set, as UTF-8. */
 final class Utf8Converter extends BulkInputStream {

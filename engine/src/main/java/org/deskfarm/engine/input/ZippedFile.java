@@ -10,6 +10,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.text.InputNames;
 import org.jspecify.annotations.Nullable;
 

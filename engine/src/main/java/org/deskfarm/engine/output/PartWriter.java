@@ -1,7 +1,6 @@
 package org.deskfarm.engine.output;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.BulkOutputStream;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.scan.LineDigest;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows of numbers go straight into tables. If a part turns out to have much else, the rest of it
  * is taken as text.
  */
-public final class PartWriter extends OutputStream {
+public final class PartWriter extends BulkOutputStream {
   /**
    * Finished parts' buffers, for the next parts. Weakly held, so that they never count against a
    * task's memory cap.
@@ -77,11 +77,6 @@ public final class PartWriter extends OutputStream {
       spareBuffers = new WeakReference<>(buffers);
     }
     return buffers;
-  }
-
-  @Override
-  public void write(int b) throws IOException {
-    write(new byte[] {(byte) b}, 0, 1);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.deskfarm.engine.output;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.BulkOutputStream;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
@@ -10,7 +11,7 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
  * Passes on a script's standard output, unless that is a file in a binary format. Cutting one into
  * lines would leave something that has its signature, and that nothing can read.
  */
-public final class TextOnly extends OutputStream {
+public final class TextOnly extends BulkOutputStream {
   private final String subject;
   private final OutputStream lines;
   private final byte[] start = new byte[FileKind.SIGNATURE_BYTES];
@@ -20,11 +21,6 @@ public final class TextOnly extends OutputStream {
   public TextOnly(String subject, OutputStream lines) {
     this.subject = subject;
     this.lines = lines;
-  }
-
-  @Override
-  public void write(int oneByte) throws IOException {
-    write(new byte[] {(byte) oneByte}, 0, 1);
   }
 
   @Override

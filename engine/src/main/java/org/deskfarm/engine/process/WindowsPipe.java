@@ -11,12 +11,13 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.UUID;
+import org.deskfarm.format.BulkOutputStream;
 
 /**
  * A named pipe, whose writer can wait until all has been read. The JDK's own pipe can't tell a
  * script that read to the end from one that stopped within the last few kilobytes.
  */
-final class WindowsPipe extends OutputStream implements InputPipe {
+final class WindowsPipe extends BulkOutputStream implements InputPipe {
   private static final int DUPLEX_FIRST_INSTANCE = 0x3 | 0x80000;
   private static final int REJECT_REMOTE_CLIENTS = 0x8;
   private static final int INVALID_HANDLE = -1;
@@ -53,11 +54,6 @@ final class WindowsPipe extends OutputStream implements InputPipe {
   @Override
   public boolean mayEndAtControlZ() {
     return true;
-  }
-
-  @Override
-  public void write(int oneByte) throws IOException {
-    write(new byte[] {(byte) oneByte}, 0, 1);
   }
 
   @Override

@@ -1,11 +1,11 @@
 package org.deskfarm.engine.stream;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.Arrays;
+import org.deskfarm.format.BulkOutputStream;
 
 /** Cuts what is written to it into lines. LF, CRLF and a lone CR each end one, as in Hadoop. */
-final class LineSplitter extends OutputStream {
+final class LineSplitter extends BulkOutputStream {
   interface Receiver {
     /** The bytes are valid during the call. */
     void line(byte[] bytes, int start, int end) throws IOException;
@@ -26,11 +26,6 @@ final class LineSplitter extends OutputStream {
   LineSplitter(Receiver receiver, int limit) {
     this.receiver = receiver;
     this.limit = limit;
-  }
-
-  @Override
-  public void write(int oneByte) throws IOException {
-    write(new byte[] {(byte) oneByte}, 0, 1);
   }
 
   @Override

@@ -7,13 +7,14 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.process.InputPipe;
+import org.deskfarm.format.BulkOutputStream;
 
 /**
  * Feeds a script, and tells whether it read everything. The last byte is held back until the pipe
  * is empty, so a script that stops early can't have taken it into a buffer with an earlier line.
  * The verdict thus depends on neither the size of the pipe or a buffer, nor on a race.
  */
-final class ScriptInput extends OutputStream {
+final class ScriptInput extends BulkOutputStream {
   private static final byte CONTROL_Z = 0x1A;
   private static final long SHORTEST_PAUSE_NANOS = 100_000;
   private static final long LONGEST_PAUSE_NANOS = 20_000_000;
@@ -90,11 +91,6 @@ final class ScriptInput extends OutputStream {
 
   long lines() {
     return lines.lines();
-  }
-
-  @Override
-  public void write(int oneByte) throws IOException {
-    write(new byte[] {(byte) oneByte}, 0, 1);
   }
 
   @Override

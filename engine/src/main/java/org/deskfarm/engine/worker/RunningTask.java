@@ -10,6 +10,7 @@ import java.util.Set;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.format.BulkOutputStream;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.WorkerReport;
@@ -37,12 +38,7 @@ final class RunningTask {
   static void captureStandardStreams() {
     PrintStream outsideTasks = System.err;
     OutputStream router =
-        new OutputStream() {
-          @Override
-          public void write(int oneByte) throws IOException {
-            write(new byte[] {(byte) oneByte}, 0, 1);
-          }
-
+        new BulkOutputStream() {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
             LogTail log = LOG.get();

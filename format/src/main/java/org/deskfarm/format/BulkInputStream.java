@@ -1,10 +1,10 @@
-package org.deskfarm.engine.input;
+package org.deskfarm.format;
 
 import java.io.IOException;
 import java.io.InputStream;
 
 /** A stream that is made to be read in blocks. */
-abstract class BulkInputStream extends InputStream {
+public abstract class BulkInputStream extends InputStream {
   @Override
   public abstract int read(byte[] into, int offset, int length) throws IOException;
 
