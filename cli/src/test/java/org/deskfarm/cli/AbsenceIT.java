@@ -80,8 +80,7 @@ final class AbsenceIT {
   @Test
   void aWaitingJobCommandOutlastsAFullStop() throws Exception {
     Path gate = folder.resolve("gate");
-    Samples.text(
-        folder.resolve("wait.sh"), "until [ -e '" + gate + "' ]; do sleep 0.1; done; cat\n");
+    Samples.waitingScript(folder, gate);
     try (Farm farm = Farm.start(folder, 3)) {
       farm.ok("put", Samples.text(folder.resolve("in"), "a\tb\n"), "/in");
       Deskfarm job =

@@ -13,7 +13,7 @@ final class OtherUsersIT extends OnOneFarm {
     farm.ok("user", "add", "bob");
     farm.ok("put", write("in", "a\n"), "/in");
     farm.ok("share", "/in", "--with=bob");
-    write("wait.sh", "until [ -e '%s/go' ]; do sleep 0.1; done; cat\n".formatted(folder));
+    Samples.waitingScript(folder, folder.resolve("go"));
     String job =
         farm.ok(
                 "--profile=bob.profile",

@@ -26,8 +26,7 @@ final class OwnerIT {
   @ValueSource(booleans = {false, true})
   void theOwnerGetsThePcBackAndTheJobCarriesOn(boolean serve) throws Exception {
     Path gate = folder.resolve("gate");
-    Samples.text(
-        folder.resolve("wait.sh"), "until [ -e '" + gate + "' ]; do sleep 0.1; done; cat\n");
+    Samples.waitingScript(folder, gate);
     Process logind = new ProcessBuilder("../tools/fake-logind", folder.toString()).start();
     try (Farm farm = Farm.start(folder, 4);
         Cluster cluster = farm.connect()) {

@@ -60,8 +60,7 @@ class PolicyIT {
   @Test
   void aPauseStopsRunningTasksAndJobsCarryOnAfterIt() throws Exception {
     Path gate = folder.resolve("gate");
-    Samples.text(
-        office.folder.resolve("wait.sh"), "until [ -e '" + gate + "' ]; do sleep 0.1; done; cat\n");
+    Samples.waitingScript(office.folder, gate);
     List<ProcessHandle> shift =
         office.process("desk").process.children().filter(PolicyIT::isPeer).toList();
     Deskfarm running = stream("/first");

@@ -27,6 +27,11 @@ final class Samples {
     return Files.writeString(file, text);
   }
 
+  /** Writes {@code wait.sh}, which copies its input once the gate exists. */
+  static void waitingScript(Path folder, Path gate) throws IOException {
+    text(folder.resolve("wait.sh"), "until [ -e '" + gate + "' ]; do sleep 0.1; done; cat\n");
+  }
+
   /** Each name at or under a path, with a digest of its content. */
   static Map<String, String> contents(Path root) throws IOException {
     Map<String, String> contents = new TreeMap<>();

@@ -160,9 +160,7 @@ final class SeatsLostIT {
       }
       farm.ok("put", "tree", "/tree");
       farm.ok("put", Samples.text(folder.resolve("in"), "a\n"), "/in");
-      Samples.text(
-          folder.resolve("wait.sh"),
-          "until [ -e '%s/go' ]; do sleep 0.1; done; cat\n".formatted(folder));
+      Samples.waitingScript(folder, folder.resolve("go"));
       String first =
           farm.ok(
                   "stream",

@@ -1,16 +1,15 @@
 package org.deskfarm.engine.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import org.deskfarm.engine.TaskOutputs;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.worker.Workers;
 import org.deskfarm.format.wire.Program;
@@ -255,9 +254,6 @@ class DivertedSharedMemoryTest {
               }
             });
 
-    assertThat(result.hasOutput()).as(result.toString()).isTrue();
-    var bytes = new ByteArrayOutputStream();
-    workloads.copyOutput(result.getOutput(), bytes);
-    return bytes.toString(UTF_8).replace("\t", "").strip();
+    return TaskOutputs.text(workloads, result).replace("\t", "").strip();
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.deskfarm.engine.JobJars;
+import org.deskfarm.engine.TaskOutputs;
 import org.deskfarm.engine.job.JobInspector;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Launcher;
@@ -372,9 +372,6 @@ class IsolationTest {
   }
 
   private String output(TaskResult result) throws IOException {
-    assertThat(result.hasOutput()).as(result.toString()).isTrue();
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    workloads.copyOutput(result.getOutput(), bytes);
-    return bytes.toString(UTF_8).strip();
+    return TaskOutputs.text(workloads, result).strip();
   }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.deskfarm.engine.TaskOutputs;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.Platform;
@@ -272,9 +273,6 @@ class ScriptFoldersTest {
   }
 
   private String output(TaskResult result) throws IOException {
-    assertThat(result.hasOutput()).as(result.toString()).isTrue();
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    workloads.copyOutput(result.getOutput(), bytes);
-    return bytes.toString(UTF_8).strip();
+    return TaskOutputs.text(workloads, result).strip();
   }
 }

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.assertj.core.api.ThrowingConsumer;
+import org.deskfarm.engine.TaskOutputs;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.format.wire.Extent;
@@ -444,10 +445,7 @@ class WorkersTest {
   }
 
   private String output(TaskResult result) throws IOException {
-    assertThat(result.hasOutput()).as(result.toString()).isTrue();
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    workloads.copyOutput(result.getOutput(), bytes);
-    return bytes.toString(UTF_8).strip();
+    return TaskOutputs.text(workloads, result).strip();
   }
 
   /** It has a session of its own, so that no signal to a group reaches the tests. */
