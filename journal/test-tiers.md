@@ -34,6 +34,8 @@ Maven's build, with Error Prone in every module, came to take 288 s before any t
 | More clusters at once | Not tried. Tests of real processes fail when they are starved. `time` shows 14 cores busy, but misses the peers, which outlive their parents |
 
 Six lanes need almost 15 minutes for the clusters alone, so the whole run still misses that target.
+At `572fbc7e`, with three more lanes once the unit tests have all begun, a fresh machine took 953 s: 69 for installing and the scripts' checks, 123 for building and packaging, and 761 for 5,238 tests.
+Checking the scripts beside the tests would save about 30 s, which is too little, and their failures would come last. It was not built.
 
 ## Two failures by chance
 
@@ -58,3 +60,6 @@ Reading found three more. A task that timed its own stop missed one that came be
 And a whole page of the manual ran under one command's limit. We suspected random keys in the Bloom filters again, but they have none.
 
 `ControlTest` once took over 30 s to pass 100 MB, at a load of 200, and is unchanged. So is `OwnerIT`, whose 2 s are the product's promise.
+
+After these changes, the 41 unit classes that sleep, wait or have a time limit passed on eight cores, with about ten runnable threads to a core at the start. So did 21 of them four times more, with `OrdersTest` among them.
+Five runs rule out only a common failure.
