@@ -63,3 +63,6 @@ And a whole page of the manual ran under one command's limit. We suspected rando
 
 After these changes, the 41 unit classes that sleep, wait or have a time limit passed on eight cores, with about ten runnable threads to a core at the start. So did 21 of them four times more, with `OrdersTest` among them.
 Five runs rule out only a common failure.
+
+`AwkwardFilesIT` failed at a load of about 300, where its other cases took four to nine times as long as in CI. Its put of 2,800 files, each with 100 kB of column names, was 64% done when a command's 180 s were up.
+In CI that case takes 48 s. The put was not profiled, and neither it nor the test was changed.
