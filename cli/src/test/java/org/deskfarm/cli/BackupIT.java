@@ -91,6 +91,10 @@ final class BackupIT {
       Object[] restore = {"admin", "restore", backup, "--authority", authority};
       assertThat(next.refused("admin", "restore", backup, "--authority=cluster/authority.pem"))
           .contains("another cluster's");
+      List<Path> onlyCopies = objectsIn(backup);
+      assertThat(next.refused("admin", "backup", backup, "--prune")).contains("another cluster's");
+      assertThat(next.refused("admin", "backup", backup)).contains("another cluster's");
+      assertThat(objectsIn(backup)).isEqualTo(onlyCopies);
       Path hidden = objectsIn(backup).getFirst();
       Files.move(hidden, folder.resolve("hidden"));
       assertThat(next.refused(restore)).contains("missing or damaged");
@@ -118,6 +122,7 @@ final class BackupIT {
     }
     try (Farm last = Farm.start(Files.createDirectory(folder.resolve("last")), 3)) {
       last.ok("admin", "restore", backup, "--authority", authority);
+      assertThat(last.ok("admin", "backup", backup, "--prune").err()).contains(" 0 B copied");
       last.recoverFromTags();
       assertThat(last.ok("cat", "/recovered/noted").out()).contains("P2,300");
     }

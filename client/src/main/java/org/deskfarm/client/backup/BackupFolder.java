@@ -17,16 +17,21 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.deskfarm.core.store.state.Restoration;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
@@ -83,6 +88,48 @@ final class BackupFolder {
           .filter(MOMENT.asMatchPredicate())
           .sorted()
           .toList();
+    }
+  }
+
+  /**
+   * After a disaster, the nightly backup may run before the restore. Its empty moment would hide
+   * the real ones, and pruning would delete the only copy of everything. A cluster that was
+   * restored from here has some of these objects, and may carry on.
+   */
+  void requireOwn(CatalogueSeal seal, List<Moment.Needed> needed) throws IOException {
+    List<String> moments = moments();
+    Optional<X500Principal> own = authorityOf(seal.seal(label(0, 0), ByteString.EMPTY));
+    if (!moments.isEmpty()
+        && moments.reversed().stream().map(this::authorityOf).noneMatch(own::equals)
+        && needed.stream().noneMatch(object -> Files.exists(pathOf(object.id())))) {
+      throw new IOException(
+          folder
+              + " holds another cluster's backup, so nothing was changed. Restore that first, or"
+              + " back up to another folder");
+    }
+  }
+
+  /** Empty if the moment can't be read. */
+  private Optional<X500Principal> authorityOf(String moment) {
+    try (InputStream in = Files.newInputStream(catalogues.resolve(moment))) {
+      return authorityOf(nextPiece(in));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Each authority draws a name of its own. */
+  private static Optional<X500Principal> authorityOf(CopyPiece piece) {
+    List<ByteString> chain = piece.getContent().getKey().getCertificatesList();
+    try {
+      return !chain.isEmpty()
+              && CertificateFactory.getInstance("X.509")
+                      .generateCertificate(chain.getLast().newInput())
+                  instanceof X509Certificate top
+          ? Optional.of(top.getIssuerX500Principal())
+          : Optional.empty();
+    } catch (CertificateException _) {
+      return Optional.empty();
     }
   }
 

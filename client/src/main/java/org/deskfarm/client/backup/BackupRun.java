@@ -86,6 +86,8 @@ public final class BackupRun {
     Queue<Moment.Needed> outOfReach = new ConcurrentLinkedQueue<>();
     try (FileChannel _ = folder.lock();
         var crew = new Crew(Crew.transferBudget())) {
+      var seal = new CatalogueSeal(admin);
+      folder.requireOwn(seal, objects);
       FileTime trusted = verify ? FileTime.fromMillis(Long.MIN_VALUE) : folder.lastFinished();
       for (Moment.Needed needed : objects) {
         crew.start(
@@ -99,7 +101,7 @@ public final class BackupRun {
       }
       crew.finish();
       requireNone(outOfReach);
-      String name = folder.write(moment, new CatalogueSeal(admin));
+      String name = folder.write(moment, seal);
       if (prune) {
         folder.prune(objects);
       }
