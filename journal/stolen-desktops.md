@@ -40,3 +40,8 @@ The cost was timed on `SeatFiles` alone, three times in turn, with only the quic
 
 A job runs under the peer's account, and so can run the key command. If confined it can't read the log, but its author could keep the key for a later theft.
 Only files have stood in for a TPM or a key server. Changing the files' keys, or the issuer's, is not built.
+
+## A restart is not a start
+
+The manual first said to print both keys "for one start". But a desktop whose owner is at it runs only its caretaker, so restarting the service seals nothing anew.
+Followed to the letter, that left such a PC's log under a key that had been thrown away. The manual now says to keep both keys until the PC has been seen.
