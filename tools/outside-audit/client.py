@@ -11,8 +11,8 @@ from pathlib import Path
 from typing import Any, Callable, Self
 
 UNKNOWN = 3
-# The refusals that the manual allows while PCs are away.
-EXCUSES = ["can't be read now"]
+# The refusals that the manual allows, and how many PCs must have been away during the call.
+EXCUSES = {"can't be read now": 1, "left during the put": 3}
 
 
 def wait_until(seconds: float, condition: Callable[[], object]) -> bool:
@@ -36,12 +36,21 @@ class Answer:
         return json.loads(self.out)
 
 
+@dataclass
+class Outage:
+    start: float
+    peers: set[int]
+    lost_disks: set[int]
+    end: float = float("inf")
+
+
 class Client:
     def __init__(self, command: Path, folder: Path, profile: Path):
         self.command, self.folder, self.profile = command, folder, profile
         self.counts: collections.Counter[str] = collections.Counter()
         self.violations: list[str] = []
         self.recoveries: list[float] = []
+        self.outages: list[Outage] = []
         self.lock = threading.Lock()
         self.began = time.monotonic()
         folder.mkdir(parents=True)
@@ -91,9 +100,11 @@ class Client:
         """Whether a sound request succeeded. If it didn't, the faults must explain that."""
         if answer.status:
             recovered = any(answer.start <= each <= answer.end for each in self.recoveries)
+            away = {peer for each in self.outages if each.start <= answer.end and answer.start <= each.end
+                    for peer in each.peers}
+            excused = any(words in answer.error and len(away) >= least for words, least in EXCUSES.items())
             self.check("a sound request fails only for want of PCs, or in a recovery",
-                       answer.status == UNKNOWN or recovered or any(each in answer.error for each in EXCUSES),
-                       answer.error[-600:])
+                       answer.status == UNKNOWN or recovered or excused, f"{away} were away: {answer.error[-600:]}")
         return answer.status == 0
 
     def insist(self, *words: object, done_if: str | None = None) -> Answer:

@@ -4,22 +4,13 @@ import shutil
 import signal
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
 
-from client import wait_until
+from client import Outage, wait_until
 from office import Office, system
 
 ABSENCES = ["crash", "leave", "sleep", "power", "unplug"]
 KINDS = ["crash", "leave", "sleep", "cut", "one-way cut", "power", "blackout", "empty disk", "old disk",
          "blackout and empty disk", "blackout and old disk"]
-
-
-@dataclass
-class Outage:
-    start: float
-    peers: set[int]
-    lost_disks: set[int]
-    end: float = float("inf")
 
 
 def cut_power(office: Office, peers: list[int]) -> None:
@@ -53,7 +44,6 @@ def await_repair(office: Office) -> bool:
 class Weather:
     def __init__(self, office: Office, draw: random.Random):
         self.office, self.draw = office, draw
-        self.outages: list[Outage] = []
 
     def churn(self, seconds: float, most: int) -> None:
         """Peers come and go independently, with so many out at once. No disk is lost."""
@@ -90,7 +80,7 @@ class Weather:
 
     def absence(self, peer: int, kind: str, pause: float) -> None:
         outage = Outage(self.office.now(), {peer}, set())
-        self.outages.append(outage)
+        self.office.outages.append(outage)
         self.office.note(f"fault {kind}", f"[{peer}] for {pause} s")
         self.take_away(kind, [peer], [], pause)
         self.office.check("every peer rejoins", wait_until(120, lambda: peer in self.office.present()), peer)
@@ -128,7 +118,7 @@ class Weather:
         others = [peer for peer in office.peers if peer not in victims]
         if "cut" in kind and 2 * len(set(victims) & set(seats)) > len(seats):
             outages.append(Outage(office.now(), set(others), set()))
-        self.outages += outages
+        self.office.outages += outages
         pause = self.draw.choice([0, 0.5, 2, 5, 12])
         office.note(f"fault {kind}", f"{victims} for {pause} s; seats {seats}, leader {status['leader']}")
         office.counts["peers hit"] += len(down)
@@ -183,7 +173,7 @@ class Weather:
     def back_up(self, peers: list[int]) -> None:
         """Copies the disks of frozen peers, and lets the copies grow old."""
         outage = Outage(self.office.now(), set(peers), set())
-        self.outages.append(outage)
+        self.office.outages.append(outage)
         self.signal(peers, signal.SIGSTOP, 0.2)
         for peer in peers:
             shutil.rmtree(self.office.backup(peer), ignore_errors=True)

@@ -4,9 +4,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Callable
 
-from client import Client
+from client import Client, Outage
 from copies import Sighting, Watcher
-from faults import Outage, Weather
+from faults import Weather
 from office import Office
 from storm import Job, Storm
 
@@ -49,4 +49,4 @@ def watched_storm(office: Office, draw: random.Random, play: Callable[[Weather],
         floors = [{office.floor(peer) for peer in run.first_holders} for runs in outputs for run in runs]
         office.counts["jobs that kept to one floor"] += len(set[int]().union(*floors)) == 1
         office.counts["map outputs sent across floors"] += sum(len(each) > 1 for each in floors)
-        judge(office, job, outputs, weather.outages)
+        judge(office, job, outputs, office.outages)

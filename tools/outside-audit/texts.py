@@ -39,9 +39,16 @@ def agrees(field: str, readings: str) -> bool:
     return text == field.encode().hex()
 
 
-def dump(office: Office, remote: str, *options: object) -> list[bytes]:
-    office.must("run", "--jar", office.folder / "dump.jar", "--class", "Dump", "--input", remote,
-                "--output", "/dump", *options)
+def dump(office: Office, tree: Tree, remote: str, *options: object) -> list[bytes]:
+    """A large amount with no label may pass for a total, which is a known issue."""
+    job = ("run", "--jar", office.folder / "dump.jar", "--class", "Dump", "--input", remote,
+           "--output", "/dump", *options)
+    answer = office.call(*job)
+    if total := re.search(r"(\w+\.csv), line (\d+).*looks like a total", answer.error):
+        row = rows(tree[total[1]])[int(total[2])]
+        office.check("a record is taken for a total only if it has no label", not row[0].strip(), (total[0], row))
+        answer = office.call(*job, "--allow", "totals")
+    office.check("a sound request succeeds", answer.status == 0, answer.error[-600:])
     output = lines(fetch(office, "/dump")[1])
     office.call("rm", "-r", "--purge", "/dump")
     return output
@@ -70,7 +77,7 @@ def run(office: Office, draw: random.Random) -> None:
     sound = {f"s{number}.csv": table(draw, 14000) for number in range(30)}
     # Compressed files are never stored by column, so they show what each reading is of plain text.
     office.must("put", write(local, {name: gzip.compress(text, 1) for name, text in sound.items()}), "/zipped")
-    plain = dump(office, "/zipped")
+    plain = dump(office, sound, "/zipped")
     check_against_python(office, sound, plain)
     write(local, {f"{name[0]}/{name}": text for name, text in (broken | sound).items()})
     for size, maps in ((22_000_000, 90), (draw.randrange(280_000, 500_000), 7)):
@@ -80,7 +87,7 @@ def run(office: Office, draw: random.Random) -> None:
             tables(office.copy(min(peers), name)) for name, peers in holders(office).items() if name not in earlier)
         expect(office, "1: any text reads back identical", f"/{size}/b", broken)
         expect(office, "1: any text reads back identical", f"/{size}/s", sound)
-        stored = dump(office, f"/{size}/s", "--maps", maps)
+        stored = dump(office, sound, f"/{size}/s", "--maps", maps)
         office.check("a job reads a table as it reads text", stored == plain,
                      [pair for pair in zip(stored, plain) if pair[0] != pair[1]][:2])
         office.must("stream", "--mapper", "od -An -v -tx1 -w1000000", "--reducers", 0, "--encoding", "bytes",
@@ -89,7 +96,7 @@ def run(office: Office, draw: random.Random) -> None:
         office.check("a script gets each line once", lines({"": seen}) == lines(dict(list(broken.items())[:4])), size)
         for name in draw.sample(sorted(broken), 3):
             answer = office.call("run", "--jar", office.folder / "dump.jar", "--class", "Dump",
-                                 "--input", f"/{size}/b/{name}", "--output", f"/{size}{name}")
+                                 "--input", f"/{size}/b/{name}", "--output", f"/{size}{name}", "--allow", "totals")
             office.check("a malformed row fails the job, with its file and line",
                          answer.status == 1 and f"{name}, line" in answer.error or well_formed(broken[name]),
                          answer.error)

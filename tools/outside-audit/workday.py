@@ -4,7 +4,7 @@ import time
 from typing import Callable
 
 from backups import Backups
-from client import Client
+from client import Client, Outage
 from faults import Weather, cut_power
 from office import Office
 from queries import Queries
@@ -48,6 +48,9 @@ def run_through_recoveries(office: Office, draw: random.Random) -> None:
         for _ in range(3):
             time.sleep(draw.uniform(15, 30))
             held = members(office)[1]
+            outage = Outage(office.now(), set(office.peers), set())
+            office.outages.append(outage)
             cut_power(office, office.peers)
             recover_without_logs(office, held)
+            outage.end = office.now()
     Workday(office, draw).run(disasters)

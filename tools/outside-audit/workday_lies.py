@@ -28,6 +28,13 @@ def reworded(command: str, old: str, new: str) -> Lie:
     return lambda call, words: call(*(re.sub(old, new, word) if words[0] == command else word for word in words))
 
 
+def put_refused_though_stored(call: Call, words: Words) -> Answer:
+    answer = call(*words)
+    if words[0] == "put":
+        answer.status, answer.error = 1, "every holder left during the put"
+    return answer
+
+
 def lies_about(day: Workday, office: Office) -> list[tuple[str, Lie, list[Role], str]]:
     """Those that leave the cluster other than the roles believe come after all that would notice."""
     table, queries, rights, backups = day.table, day.queries, day.rights, day.backups
@@ -59,6 +66,8 @@ def lies_about(day: Workday, office: Office) -> list[tuple[str, Lie, list[Role],
          [lambda _: rights.judge_record()], "on record"),
         ("a right that is not given", left_undone("share|unshare|group"), [rights.turn], "shared is not refused"),
         ("a right that is not taken away", left_undone("unshare|group remove"), [rights.turn], "closed is not read"),
+        ("a put refused with no PC away", put_refused_though_stored, [day.quota.race], "for want of PCs"),
+        ("a refused put that is stored", put_refused_though_stored, [day.quota.race], "unless it is refused"),
         ("a wrong charge", doctored_output("df", lambda old: old.replace(b'"file_bytes": 2', b'"file_bytes": 1')),
          [lambda _: day.quota.judge("quota", day.client)], "the charge is what is stored"),
         ("a quota that is not enforced", truth,
