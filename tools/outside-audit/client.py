@@ -72,8 +72,9 @@ class Client:
         return bool(kept)
 
     def launch(self, *words: object) -> subprocess.Popen[bytes]:
+        """Linux shares processors out by session, and each peer has its own. So must each command, or they starve."""
         return subprocess.Popen([str(word) for word in (self.command, *words)], stdin=subprocess.DEVNULL,
-                                stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                                stdout=subprocess.PIPE, stderr=subprocess.PIPE, start_new_session=True,
                                 env={**os.environ, "DESKFARM_PROFILE": str(self.profile)})
 
     def call(self, *words: object) -> Answer:
