@@ -2,7 +2,7 @@
 import random
 from concurrent.futures import ThreadPoolExecutor
 
-from client import Client
+from client import UNKNOWN, Client
 from samples import write
 
 SIZE, FITTING = 100_000, 3
@@ -27,7 +27,9 @@ class Quota:
         stored = [each["path"] for each in self.user.insist("ls", self.path, "--json").json()]
         self.client.check("quota: it is never passed", len(stored) <= FITTING, stored)
         for path, answer in zip(paths, answers):
-            if REFUSAL in answer.error or self.client.served(answer):
+            if REFUSAL not in answer.error:
+                self.client.served(answer)
+            if answer.status != UNKNOWN:
                 self.client.check("quota: a put is stored unless it is refused",
                                   (path in stored) == (answer.status == 0), answer)
         for path in stored[FITTING - 1:]:

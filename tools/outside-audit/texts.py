@@ -3,6 +3,7 @@ import csv
 import datetime
 import gzip
 import io
+import math
 import random
 import re
 from pathlib import Path
@@ -39,14 +40,23 @@ def agrees(field: str, readings: str) -> bool:
     return text == field.encode().hex()
 
 
+def may_be_total(found: dict[int, list[str]], line: int) -> bool:
+    """By the manual, a row with a sum is a total. By the known issues, so may be one with no label."""
+    def figure(field: str) -> float:
+        return float(field) if re.fullmatch(r"-?[0-9]+(\.[0-9]+)?", field) else 0
+    above = zip(*(row for start, row in found.items() if start < line))
+    return not found[line][0].strip() or any(
+        figure(field) and math.isclose(figure(field), sum(map(figure, column)), rel_tol=1e-12)
+        for field, column in zip(found[line], above))
+
+
 def dump(office: Office, tree: Tree, remote: str, *options: object) -> list[bytes]:
-    """A large amount with no label may pass for a total, which is a known issue."""
     job = ("run", "--jar", office.folder / "dump.jar", "--class", "Dump", "--input", remote,
            "--output", "/dump", *options)
     answer = office.call(*job)
     if total := re.search(r"(\w+\.csv), line (\d+).*looks like a total", answer.error):
-        row = rows(tree[total[1]])[int(total[2])]
-        office.check("a record is taken for a total only if it has no label", not row[0].strip(), (total[0], row))
+        office.check("a record is taken for a total only if it has a sum or no label",
+                     may_be_total(rows(tree[total[1]]), int(total[2])), total[0])
         answer = office.call(*job, "--allow", "totals")
     office.check("a sound request succeeds", answer.status == 0, answer.error[-600:])
     output = lines(fetch(office, "/dump")[1])
