@@ -13,6 +13,11 @@ public final class Attempt {
   /** Even a large office has had a heartbeat by then. */
   private static final long FIRST_REPORT_MILLIS = 5_000;
 
+  private static final long LASTING_MILLIS = 2_000;
+
+  /** A task that seemed about to end should have done so by then. */
+  private static final long OVERTAKING_MILLIS = 1_500;
+
   private static final long LARGE_MAP_BYTES = 1_500_000_000;
 
   public final long id;
@@ -26,6 +31,9 @@ public final class Attempt {
 
   /** It was given before its slot was free, and others may overtake it. */
   public boolean ahead;
+
+  /** A passing job was given it behind another job's task, which seemed about to end. */
+  public boolean overtaking;
 
   public WorkerState worker;
   public Stage stage = Stage.FETCHING;
@@ -110,9 +118,19 @@ public final class Attempt {
     };
   }
 
+  /** Whether it was queued as a short task, and has not proved to be a long one. */
+  public boolean soonMakesWay(long now) {
+    return ahead && !lasts(now);
+  }
+
+  boolean lasts(long now) {
+    return stage == Stage.COMPUTING && now - stageSince > LASTING_MILLIS;
+  }
+
   /** Whether it is queued behind other jobs' tasks that may last any time. */
   public boolean overtaken(long now) {
-    return ahead && stage == Stage.QUEUED && worker.heldByOtherJobs(job, now);
+    boolean impatient = ahead || (overtaking && now - stageSince > OVERTAKING_MILLIS);
+    return impatient && stage == Stage.QUEUED && worker.heldByOtherJobs(job, now);
   }
 
   /** Whether it has so many splits that it takes many seconds to fetch, to map and to store. */

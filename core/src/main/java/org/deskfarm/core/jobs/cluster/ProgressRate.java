@@ -27,9 +27,14 @@ public final class ProgressRate {
     }
   }
 
+  /** With the time before the leader first heard of it, which may be a whole heartbeat. */
+  public long spentMillis(long now) {
+    return now - start.at;
+  }
+
   /** Progress counts only while it keeps rising. */
   public Running running(double share, long now) {
-    double millis = (double) (now - start.at);
+    double millis = (double) spentMillis(now);
     double rising = (double) (latest.at - origin.at);
     double still = (double) (now - latest.at);
     boolean mostlyStart = origin.equals(start) && latest.fraction < PhaseForecast.TELLING_FRACTION;

@@ -8,15 +8,12 @@ import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.CorePool;
 import org.deskfarm.format.wire.JobOrder;
-import org.deskfarm.format.wire.Stage;
 
 /** A present peer and the attempts that it has been given. */
 public final class WorkerState {
 
   /** A little less than a peer keeps an idle worker. */
   private static final long WARM_MILLIS = 110_000;
-
-  private static final long LASTING_MILLIS = 2_000;
 
   private record Standing(boolean ready, boolean waiting, long firstWorkedAt) {}
 
@@ -108,8 +105,7 @@ public final class WorkerState {
   public boolean heldByOtherJobs(long job, long now) {
     int held = 0;
     for (Attempt each : attempts) {
-      boolean lasting = each.stage == Stage.COMPUTING && now - each.stageSince > LASTING_MILLIS;
-      held += each.job != job && lasting ? 1 : 0;
+      held += each.job != job && each.lasts(now) ? 1 : 0;
     }
     return held >= slots();
   }

@@ -419,11 +419,12 @@ public final class Scheduler {
         run.priority() < queuing.priority() ? Crossings.YIELDED_PART * passing : 1 + passing;
     int share = Math.max(1, context.slots() / parts);
     for (WorkerState worker : workers) {
-      List<Attempt> overtaken = worker.attempts.stream().filter(each -> each.ahead).toList();
+      List<Attempt> overtaken =
+          worker.attempts.stream().filter(each -> each.soonMakesWay(context.now())).toList();
       if (!overtaken.isEmpty()
           && (run.priority() > queuing.priority() || run.demand() < share)
           && worker.hasRoom(run.job.taskMemory(), 1, overtaken, context.now())) {
-        var _ = deal(worker, run, FAR_AND_NEAR);
+        queueBehindOthers(worker, run, FAR_AND_NEAR);
       }
     }
   }
@@ -434,12 +435,19 @@ public final class Scheduler {
       if (!run.planner.yielding() && run.planner.prefers(worker)) {
         List<Attempt> ending =
             worker.attempts.stream()
-                .filter(each -> each.job != run.job.id() && (each.ahead || endsSoon(each)))
+                .filter(each -> each.job != run.job.id())
+                .filter(each -> each.soonMakesWay(context.now()) || endsSoon(each))
                 .toList();
         if (worker.hasRoom(run.job.taskMemory(), 1, ending, context.now())) {
-          var _ = deal(worker, run, List.of(Search.LOCAL));
+          queueBehindOthers(worker, run, List.of(Search.LOCAL));
         }
       }
+    }
+  }
+
+  private void queueBehindOthers(WorkerState worker, JobExecution run, List<Search> searches) {
+    if (deal(worker, run, searches)) {
+      worker.attempts.getLast().overtaking = true;
     }
   }
 

@@ -58,7 +58,7 @@ final class Speculator {
    * stands still, such as a script that has read all its input, may do so for as long again.
    */
   double millisLeft(Attempt attempt, long now) {
-    long spent = now - attempt.stageSince;
+    long spent = attempt.rate.spentMillis(now);
     long usual = pace(attempt.task).meanMillis();
     return attempt.fraction > 0
         ? Math.max(

@@ -21,6 +21,14 @@ class SpeculatorTest {
   }
 
   @Test
+  void itsPaceCountsFromItsStartAndNotFromItsFirstReport() {
+    var first = AttemptProgress.newBuilder().setStage(Stage.COMPUTING).setStageMillis(1_000);
+    attempt.update(first.setFraction(0.125f).build(), 1_000);
+
+    assertThat(speculator.millisLeft(attempt, 1_000)).isEqualTo(7_000);
+  }
+
+  @Test
   void aScriptThatHasReadAllItsInputIsNotAlwaysAboutToEnd() {
     report(0, 0);
     report(1, 100);

@@ -2,7 +2,11 @@ package org.deskfarm.lab.sim.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Winner;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,16 @@ class QueuedTasksTest {
   }
 
   @EverySeed
+  void aSmallJobIsNotQueuedBehindOneThatHasProvedLong(long seed) {
+    assertThat(commitBesideLongMaps(seed, 4_000).getWastedTaskMillis()).isZero();
+  }
+
+  @EverySeed
+  void norLeftBehindOneThatProvesLongLater(long seed) {
+    assertThat(commitBesideLongMaps(seed, 500).getWastedTaskMillis()).isPositive();
+  }
+
+  @EverySeed
   void aSmallJobInAFullOfficeTakesTheSlotsAtItsInput(long seed) {
     assertMappedAtHolders(seed, 1);
   }
@@ -74,6 +88,24 @@ class QueuedTasksTest {
 
     JobStatus ended = scene.awaitEnd(small);
     assertThat(ended.getFigures().getLocalInputBytes()).isEqualTo(ended.getInputBytes());
+  }
+
+  /** The job has one map and one reduce, so none of its tasks shows that another is late. */
+  private static JobFigures commitBesideLongMaps(long seed, long headStartMillis) {
+    var scene = new Scene(seed, new Office.Plan(PCS, 1, 1, 0), MAPS);
+    scene.user.<Reply>await("more is put", done -> scene.user.put("/small", 1, done));
+    startShortMaps(scene);
+    scene.running().forEach(attempt -> attempt.slowness = 1_000);
+    scene.office.runFor(headStartMillis);
+    List<ModelAttempt> slow = scene.running().filter(attempt -> attempt.slowness > 1).toList();
+
+    var job = scene.job(Code.Kind.STEADY, 100, 1).setInputs(0, "/small").setMaps(1);
+    JobFigures figures = scene.awaitCommit(scene.submit(job));
+
+    assertThat(scene.winners(slow.getFirst().task.getJob(), false))
+        .extracting(Winner::getAttempt)
+        .doesNotContainAnyElementsOf(slow.stream().map(each -> each.task.getAttempt()).toList());
+    return figures;
   }
 
   private static long startShortMaps(Scene scene) {
