@@ -103,13 +103,16 @@ final class SqlTimes {
     long start = System.nanoTime();
     plain.requireAnswer(answer.statement, answer.csv, false);
     IO.println(
-        "%.3f %.3f %d %d %d"
+        "%.3f %.3f %d %d %d %.5f"
             .formatted(
                 answer.seconds,
                 (System.nanoTime() - start) / 1e9,
                 answer.job.getQuery().getStagesDone(),
                 answer.job.getFigures().getAttempts(),
-                answer.job.getFigures().getShuffleBytes()));
+                answer.job.getFigures().getShuffleBytes(),
+                1
+                    - answer.job.getQuery().getSkippedBytes()
+                        / Math.max(1.0, answer.job.getInputBytes())));
   }
 
   private static TimedAnswer ask(Cluster cluster, QueryPlanner planner, JobWatch watch, String text)

@@ -18,6 +18,7 @@ class Answer(NamedTuple):
     stages: float
     attempts: float
     shuffled_bytes: float
+    share_read: float
 
 
 @functools.cache
