@@ -27,9 +27,47 @@ Depots are avoided only while they are at most half of the office, and for input
 A later run on the Fleet, from before the change to depots, did log its tasks. In the two slowest jobs, of 7.5 and 7.8 s, maps computed for about 0.1 s, fetched for 0.5 s and stored for up to 4.1 s. No worker was cold.
 About a second also passed before the first map, and before the commit. That is probably the leader's queue, which the changes above don't shorten.
 
+## After a run that took 16.4 s
+
+[The ninth Fleet run](fleet-runs.md) had 4.1 to 16.4 s, and we had no logs of its tasks. **Neither bed below reproduced that, and the target of 3 s is still missed.**
+The branch `trial/small-job` traces a small job's tasks, and has [the model](fleet-model.md) submit such jobs in a row beside five large ones:
+
+    deskfarm sim --full-size --peers 1000 --cores 1 --core-speed 1.4 --network-cpu 11 --disk-speed 500MB \
+        --data 200GB --trunk-gbit 5 --maps 9000 --reducers 400 --start warm --office calm --seed 1
+
+| Where the time goes in the model; 0.9 s alone | |
+|---|---|
+| During the large job's maps: 2.9 s | Its maps are dealt within 0.1 s and done at 1.2 s. A slow reduce then gathers for 0.6 s, waits 0.4 for its slot, computes for 0.4 and stores for 0.5. Every step shares full cores |
+| During its reduces: 2.3 s | A task waited up to 1.6 s behind a reduce that was thought about to end |
+| Not there | Peers in reserve, and the commit, which took 0.03 s |
+
+The second row is [a bug](bugs/small_job_waits_behind_long_task.md), and its wait has no bound. The Fleet may have met it, but nothing shows that.
+
+Each cell has seeds 1, 2 and 3, with 34 to 39 small jobs each. Figures are seconds from submit to commit.
+
+| Change | Median | Worst | Jobs over 3 s | The large job |
+|---|---|---|---|---|
+| None | 2.8, 2.8, 2.6 | 3.5, 3.9, 3.5 | 10, 12, 9 | 23.2, 22.8, 23.4 |
+| **The bug's fix** | 2.6, 2.5, 2.6 | 3.6, 3.3, 3.4 | 11, 6, 6 | 23.2, 23.5, 23.3 |
+| That, and homes and holders whose oldest attempt is youngest | 2.5, 2.4, 2.4 | 3.5, 3.3, 3.0 | 5, 4, 0 | 23.4, 23.6, 23.1 |
+
+By themselves, on seed 1, such homes gave a median of 2.8 and such holders 2.7. Mapping each chunk once for both floors gained nothing on top of the third row.
+
+The other bed had 80 real peers, ten to a core, and a large job of 6 GB. Other work shared those cores, and a build overlapped the last run. Old and new took turns, only twice.
+
+| Ten small jobs | Median | Worst | Worst at the client | The large job |
+|---|---|---|---|---|
+| Neither change | 2.2, 1.9 | 3.0, 2.8 | 8.0, 7.7 | 10.0, 10.3 |
+| Both | 2.3, 2.3 | 3.5, 4.2 | 6.6, 10.3 | 10.8, 11.6 |
+
+That is no gain, and perhaps a loss, so **the choice of peers was not taken.** It is on the branch `trial/least-behind`. With eight slots it has little to choose from. The fix was not timed by itself there.
+On that bed the command costs 1.3 CPU seconds of its own, and a traced one took 1 s to connect. It shared the peers' cores, which it doesn't on the Fleet.
+
+**A wrong guess:** that a job falls off a cliff after 5 s, when it stops counting as small. With slower cores, or a slower leader too, the model's worst was 6.2 s.
+
 ## Open
 
-- None of this has run on real machines. The Fleet's depots share their machines' cores with the other peers, so it may gain less.
+- The next Fleet run should keep the small jobs' task times. Its depots share their machines' cores with the other peers, so avoiding them gained little.
 - The 4.2 s came during the large job's 400 reduces, which don't make 1,000 slots count as full.
 - At 10,000 PCs a review comes once a second, and taking a slot back needs two.
 - Not built: a lane of its own for a small job's bytes, on disks and the trunk. That would also help where a chunk's only holder on a floor is a depot.
