@@ -66,6 +66,9 @@ Twelve answers of ten million rows at once took 19 s. The cursor makes a Python 
 
 One empty item takes 0.15 s. A task costs about 80 ms of CPU before it does anything, so items of a tenth of a second cost over twice what they do on one PC. Fewer tasks for short items were not tried.
 
+At `8dc15190`, on eight busy cores, the model took 41.6 CPU seconds cold, and then 27.9, 25.7 and 27.1. One PC took 14.5, 13.4 and 11.0.
+Over that median it is 3.1 cold and 2.0 warm. Over the first script's 8.8 s, even the warm fit is 3.1.
+
 ## What went wrong
 
 - `x IN $list` compared `x` with the whole list, because each parameter was put in brackets.

@@ -32,6 +32,7 @@ The client decides, and the submit logs runs of skipped chunks. The leader can't
 
 The median policy has nine rows in about as many chunks, so **3% is missed at this size.** It would take about 6 GB, or smaller chunks. `SkippingIT` has 3% with tiny ones.
 On 7 GB in seven files, three months read 0.9 to 1.2%. Eleven policies, chosen by their hash, read 2.2% at the median. The three with 15 to 60 rows read 4 to 15%.
+`bench/skipping` repeats this on 8 GB, with a file for each year. At `8dc15190` its 156 months read 1.08% at the median and 1.35% at worst. Its 101 policies read 2.17% and 15.1%, and 32 of them over 3%.
 At 2 GB the command takes about a second either way. The gain is in the peers' work, and grows with the table.
 
 A put of that file took 25.7 to 29.3 CPU seconds, and 28.3 to 31.3 with `--index policy_id`, in three alternating runs. It took 6.0 to 6.9 s, and 7.7 to 9.2, since one thread judges a file.

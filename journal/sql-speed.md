@@ -99,3 +99,35 @@ A user's first query starts a worker: 1.9 CPU s in one run, and 1.5 to 1.7 in fo
 
 [The manual](../docs/benchmarks.md#sql) has the three turns. By their medians, the second round is 3.6 times as fast as Spark's from CSV, and 2.9 from Parquet.
 The worst pair gives 2.3 and 1.5, which would miss. In that turn of ours the host kept the cores waiting for 60 s, and plain DuckDB slowed as much as we did. Spark's second round was 16% quicker than its first, so a third might gain a little more.
+
+## On eight busy cores
+
+At `8dc15190`, with four peers of two slots and 8 GB. The machine's load was 100 to 300 on 32 cores, and other work ran on these eight.
+
+| CPU s, warm, in turn | Risk query | Java job | Median ratio |
+|---|---|---|---|
+| `bench/sql --parts risk` | 85.9, 91.4, 84.1, 68.0, 81.2 | 43.8, 42.3, 45.1, 38.7, 37.2 | 1.96 |
+| Again | 71.0, 67.5, 86.1, 82.8, 86.0 | 50.0, 40.4, 40.8, 40.4, 39.6 | 2.05 |
+| By its harness, in turn with the two trials below | 98.7, 84.8, 71.2 | 29.5, 36.3, 27.8 | 2.56 |
+
+The median of the 13 pairs is 2.1, which misses. The profile is flat: DuckDB has 31%, the workers' Java 31%, the kernel 14% and libc 9%.
+The largest functions are `memcmp`, at 5 to 8%, DuckDB's search for groups, at 5%, and `BlockColumn.append`, at 3.4%. Two guesses were tried, and neither gain stands out from the noise, so nothing was changed.
+
+| Trial, with the same output | CPU s |
+|---|---|
+| 88 reducers for 11, so that hash tables are smaller | 83.7, 82.7, 79.1 |
+| `arg_max` by one number for `max` of a tuple, to see what a rule against its sort keys could gain | 80.0, 77.4, 80.0 |
+
+| Small queries | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 100 on a cold cluster: median; worst, s | 0.34; 2.4 | 0.64; 8.5 | 0.80; 5.1 |
+| 100 alone: median; worst | 0.33; 1.3 | 0.39; 2.1 | 0.35; 2.7 |
+| 200 beside the job: median; 99th percentile | 0.96; 3.3 | 1.51; 5.4 | 1.16; 4.5 |
+| The job alone | 6.2 to 7.9 | 6.5 to 9.4 | 5.9 to 10.8 |
+| The job beside them | 6.1 to 10.5 | 13.0, 13.3 | 7.2 to 19.5 |
+| Beyond their own CPU | -24% | +18% | +24% |
+
+They take 2.5 cores, which is a third of this bed and would be a tenth of Open. The last row still can't tell 10% from nothing; that needs 24 quiet cores.
+
+38 new statements of the kinds that actuaries write, on that benchmark's tables, all gave DuckDB's answers.
+One had to be reworded: plain DuckDB was stopped after six minutes on a window with a running `count(note) FILTER` over 900 MB, which the cluster had answered in 11 s. That answer is unchecked.
