@@ -151,6 +151,11 @@ Each was planted alone at d26f0b3, under 20 seeds with kept state, 60 with bands
 | A kept run keeps its old digest | It takes a new map with the same split numbers and the same records |
 | A job commits when a part has two copies | It takes a copy lost just before the commit, and the seeds count copies that a fault destroyed. This one is a real gap in the tests |
 
+## 10,000 seeds at 58ac0322
+
+None failed, with [`fsck`'s long wait](bugs/mute_recipient_awaited.md) fixed. `tools/simulate 1 10000 16` simulated 168.6 hours, with the fingerprint `9becdcc5dc88580c`.
+Nor did any of the first 200 from 2, 4 and 7 million, or of the first 100 from 1, 3, 5, 6, 50 and 200 million.
+
 ## In detail
 
 ### One seed
