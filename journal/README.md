@@ -124,6 +124,7 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 - [What a night waits for](night-tails.md)
 - [Sparing the floors' links](floors-links.md), which gained nothing
 - [Playing a company's night](quick-nights.md), and [the whole company's](whole-company.md)
+- [The nights played again](nights-again.md), where some had become slower
 - [What starts cost in a storm](starts-in-a-storm.md)
 - [Real peers behind capped and delayed links](three-sites-bed.md)
 - [Messages on a slow link](messages-on-slow-links.md)
