@@ -11,4 +11,6 @@ A restored cluster has the same objects, so it carries on in the folder without 
 
 **Test.** `BackupIT`.
 
-**Cost.** One piece of the latest moment is read. A cluster that was restored as a drill can still prune the real one's moments, so give it a folder of its own.
+**A second hole.** That fix let a cluster that was restored as a drill prune the real one's moments. Nothing tells a drill from a true successor, so `--prune` is refused while any moment is another cluster's.
+
+**Cost.** One piece of each moment is read. After a real restore, somebody deletes the old moments once.

@@ -122,6 +122,16 @@ final class BackupIT {
     }
     try (Farm last = Farm.start(Files.createDirectory(folder.resolve("last")), 3)) {
       last.ok("admin", "restore", backup, "--authority", authority);
+      assertThat(last.refused("admin", "backup", backup, "--prune")).contains("another cluster's");
+      List<Path> inherited;
+      try (var moments = Files.list(backup.resolve("catalogues"))) {
+        inherited = moments.toList();
+      }
+      assertThat(last.ok("admin", "backup", backup).err()).contains(" 0 B copied");
+      assertThat(last.refused("admin", "backup", backup, "--prune")).contains("another cluster's");
+      for (Path moment : inherited) {
+        Files.delete(moment);
+      }
       assertThat(last.ok("admin", "backup", backup, "--prune").err()).contains(" 0 B copied");
       last.recoverFromTags();
       assertThat(last.ok("cat", "/recovered/noted").out()).contains("P2,300");

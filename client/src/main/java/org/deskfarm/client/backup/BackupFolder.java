@@ -94,9 +94,11 @@ final class BackupFolder {
   /**
    * After a disaster, the nightly backup may run before the restore. Its empty moment would hide
    * the real ones, and pruning would delete the only copy of everything. A cluster that was
-   * restored from here has some of these objects, and may carry on.
+   * restored from here has some of these objects, and may add to them. It may be only a drill, so
+   * it never prunes the other's moments.
    */
-  void requireOwn(CatalogueSeal seal, List<Moment.Needed> needed) throws IOException {
+  void requireOwn(CatalogueSeal seal, List<Moment.Needed> needed, boolean prune)
+      throws IOException {
     List<String> moments = moments();
     Optional<X500Principal> own = authorityOf(seal.seal(label(0, 0), ByteString.EMPTY));
     if (!moments.isEmpty()
@@ -106,6 +108,14 @@ final class BackupFolder {
           folder
               + " holds another cluster's backup, so nothing was changed. Restore that first, or"
               + " back up to another folder");
+    }
+    for (String moment : prune ? moments.reversed() : List.<String>of()) {
+      if (authorityOf(moment).filter(other -> !own.equals(Optional.of(other))).isPresent()) {
+        throw new IOException(
+            catalogues.resolve(moment)
+                + " is another cluster's moment, so nothing was changed. Leave out --prune, or"
+                + " delete that cluster's moments if nobody needs them");
+      }
     }
   }
 

@@ -87,7 +87,7 @@ public final class BackupRun {
     try (FileChannel _ = folder.lock();
         var crew = new Crew(Crew.transferBudget())) {
       var seal = new CatalogueSeal(admin);
-      folder.requireOwn(seal, objects);
+      folder.requireOwn(seal, objects, prune);
       FileTime trusted = verify ? FileTime.fromMillis(Long.MIN_VALUE) : folder.lastFinished();
       for (Moment.Needed needed : objects) {
         crew.start(
