@@ -487,3 +487,28 @@ A seed costs 1.2 CPU seconds, so 10,000 take 40 minutes on five cores. At 71c722
 
 **Not checked:** sync from S3; rights to write, `chown`, and the rights of outputs; quotas on jobs; a damaged backup; sites; a switch of release under faults; separate machines.
 Each day is judged by itself, so a read that saw two days at different moments of one call would pass.
+
+## A review of the audit's excuses
+
+A run had raised two alarms, and a change would have excused both outright. A seventh model, which had written none of the product, replaced it with narrower rules.
+
+| Refusal | Proposed | Now |
+|---|---|---|
+| "Every holder left during the put" | Always excused | Only if three PCs were away during the call. The manual didn't mention it, and now does. A failed read, which had always been excused, needs one PC away |
+| A record is taken for a total | `--allow totals` on every job | The job runs without it first. The row must have no first value, or a figure that is the sum of those above |
+
+A planted fault showed that the quota's race didn't look for the name of a put whose refusal was excused. It now does.
+The first rule for totals accepted only a missing first value, and raised an alarm: 2^63 came twice in a column of small figures, so the second was the sum to 14 digits. The product refuses that row, as its manual allows.
+
+| Changed test | As strict as before? Read, not mutated |
+|---|---|
+| `SalvageTest`, in 1adbfce1 | Yes. It wants the same refusals, and now asserts that the PC has the only copy |
+| `OrdersTest` and `ReadingTest`, in e6480612 | Yes. Only the set-up's holders are fixed |
+| `TagsTest`, in 39ba69a1 | Yes for the quadratic walk, which runs on the measured thread. The collector's time no longer counts |
+
+### Its runs
+
+The runs shared 16 cores with other work, at a load of 90 to 350. At 699a7bfa, before a rebase, `all` was stopped unfinished after 16 minutes, with 3,132 calls and 92 faults.
+In `workday-recovery`, three requests didn't get through in 200 s, and three more alarms were for reads of the snapshot that one of them would have made.
+Linux shares processors out by session. Each peer had its own, and the clients of all ten clusters had one, with 73 runnable threads, so a command with a timeout of 2 s took 50. Each command now has its own session.
+That is the likely cause, but `workday-recovery` was not repeated.
