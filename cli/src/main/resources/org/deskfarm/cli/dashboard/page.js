@@ -173,13 +173,6 @@ function rowOf(job) {
   return row;
 }
 
-/** A leader takes its count with it. */
-function departures(job) {
-  const counted = `${count(job.departed_attempts, 'attempt')} lost to departures`;
-  if (job.leader_changes === 0) return counted;
-  return job.departed_attempts > 0 ? `at least ${counted}` : 'losses to departures unknown';
-}
-
 /** A printed answer has no path, and the leader withholds a private one. */
 function outputOf(job) {
   const written = job.state === 'committed' ? `: ${count(job.output_records, 'record')}, ${bytes(job.output_bytes)}` : '';
@@ -205,7 +198,7 @@ function showJobs() {
   ];
   story.push(element('p', 'note', [
     `${count(job.maps, 'map')} and ${number(job.reducers_done)} of ${count(job.reducers, 'reducer')} done`,
-    departures(job),
+    `${count(job.departed_attempts, 'attempt')} lost to departures`,
     `${count(job.finished_maps_rerun, 'finished map')} run again`,
     count(job.leader_changes, 'change') + ' of leader',
   ].join(' · ')));

@@ -44,7 +44,8 @@ export const sum = (items, value) => items.reduce((total, item) => total + value
 
 export const naturally = new Intl.Collator('en', {numeric: true}).compare;
 
-export function bytes(value) {
+export function bytes(exact) {
+  const value = +Number(exact).toPrecision(3);
   const power = value < 1000 ? 0 : Math.min(5, Math.floor(Math.log10(value) / 3));
   return `${+(value / 1000 ** power).toPrecision(3)} ${['B', 'kB', 'MB', 'GB', 'TB', 'PB'][power]}`;
 }

@@ -229,6 +229,24 @@ class ServerTest {
     }
   }
 
+  @Test
+  void departuresAreCountedThroughAChangeOfLeader(@TempDir Path folder) throws Exception {
+    office.jobChange = job -> job.getFiguresBuilder().setLeaderChanges(1);
+    try (var browser = new Browser(folder)) {
+      browser.open(link);
+      browser.awaitText("story", "0 attempts lost to departures", "a leader's last second");
+    }
+  }
+
+  @Test
+  void aSizeThatRoundsUpTakesTheNextUnit(@TempDir Path folder) throws Exception {
+    office.statusChange = status -> status.setRepairBytes(999_900_000);
+    try (var browser = new Browser(folder)) {
+      browser.open(link);
+      browser.awaitText("repair", "1 GB repaired");
+    }
+  }
+
   /** By hand, because Java's own client won't send another Host. */
   private String ask(String method, String path, String host) throws IOException {
     try (var socket = new Socket(link.getHost(), link.getPort())) {
