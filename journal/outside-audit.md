@@ -512,3 +512,11 @@ The runs shared 16 cores with other work, at a load of 90 to 350. At 699a7bfa, b
 In `workday-recovery`, three requests didn't get through in 200 s, and three more alarms were for reads of the snapshot that one of them would have made.
 Linux shares processors out by session. Each peer had its own, and the clients of all ten clusters had one, with 73 runnable threads, so a command with a timeout of 2 s took 50. Each command now has its own session.
 That is the likely cause, but `workday-recovery` was not repeated.
+
+Three clusters then ran with seed 1, at 0bf6a4f5, also before a rebase:
+
+| What ran | Peers | Calls | Faults | Violations |
+|---|---|---|---|---|
+| `workday`, `workday-churn` | 7 | 825 | 79 | 0 |
+| `spells` | 5 | 168 | 6 | 0 |
+| `texts`, `tiny`, `failures`, `resume`, `damage` | 5 | 85 | 80 | 1, from the first rule for totals |
