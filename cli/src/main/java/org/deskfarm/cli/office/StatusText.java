@@ -65,8 +65,8 @@ final class StatusText {
                   table.row(
                       "vital " + tier,
                       (place.isEmpty() ? "the one with no name" : place)
-                          + " has most of the seats, so the office stops without it; see `peer join"
-                          + " --witness`"));
+                          + " has half of the seats or more, so the office stops without it; see"
+                          + " `peer join --witness`"));
     }
     table.row(
         "jobs",
@@ -180,7 +180,7 @@ final class StatusText {
     }
     return seats.keySet().stream()
         .filter(
-            place -> seats.size() > 1 && 2 * seats.getOrDefault(place, 0) > status.getSeatsCount())
+            place -> seats.size() > 1 && 2 * seats.getOrDefault(place, 0) >= status.getSeatsCount())
         .findFirst();
   }
 

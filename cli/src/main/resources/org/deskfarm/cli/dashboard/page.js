@@ -116,7 +116,7 @@ function prospects(here, office) {
 function showSeats(office) {
   const vital = ['site', 'floor'].find(tier => office[`vital_${tier}`] !== null);
   const warnings = [
-    vital && `The office stops without ${vital} ${office[`vital_${vital}`] || '(unnamed)'}, which has most of the seats.`,
+    vital && `The office stops without ${vital} ${office[`vital_${vital}`] || '(unnamed)'}, which has half of the seats or more.`,
     office.missing_seats.length > 0 && `Missing seats: ${office.missing_seats.join(', ')}.`,
     office.failing_seats.length > 0 && `Seats that are leaving, or whose disks are full or failing: ${office.failing_seats.join(', ')}.`,
   ].filter(Boolean);
