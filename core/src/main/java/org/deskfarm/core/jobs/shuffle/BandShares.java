@@ -131,7 +131,7 @@ record BandShares(
   }
 
   /** The same, if one zone had so many times its PCs, and with them this reach. */
-  BandShares grown(Zone grower, double times, double reach, long roomOfNewcomer) {
+  BandShares grown(Zone grower, double times, double reach) {
     double stillLacked = grower.reach < 1 ? (1 - reach) / (1 - grower.reach) : 1;
     List<Zone> changed = new ArrayList<>();
     for (Zone zone : zones) {
@@ -141,7 +141,7 @@ record BandShares(
                   zone.name,
                   (int) (times * zone.machines),
                   (int) (times * zone.slots),
-                  zone.freeBytes + (long) ((times - 1) * zone.machines * roomOfNewcomer),
+                  (long) (times * zone.freeBytes),
                   reach,
                   zone.sole + orphans * (1 - stillLacked),
                   zone.link)

@@ -129,12 +129,6 @@ public final class LayoutPlanner {
     ToDoubleFunction<BandShares.Zone> partOf = zone -> requireNonNull(present.get(zone.name()));
     BandShares.Zone fullest = Collections.max(model.zones(), Comparator.comparingDouble(partOf));
     double seconds = model.seconds(model.best());
-    // Those that are there all day have taken the puts, so the others are like the emptiest.
-    long roomOfNewcomer =
-        context.eligible.of(job).stream()
-            .mapToLong(worker -> worker.session.disk().getFreeBytes())
-            .max()
-            .orElse(0);
     BandShares expected = model;
     for (BandShares.Zone zone : model.zones()) {
       double gap = partOf.applyAsDouble(fullest) - partOf.applyAsDouble(zone);
@@ -145,8 +139,7 @@ public final class LayoutPlanner {
             expected.grown(
                 zone,
                 1 + meanGain / partOf.applyAsDouble(zone),
-                reachWith(zone, meanGain / (1 - partOf.applyAsDouble(zone))),
-                roomOfNewcomer);
+                reachWith(zone, meanGain / (1 - partOf.applyAsDouble(zone))));
       }
     }
     return expected;
