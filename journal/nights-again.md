@@ -32,7 +32,15 @@ Shares are cut once, while the second building is still filling. [Two changes fo
 | With the model's earlier, larger files | 5.5 TB | 49, 47, 4 |
 
 A supposed lack of room had held that building's share down. Now only the estimate of time does, which is 957 s where the night took 1,672.
-The second row was not played to its end, so it isn't shown that this accounts for the eight minutes.
+Each change was then taken out, and both nights were played:
+
+| | Campus | A dark site |
+|---|---|---|
+| With both | 27.9 min | 53.1 min |
+| Arriving PCs bring the mean room, and not the emptiest one's. **Chosen,** as e9ba9a0 | 24.6 | 53.1 |
+| That, and shortfalls are summed again: the branch `trial/older-room` | 24.6 | 87% mapped at 61 min; stopped |
+
+We had kept the emptiest PC's room because it seemed truer, though it had gained nothing. It explains only three of the eight minutes; the other five are untraced.
 
 A twentieth of the city, with two floors and 5 ms, waited for the same link, at 96%. It was stopped at 1,890 s with 63% mapped, and gained 0.7 points a minute. At that pace it would miss its 80 minutes.
 

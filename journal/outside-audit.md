@@ -520,3 +520,8 @@ Three clusters then ran with seed 1, at 0bf6a4f5, also before a rebase:
 | `workday`, `workday-churn` | 7 | 825 | 79 | 0 |
 | `spells` | 5 | 168 | 6 | 0 |
 | `texts`, `tiny`, `failures`, `resume`, `damage` | 5 | 85 | 80 | 1, from the first rule for totals |
+
+## Every part, on a quiet machine
+
+At 18cea482, with seed 1 on 32 cores, `all` ran to its end: 4,495 calls, 266 faults and no violation. That includes `workday-recovery`, which had timed out under load, and the new rule for totals.
+The changed rules were read by a model that had not written them.

@@ -24,7 +24,7 @@ It was full within 700 s. Its runs were then stored in the other building, and c
 |---|---|---|
 | As it was | 51% | 112 min; 666 finished maps ran again |
 | Where every zone is short of room, keys go by room. The shortfalls had been summed, so all shares tied | 83% | **Worse:** stopped at 78% mapped, after 67 min |
-| PCs that are arriving bring the room of the emptiest, and not the mean | 83% | The same shares, so it was stopped |
+| PCs that are arriving bring the room of the emptiest, and not the mean | 83% | The same shares, so it was stopped. [Since undone](nights-again.md#the-campus) |
 | The job waits for woken PCs also where buildings are equally empty | | **53.5 min;** none ran again |
 
 **The wrong guess** was that the shares had been cut after the waking. They were cut after 2 s, since both buildings had the same part of their PCs present, and the job waited only if those differed.
