@@ -78,3 +78,10 @@ The same bed, in turn, with seeds 1 to 5. Every answer was right.
 The old build's fourth run waited for its cores, so its ratios are too kind. The calm job and the exodus are shorter with every seed, but the worst exodus still misses 1.25.
 The storm is shorter with none, and longer by 1.1 to 2.6 s with three. That may be spread, since the old build's first two seeds gave 1.77 and 1.37 in the table above.
 It may also be the price of starting fewer cold workers. We have not timed that change alone.
+
+After a change to the queuing of small jobs, seeds 1 to 3 ran again, in turn. The first build's first calm run was slow, so its ratios are too kind.
+
+| | Calm, s | Exodus, over calm | Sleepers | Storm | Maps run again |
+|---|---|---|---|---|---|
+| `572fbc7e` | 11.1, 8.2, 8.1 | 0.96, 1.12, 1.15 | 0.90, 1.17, 1.12 | 1.02, 1.00, 1.49 | 0 |
+| `cff3577d` | 8.1, 8.1, 8.4 | 1.31, 1.19, 1.42 | 1.16, 1.09, 1.06 | 1.64, 1.15, 1.17 | 21, once |

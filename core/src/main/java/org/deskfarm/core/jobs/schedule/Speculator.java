@@ -140,7 +140,7 @@ final class Speculator {
       return TaskDurations.guessedGainMillis(attempt, alone, now);
     }
     long size = bytes.applyAsLong(attempt);
-    double gain = pace.gainMillis(attempt, size, !sizer.warm(attempt.worker.session), now);
+    double gain = pace.gainMillis(attempt, size, !sizer.warm(attempt.worker.session), alone, now);
     return attempt.task.hasRange()
         ? Math.max(
             gain,

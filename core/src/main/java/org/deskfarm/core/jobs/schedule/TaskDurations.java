@@ -23,6 +23,9 @@ final class TaskDurations {
 
   private static final long FINISHED_PER_RUNNING = 3;
 
+  /** Times the bytes of all finished tasks together. */
+  private static final long DWARFING = 2;
+
   private long tasks;
   private long bytes;
   private long millis;
@@ -49,7 +52,15 @@ final class TaskDurations {
   }
 
   /** The time that an attempt has left in its stage, less what a fresh one would need. */
-  double gainMillis(Attempt attempt, long taskBytes, boolean cold, long now) {
+  double gainMillis(Attempt attempt, long taskBytes, boolean cold, boolean alone, long now) {
+    double gain = scaledGainMillis(attempt, taskBytes, cold, now);
+    // Far smaller tasks' time may be mostly a fixed cost, which scaling by bytes inflates.
+    return taskBytes > DWARFING * bytes
+        ? Math.max(gain, guessedGainMillis(attempt, alone, now))
+        : gain;
+  }
+
+  private double scaledGainMillis(Attempt attempt, long taskBytes, boolean cold, long now) {
     double usual =
         Math.max((double) meanMillis(), (double) millis * taskBytes / Math.max(1, bytes));
     double fresh = usual + SLACK_MILLIS;

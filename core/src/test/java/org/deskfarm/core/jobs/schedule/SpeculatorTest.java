@@ -6,6 +6,7 @@ import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskTimes;
 import org.junit.jupiter.api.Test;
 
 class SpeculatorTest {
@@ -35,6 +36,17 @@ class SpeculatorTest {
 
     assertThat(speculator.millisLeft(attempt, 100)).isZero();
     assertThat(speculator.millisLeft(attempt, 5_100)).isEqualTo(5_000);
+  }
+
+  @Test
+  void emptyRangesDoNotExcuseTheFullOneForEver() {
+    speculator.reduces.finished(0, TaskTimes.newBuilder().setRunMillis(2_000).build());
+    report(0, 0);
+
+    assertThat(speculator.reduces.gainMillis(attempt, 1_000_000, false, true, 10_000))
+        .isNotPositive();
+    report(0.25f, 70_000);
+    assertThat(speculator.reduces.gainMillis(attempt, 1_000_000, false, true, 70_000)).isPositive();
   }
 
   private void report(float fraction, long now) {

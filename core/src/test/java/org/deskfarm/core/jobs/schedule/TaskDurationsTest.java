@@ -35,10 +35,10 @@ class TaskDurationsTest {
   @Test
   void aPauseInATransferIsLateOnlyIfOtherTransfersAreQuicker() {
     pace.finished(1_000_000, QUICK);
-    assertThat(pace.gainMillis(fetching, 1_000_000, false, 3_000)).isPositive();
+    assertThat(pace.gainMillis(fetching, 1_000_000, false, true, 3_000)).isPositive();
 
     pace.finished(1_000_000, QUICK.toBuilder().setStoreMillis(4_000).build());
-    assertThat(pace.gainMillis(fetching, 1_000_000, false, 3_000)).isNegative();
+    assertThat(pace.gainMillis(fetching, 1_000_000, false, true, 3_000)).isNegative();
   }
 
   @Test
@@ -46,8 +46,8 @@ class TaskDurationsTest {
     pace.finished(1_000_000, QUICK);
     fetching.update(AttemptProgress.newBuilder().setMovedBytes(500_000).build(), 60_000);
 
-    assertThat(pace.gainMillis(fetching, 2_000_000_000, false, 61_000)).isNegative();
-    assertThat(pace.gainMillis(fetching, 1_000_000, false, 61_000)).isPositive();
+    assertThat(pace.gainMillis(fetching, 2_000_000_000, false, true, 61_000)).isNegative();
+    assertThat(pace.gainMillis(fetching, 1_000_000, false, true, 61_000)).isPositive();
   }
 
   @Test
