@@ -525,3 +525,5 @@ Three clusters then ran with seed 1, at 0bf6a4f5, also before a rebase:
 
 At 18cea482, with seed 1 on 32 cores, `all` ran to its end: 4,495 calls, 266 faults and no violation. That includes `workday-recovery`, which had timed out under load, and the new rule for totals.
 The changed rules were read by a model that had not written them.
+
+Seeds 1 to 10,000 pass at 351aa0e5, in 288 s on 32 cores. At the commit before it [one had failed](bugs/empty_ranges_excuse_straggler.md).
