@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.deskfarm.core.access.leader.Authorizer;
 import org.deskfarm.core.access.state.Changes;
@@ -19,6 +20,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.SnapshotParts;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.quarantine.state.Quarantine;
+import org.deskfarm.core.quorum.log.FrozenRelease;
 import org.deskfarm.core.quorum.log.Instalments;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.store.state.Catalogue;
@@ -39,7 +41,7 @@ import org.deskfarm.format.wire.VersionRead;
 
 /** The state machine on every seat: the catalogue, the jobs, and the answers already given. */
 public final class Coordinator implements Replica {
-  private static final int SNAPSHOT_VERSION = 3;
+  private static final int SNAPSHOT_VERSION = 4;
 
   /** That of 0.3.0, to which the converter brings every earlier snapshot. */
   private static final int CONVERTED_VERSION = 2;
@@ -130,8 +132,8 @@ public final class Coordinator implements Replica {
   }
 
   @Override
-  public boolean needsConverter(List<ByteString> snapshot) {
-    return headOf(snapshot).getVersion() <= CONVERTED_VERSION;
+  public Optional<FrozenRelease> takenBy(List<ByteString> snapshot) {
+    return FrozenRelease.ofSnapshot(headOf(snapshot).getVersion());
   }
 
   private static SnapshotHead headOf(List<ByteString> snapshot) {

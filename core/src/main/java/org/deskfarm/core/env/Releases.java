@@ -6,13 +6,13 @@ import org.deskfarm.format.wire.Release;
 
 /** This build's release. An office runs one release at a time. */
 public final class Releases {
-  private static final String VERSION = "0.4.0";
+  private static final String VERSION = "0.5.0";
 
   /**
-   * To be raised by each release that changes a record of the log, or what applying one does. A
-   * release replays only its own format, and reads every earlier release's snapshots.
+   * To be raised by each release that changes a record of the log, or what applying one does. Its
+   * own code applies only this format. Earlier ones are left to the converter.
    */
-  private static final int LOG_FORMAT = 3;
+  private static final int LOG_FORMAT = 4;
 
   private Releases() {}
 

@@ -2,6 +2,7 @@ package org.deskfarm.core.quorum.log;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Releases;
@@ -39,9 +40,9 @@ public interface Replica {
     return 0;
   }
 
-  /** Whether a release before 0.4.0 took this snapshot, and may have logged records after it. */
-  default boolean needsConverter(List<ByteString> snapshot) {
-    return false;
+  /** The earlier release that took this snapshot, and may have logged records after it. */
+  default Optional<FrozenRelease> takenBy(List<ByteString> snapshot) {
+    return Optional.empty();
   }
 
   /** Rises when a record erases something that earlier records must no longer keep on disk. */

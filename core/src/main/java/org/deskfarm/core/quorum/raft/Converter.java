@@ -10,19 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.deskfarm.core.quorum.log.FrozenRelease;
 import org.deskfarm.format.wire.Reply;
 
 /**
- * Turns a snapshot and the later records of release 0.1.0, 0.2.0 or 0.3.0 into a snapshot of 0.3.0.
+ * Turns a snapshot and the later records of an earlier release into a snapshot of that release.
  * Those records hold commands, whose meaning is whatever the code of the day made of them. So this
- * runs that very code: 0.3.0's state machine, from a jar that never changes.
+ * runs that very code, from a jar that never changes.
  */
 final class Converter {
-  /** Those releases marked no entry. */
-  static final int LOG_FORMAT = 0;
-
-  private static final String JAR = "/converter/deskfarm-0.3.0-replay.jar";
-
   private final Object coordinator;
   private final Method parse;
   private final Method apply;
@@ -30,12 +26,12 @@ final class Converter {
   private final Method changesForClient;
   private final Method commitsJob;
 
-  Converter(List<ByteString> start) {
+  Converter(FrozenRelease release, List<ByteString> start) {
     try {
-      // These are the names of 0.3.0, and don't follow any renaming since.
-      var frozen = new FrozenClasses();
+      // These are the names of the day, and don't follow any renaming since.
+      var frozen = new FrozenClasses("/converter/deskfarm-" + release.version + "-replay.jar");
       Class<?> machine = frozen.named("core.coordinator.Coordinator");
-      Class<?> changes = frozen.named("core.seats.ClientChanges");
+      Class<?> changes = frozen.named(release.clientChanges);
       Class<?> record = frozen.named("format.wire.LogRecord");
       Class<?> reply = frozen.named("format.wire.Reply");
       parse = record.getMethod("parseFrom", ByteString.class);
@@ -86,9 +82,10 @@ final class Converter {
 
     private final Map<String, byte[]> files = new HashMap<>();
 
-    FrozenClasses() throws IOException {
+    FrozenClasses(String path) throws IOException {
       super(Converter.class.getClassLoader());
-      try (var jar = new ZipInputStream(requireNonNull(Converter.class.getResourceAsStream(JAR)))) {
+      try (var jar =
+          new ZipInputStream(requireNonNull(Converter.class.getResourceAsStream(path)))) {
         for (ZipEntry entry = jar.getNextEntry(); entry != null; entry = jar.getNextEntry()) {
           files.put(entry.getName(), jar.readAllBytes());
         }
