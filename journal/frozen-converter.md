@@ -25,3 +25,11 @@ For 1.9 million objects, 60 MB of snapshot, the frozen code loaded in 1.9 to 2.3
 
 The first two tries kept nothing of interest. Freezing the members while puts ran left logs within a few entries of each other. Starting commands just as the followers froze left no uncommitted tail, presumably since the leader
 stepped down before they had started. Thirty commands 50 ms apart, and then the freeze, left 1 to 3 entries that only the leader has, and two logs 7 to 12 entries short of the rest.
+
+## A second jar
+
+A switch was meant to make further jars needless, since every member takes a snapshot. But [keepers and absent members don't](bugs/keepers_copies_useless_after_switch.md), and the switch to 0.5.0 runs 0.4.0's code.
+So 0.4.0 is frozen too. A snapshot's version says whose it is, and an entry of a higher format passes the state on, to the next jar or to the live code. After a switch there is only a snapshot, and the jar is never loaded.
+
+Leaving out the leader's classes gave 4.1 MB, but 13 classes then named missing ones, which would show only when some rare record was applied. The jar has all that can be reached, in 4.9 MB.
+It also lets an office of 0.4.0 upgrade by a full stop, or after a power cut.

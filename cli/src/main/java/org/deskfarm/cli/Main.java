@@ -63,6 +63,7 @@ import org.deskfarm.peer.owner.Caretaker;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Parses a command line, runs it, and turns what went wrong into a message and an exit status. */
@@ -164,12 +165,22 @@ public final class Main {
         .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((error, _) -> explainUsage(terminal, error))
+        .setExecutionStrategy(Main::carryOut)
         .setExecutionExceptionHandler(
-            (error, _, _) -> {
-              ReleaseHandover.attempt(error, parser.getCommand(), List.of(arguments));
+            (error, _, parsed) -> {
+              ReleaseHandover.attempt(error, parsed);
               return explainFailure(terminal, error);
             })
         .execute(arguments);
+  }
+
+  private static int carryOut(ParseResult parsed) {
+    try {
+      ReleaseHandover.attemptFirst(parsed);
+    } catch (IOException | InterruptedException e) {
+      throw new CommandLine.ExecutionException(parsed.commandSpec().commandLine(), e.toString(), e);
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static String commandName(String[] arguments) {

@@ -1,7 +1,10 @@
 package org.deskfarm.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,6 +67,7 @@ class SwitchIT {
       awaitStatus(office, NEXT + " on 5 of 6 PCs, not on lacking");
       office.awaitPresent(6);
       assertThat(office.listed("version").values()).containsOnly(NOW);
+      requireHandoverBeforeWork(office, launcher);
       office.kill("off");
       Path hold = Files.createFile(folder.resolve("hold"));
       Deskfarm job =
@@ -87,6 +91,9 @@ class SwitchIT {
                   .run("job", "status", 1, "--json")
                   .out()
                   .matches("(?s).*\"maps_done_seconds\": ?[0-9.]*[1-9].*"));
+      Deskfarm query =
+          office.begin("sql", "--after", 1, "SELECT count(*) > 0 AS found FROM '/claims'");
+      Farm.eventually("the query waits", () -> query.err().contains("waiting for job 1"));
       awaitStatus(office, "missing seats  none");
       assertThat(office.refused("admin", "switch", NEXT)).contains("lacking", "--force");
 
@@ -95,6 +102,7 @@ class SwitchIT {
       Files.delete(hold);
       assertThat(job.await().expect(0).number("finished_maps_rerun")).isPositive();
       assertThat(office.ok("cat", "/lines").out().strip()).isEqualTo("" + claims.lines().count());
+      assertThat(query.await().expect(0).out().lines()).containsExactly("found", "true");
       awaitStatus(office, "4 present, 2 away");
       assertThat(office.ok("status").out()).contains("lacking (" + NOW + ")", "off (" + NOW + ")");
       assertThat(office.beginFrom(forgotten, "ls", "/").await().expect(1).err())
@@ -107,6 +115,25 @@ class SwitchIT {
       assertThat(office.listed("version").values()).containsOnly(NEXT);
       assertThat(office.ok("cat", "/claims").out()).isEqualTo(claims);
       assertThat(office.ok("fsck", "--json").number("corrupt")).isZero();
+    }
+  }
+
+  /** Neither a pipe's reader nor a server can be handed over once its work has failed. */
+  private static void requireHandoverBeforeWork(Rollout office, Path launcher) throws Exception {
+    String piped =
+        "echo 10.2.3.0/24,2,2c | '%s' admin policy --subnets /dev/stdin".formatted(launcher);
+    office.beginFrom(Path.of("sh"), "-c", piped).await().expect(0);
+    assertThat(office.ok("admin", "policy").out()).contains("10.2.3.0/24");
+
+    Deskfarm dashboard = office.begin("dashboard");
+    try {
+      Farm.eventually("a link", () -> dashboard.out().endsWith("\n"));
+      try (InputStream page =
+          URI.create(dashboard.out().strip() + "metrics").toURL().openStream()) {
+        assertThat(page).asString(UTF_8).contains("deskfarm_quorum");
+      }
+    } finally {
+      dashboard.process.destroyForcibly().waitFor();
     }
   }
 

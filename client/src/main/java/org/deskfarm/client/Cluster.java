@@ -76,6 +76,12 @@ public final class Cluster implements AutoCloseable {
     return requests;
   }
 
+  /** Throws {@link org.deskfarm.core.env.Refused} if the office runs another release. */
+  public void greet() throws Unreachable, InterruptedException {
+    requests()
+        .ask(Request.newBuilder().setGreeting(true).setStatus(StatusRequest.getDefaultInstance()));
+  }
+
   public ClusterStatus status() throws Unreachable, InterruptedException {
     return status(requests);
   }

@@ -142,7 +142,7 @@ public final class Peer implements Closeable {
           }
         });
     var releases = new ReleaseFollower(folder);
-    started.followRelease(Releases.own().getVersion(), releases::officeRuns);
+    started.followRelease(releases::welcomed, releases::switched);
     transport.listen(config.listenHost(), config.contact().getPort());
     loop.execute(
         () -> {

@@ -24,6 +24,8 @@ public final class Root {
   /** The options that take a value and may stand before the command's name. */
   public static final List<String> VALUE_OPTIONS = List.of("--profile", "--timeout");
 
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
   final Terminal terminal;
   final EarlyConnection connection;
 

@@ -38,7 +38,7 @@ public abstract class Subcommand {
   }
 
   protected final Cluster connect() throws IOException {
-    return connect(Duration.ofSeconds(30));
+    return connect(Root.PATIENCE);
   }
 
   /** Connects with this patience, unless the user gave {@code --timeout}. */

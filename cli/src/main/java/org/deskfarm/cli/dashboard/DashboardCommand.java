@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.core.env.Requests.Unreachable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -36,6 +37,11 @@ public final class DashboardCommand extends Subcommand implements Callable<Integ
     require(port >= 0 && port <= 0xFFFF, "--port must be from 0 to 65535");
     try (Cluster cluster = connect(PATIENCE);
         var server = new Server(port, new DashboardData(cluster, inputs))) {
+      try {
+        cluster.greet();
+      } catch (Unreachable _) {
+        // The page says that there is no leader.
+      }
       terminal().result(server.link());
       terminal().message("Open this link on this PC, and keep it to yourself. Ctrl-C ends it.");
       Thread.currentThread().join();

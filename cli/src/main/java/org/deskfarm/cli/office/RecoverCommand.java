@@ -16,6 +16,7 @@ import org.deskfarm.client.Rescue;
 import org.deskfarm.client.salvage.Salvager;
 import org.deskfarm.client.salvage.Salvager.Findings;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.core.quorum.recovery.Survey.Source;
@@ -108,7 +109,9 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     try (var rescue = new Rescue(profile(), peers.stream().map(this::address).toList(), keys)) {
       terminal().message("Asking the peers what they hold...");
       Survey survey = rescue.survey();
-      if (survey.leader() != null) {
+      if (survey.rightfulRelease().isPresent()) {
+        throw Releases.mismatch(survey.rightfulRelease().get());
+      } else if (survey.leader() != null) {
         salvageOnly(rescue, survey);
         return ExitStatus.DONE;
       }
@@ -262,6 +265,11 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
             + " unless those are all off or destroyed.");
     if (SourceChoice.undoes(survey, source, before)) {
       lines.add("Some peer has seen changes that it lacks, which will be undone.");
+    }
+    if (survey.awaitsLaterRelease()) {
+      lines.add(
+          "This calls off the switch to deskfarm %s, and the office goes on with %s."
+              .formatted(survey.officeRelease(), Releases.own().getVersion()));
     }
     if (!survey.unreadable().isEmpty()) {
       lines.add(

@@ -47,6 +47,7 @@ final class SourceChoice {
     Source best = best(ableToOmit(survey));
     if (before == 0) {
       requireNoFatalEntry(survey, best);
+      requireNoBetterOneOff(survey, best);
     } else if (undoes(survey, best, before)) {
       throw new Refused(
           INVALID,
@@ -163,6 +164,24 @@ final class SourceChoice {
           "entry %d can't be left out: it is inside a snapshot or a sealed copy".formatted(before));
     }
     return able;
+  }
+
+  /** A holder that is only off would give up its changes when it returned. */
+  private static void requireNoBetterOneOff(Survey survey, Source best) {
+    boolean lacking = survey.lacksCommits(best);
+    if ((lacking || survey.awaitsLaterRelease()) && !survey.silentHolders().isEmpty()) {
+      throw new Refused(
+          INVALID,
+          "%s. These held the log or a copy and did not answer: %s. Switch them on. If they are destroyed, add --from %s"
+              .formatted(
+                  lacking
+                      ? name(best) + " lacks changes that were acknowledged"
+                      : "the office has switched to deskfarm "
+                          + survey.officeRelease()
+                          + ", and may have gone on with it",
+                  String.join(", ", survey.silentHolders()),
+                  option(best)));
+    }
   }
 
   /** The founder would replay that entry too. */

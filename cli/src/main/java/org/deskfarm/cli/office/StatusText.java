@@ -4,14 +4,17 @@ import static org.deskfarm.cli.text.Units.bytes;
 
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.deskfarm.cli.text.TextTable;
 import org.deskfarm.cli.text.Units;
+import org.deskfarm.core.quorum.log.FailureDomains;
 import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.policy.OfficePolicy.PolicyKey;
@@ -170,17 +173,19 @@ final class StatusText {
   /** Of several floors or sites, the one without which the seats have no majority. */
   static Optional<String> vital(Tier tier, ClusterStatus status) {
     Map<String, Integer> seats = new TreeMap<>();
+    Set<String> named = new HashSet<>();
     for (PeerStatus peer : status.getPeersList()) {
       if (peer.getPresence() != Presence.LOST) {
+        named.add(tier.of(peer.getInfo()));
         seats.merge(
-            tier.of(peer.getInfo()),
+            FailureDomains.place(tier, peer.getInfo()),
             status.getSeatsList().contains(name(peer)) ? 1 : 0,
             Integer::sum);
       }
     }
     return seats.keySet().stream()
         .filter(
-            place -> seats.size() > 1 && 2 * seats.getOrDefault(place, 0) >= status.getSeatsCount())
+            place -> named.size() > 1 && 2 * seats.getOrDefault(place, 0) >= status.getSeatsCount())
         .findFirst();
   }
 

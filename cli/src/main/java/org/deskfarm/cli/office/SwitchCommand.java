@@ -39,8 +39,7 @@ final class SwitchCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--stop",
       description =
-          "Only stop the office, ready for that release or a later one. For peers that run from a"
-              + " checkout.")
+          "Only stop the office, ready for any later release. For peers that run from a checkout.")
   private boolean stop;
 
   @Override
@@ -54,9 +53,9 @@ final class SwitchCommand extends Subcommand implements Callable<Integer> {
         stop(cluster, request);
         terminal()
             .result(
-                "The office has stopped. Start its peers again from deskfarm "
-                    + release
-                    + " or later.");
+                "The office has stopped. Start its peers again from any release after "
+                    + Releases.own().getVersion()
+                    + ".");
         return ExitStatus.DONE;
       }
       // A leader may fall after it has agreed, and before it has logged the switch.

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.deskfarm.cli.command.ExitStatus;
+import org.deskfarm.cli.command.ReleaseHandover;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.jobs.JobOptions;
 import org.deskfarm.cli.jobs.JobWatch;
@@ -23,6 +24,7 @@ import org.deskfarm.cli.text.Causes;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.table.Queries;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.PlanExpression;
@@ -92,6 +94,9 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   @Mixin private JobOptions options = new JobOptions();
   @Mixin private Waiting waiting = new Waiting();
   @Mixin private CutOptions cut = new CutOptions();
+
+  /** Null until the answer begins. */
+  private @Nullable AnswerPrinter printer;
 
   /** A query may start with the two dashes of a comment. */
   static final class LeadingComments implements IParameterPreprocessor {
@@ -185,6 +190,8 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
         return new Printing(watch).ask(cluster, planner.get(), statement, job);
       }
       submitted = cluster.queries().submit(planner.get(), statement, job, watch).job();
+    } catch (Refused refused) {
+      throw printer == null ? ReleaseHandover.repeatable(refused) : refused;
     } catch (IOException e) {
       if (output.isEmpty() && Causes.isClosedPipe(e)) {
         return ExitStatus.DONE;
@@ -196,7 +203,6 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
 
   private final class Printing implements Queries.AnswerSink {
     private final JobWatch watch;
-    private @Nullable AnswerPrinter printer;
 
     Printing(JobWatch watch) {
       this.watch = watch;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 final class SourceChoiceTest {
   private final Map<String, Holdings.Builder> peers = new TreeMap<>();
+  private final Seating.Builder seating = Seating.newBuilder();
 
   @Test
   void aCopyThatDoesNotOpenGivesWayOnlyToOneThatHasItsChanges() throws Exception {
@@ -112,6 +113,34 @@ final class SourceChoiceTest {
     assertThat(founder()).isEqualTo("b");
   }
 
+  @Test
+  void changesThatASilentSeatMayHaveAreGivenUpOnlyIfThatIsAskedFor() throws Exception {
+    seat("a", 1, 20);
+    seating.setSeen(at(1, 20)).addSeatsBuilder().setName("dark");
+    assertThat(choose(null, 0).peer().getName()).isEqualTo("a");
+
+    seating.setSeen(at(1, 21));
+
+    assertThatThrownBy(() -> choose(null, 0))
+        .hasMessageContainingAll("acknowledged", "dark", "--from a:log");
+    assertThat(choose("a:log", 0).peer().getName()).isEqualTo("a");
+  }
+
+  @Test
+  void aSwitchIsCalledOffOnlyIfNoHolderCanHaveGoneOnWithIt() throws Exception {
+    seat("a", 1, 20);
+    seating.getLastSwitchBuilder().setRelease("99.0.0");
+    seating.addSeatsBuilder().setName("b");
+    assertThatThrownBy(() -> choose(null, 0)).hasMessageContainingAll("99.0.0", "--from a:log");
+
+    Holdings.Builder other = seat("b", 1, 20);
+    assertThat(choose(null, 0).sealed()).isFalse();
+    assertThat(survey().rightfulRelease()).isEmpty();
+
+    other.setRelease("99.0.0");
+    assertThat(survey().rightfulRelease()).contains("99.0.0");
+  }
+
   private String founder() throws Exception {
     return SourceChoice.founder(survey(), choose(null, 0)).getName();
   }
@@ -143,7 +172,7 @@ final class SourceChoiceTest {
           answers.put(name, held.build());
           contacts.put(name, Contact.newBuilder().setName(name).build());
         });
-    return Survey.of(answers, contacts, Seating.getDefaultInstance());
+    return Survey.of(answers, contacts, seating.build());
   }
 
   private static CopyHead head(long epoch, long end) {

@@ -15,6 +15,12 @@ class StatusTextTest {
     assertThat(StatusText.vital(Tier.FLOOR, seatsOn("1", "2", "2", "3", "3"))).isEmpty();
   }
 
+  @Test
+  void aWitnessIsAThirdSiteButNoSecondOne() {
+    assertThat(StatusText.vital(Tier.SITE, seatsOn("1", "2", "/b/1", "/b/1", "witness"))).isEmpty();
+    assertThat(StatusText.vital(Tier.SITE, seatsOn("1", "2", "witness"))).isEmpty();
+  }
+
   private static ClusterStatus seatsOn(String... floors) {
     ClusterStatus.Builder status = ClusterStatus.newBuilder();
     for (String floor : floors) {
@@ -24,6 +30,7 @@ class StatusTextTest {
           .addPeersBuilder()
           .setPresence(Presence.PRESENT)
           .getInfoBuilder()
+          .setStoresNothing(floor.equals("witness"))
           .getContactBuilder()
           .setName(name)
           .setFloor(floor);

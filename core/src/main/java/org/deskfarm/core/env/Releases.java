@@ -30,14 +30,21 @@ public final class Releases {
     return text.matches("[0-9]{1,9}(\\.[0-9]{1,9}){2}");
   }
 
+  /** The lowest number that a release after this one can have. */
+  public static String justAfter(String version) {
+    int[] numbers = numbers(version);
+    return numbers[0] + "." + numbers[1] + "." + (numbers[2] + 1);
+  }
+
   private static int[] numbers(String version) {
     return Arrays.stream(version.split("\\.")).mapToInt(Integer::parseInt).toArray();
   }
 
-  /** What a process of another release is told. */
+  /** What a process of another release is told. Released gateways read INVALID as "no files". */
   public static Refused mismatch(String office) {
     return new Refused(
         Refusal.newBuilder()
+            .setReason(Refusal.Reason.FORBIDDEN)
             .setOfficeRelease(office)
             .setMessage(
                 "the office runs deskfarm %s, and this is another release; install %s"

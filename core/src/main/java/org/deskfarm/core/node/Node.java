@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.WakeCall;
 
@@ -94,13 +95,10 @@ public final class Node implements Network.Receiver {
     sessionClient.resetSlots(slots, memoryBytes);
   }
 
-  /**
-   * The listener hears which release the office runs: this one, as each session opens, or a later
-   * one, once the seat's log is ready for it.
-   */
-  public void followRelease(String own, Consumer<String> listener) {
-    sessionClient.onWelcome(() -> listener.accept(own));
-    seats.onHandover(listener);
+  /** {@code welcomed} runs as each session opens, which shows that the office runs this release. */
+  public void followRelease(Runnable welcomed, Consumer<ReleaseSwitch> switched) {
+    sessionClient.onWelcome(welcomed);
+    seats.onHandover(switched);
   }
 
   /** Tells the leader which later releases this PC has. */

@@ -173,7 +173,7 @@ final class Client {
     return await(done -> recovery.refound(source, founder, copy, before, done));
   }
 
-  private CatalogueCopy opened(Survey.Source source) {
+  CatalogueCopy opened(Survey.Source source) {
     Optional<CatalogueCopy> sealed = await(done -> recovery.fetch(source, done));
     try {
       return SealedCopy.open(sealed.orElseThrow(), piece -> piece.getContent().getCiphertext());

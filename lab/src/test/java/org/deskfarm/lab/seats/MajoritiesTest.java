@@ -83,6 +83,22 @@ class MajoritiesTest {
     office.assertOneHistory();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"floor", "/south/", "witness"})
+  void aWitnessIsNotInTheSiteThatHasNoName(String dark) {
+    Office office =
+        officeOn(List.of("floor1 floor2 floor3 floor4 /south/1 /south/1 witness".split(" ")));
+    Client client = office.client();
+    client.change();
+
+    pcsIn(office, dark).forEach(Pc::cutPower);
+    if (dark.equals("floor")) {
+      office.pcs.getFirst().cutPower();
+    }
+
+    assertThat(client.await(true, 10_000)).isPresent();
+  }
+
   private static List<Pc> pcsIn(Office office, String place) {
     return office.pcs.stream()
         .filter(pc -> pc.info.getContact().getFloor().startsWith(place))
@@ -97,6 +113,7 @@ class MajoritiesTest {
           PeerInfo.newBuilder()
               .setMachine(name)
               .setSwitchName(floor.equals("1") ? name : "only")
+              .setStoresNothing(floor.equals("witness"))
               .setMayHoldSeat(true);
       info.getContactBuilder().setName(name).setHost("pc" + name).setPort(1).setFloor(floor);
       office.pcs.add(new Pc(office, info.build(), office.newDisk(false)));

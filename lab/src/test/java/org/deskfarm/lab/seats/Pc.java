@@ -4,6 +4,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Network;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.core.quorum.member.Seats;
 import org.deskfarm.format.wire.Contact;
@@ -65,7 +66,7 @@ final class Pc {
     network.receiveWith(new Sceptic(directory), seats);
     network.listen(info.getContact());
     directory.onLeader(_ -> greet(directory, network));
-    seats.onHandover(_ -> switchOnceInstalled(own));
+    seats.onHandover(_ -> switchOnceInstalled(own, directory));
     own.execute(seats::start);
     own.execute(() -> beat(own, directory, network));
   }
@@ -74,9 +75,12 @@ final class Pc {
     stop(true);
   }
 
-  private void switchOnceInstalled(Loop own) {
+  private void switchOnceInstalled(Loop own, Directory directory) {
+    if (!Releases.isAfter(directory.lastSwitch().getRelease(), Releases.own().getVersion())) {
+      return;
+    }
     if (installed == null) {
-      own.after(1_000, () -> switchOnceInstalled(own));
+      own.after(1_000, () -> switchOnceInstalled(own, directory));
     } else {
       crash();
       info = info.toBuilder().setRelease(installed).build();

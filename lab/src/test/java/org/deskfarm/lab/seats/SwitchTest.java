@@ -9,10 +9,15 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.core.quorum.log.Replica;
+import org.deskfarm.core.quorum.log.SealedCopy;
+import org.deskfarm.core.quorum.raft.LoggedState;
+import org.deskfarm.core.quorum.recovery.Survey;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The office switches to a release that can replay none of this one's records. */
 class SwitchTest {
@@ -55,6 +60,9 @@ class SwitchTest {
     var _ = clientOfNext(office).change();
     assertThat(old.await(true, 5_000).orElseThrow().getRefusal().getMessage())
         .contains("install 99.0.0");
+    assertThat(old.await(false, 5_000).orElseThrow().getRefusal().getReason())
+        .as("a reason that no released gateway takes for an empty folder")
+        .isEqualTo(Refusal.Reason.FORBIDDEN);
     office.awaitFullSeats();
     office.assertOneHistory();
   }
@@ -152,5 +160,68 @@ class SwitchTest {
 
   private static Client clientOfNext(Office office) {
     return new Client(office, Identity.Role.USER, office.newDisk(false), NEXT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void keepersAreLeftWithNoRecordOfTheOldRelease(long seed) {
+    var office = new Office(seed, seed % 2 == 0 ? 1 : 3, 2);
+    var _ = office.client().change();
+
+    switchOffice(office);
+
+    Client admin = office.admin();
+    List<Survey.Source> copies =
+        admin
+            .survey()
+            .only(
+                source ->
+                    office.laptops().stream()
+                        .anyMatch(pc -> pc.name().equals(source.peer().getName())))
+            .sources();
+    assertThat(copies).hasSize(2);
+    for (Survey.Source copy : copies) {
+      assertThat(admin.survey().lacksCommits(copy)).isFalse();
+      assertThat(LoggedState.replays(NEXT, SealedCopy.batchesOf(admin.opened(copy)))).isTrue();
+    }
+  }
+
+  @Test
+  void anyLaterReleaseTakesUpAnOfficeThatWasStopped() {
+    var office = new Office(1, 3);
+    long count = office.client().change();
+    office.log().stopForLaterRelease();
+    office.timeline.runFor(10_000);
+    assertThat(office.client().await(true, 5_000)).isEmpty();
+    Release patch =
+        NEXT.toBuilder().setVersion(Releases.justAfter(Releases.own().getVersion())).build();
+
+    restartAll(office, patch);
+
+    assertThat(new Client(office, Identity.Role.USER, office.newDisk(false), patch).change())
+        .isEqualTo(count + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aRecoveryCallsOffASwitchThatNoReleaseTookUp(long seed) {
+    var office = new Office(seed, 3 + (int) (seed % 4));
+    long count = office.client().change();
+    switchOffice(office);
+    Client admin = office.admin();
+    assertThat(admin.survey().awaitsLaterRelease()).isTrue();
+
+    assertThat(admin.recover()).isTrue();
+
+    assertThat(admin.change()).isEqualTo(count + 1);
+    office.awaitFullSeats();
+    office.timeline.runFor(15_000);
+    restartAll(office, Releases.own());
+    assertThat(admin.change()).isEqualTo(count + 2);
+    office.awaitFullSeats();
+    office.pcs.forEach(pc -> pc.installed = NEXT);
+    switchOffice(office);
+    assertThat(clientOfNext(office).change()).isEqualTo(count + 3);
+    office.assertOneHistory();
   }
 }

@@ -27,6 +27,10 @@ public record Installation(Path releases) {
     return Releases.isVersion(version) && Files.exists(releases.resolve(version).resolve(MARK));
   }
 
+  public boolean hasSeveral() {
+    return after("").size() > 1;
+  }
+
   List<String> after(String version) {
     String[] names = Objects.requireNonNullElse(releases.toFile().list(), new String[0]);
     return Stream.of(names)

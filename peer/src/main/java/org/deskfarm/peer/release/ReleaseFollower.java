@@ -3,11 +3,13 @@ package org.deskfarm.peer.release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Releases;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,9 +20,8 @@ public final class ReleaseFollower {
   private static final long LOOK_SECONDS = 5;
 
   private final Path folder;
-  private final Installation installation = Installation.ofThisProcess();
   private final String own = Releases.own().getVersion();
-  private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ReleaseSwitch> heard = new LinkedBlockingQueue<>();
 
   public ReleaseFollower(Path folder) {
     this.folder = folder;
@@ -31,34 +32,51 @@ public final class ReleaseFollower {
     return Installation.ofThisProcess().after(Releases.own().getVersion());
   }
 
+  /** The office runs this release, unless it has just switched. Doesn't block. */
+  public void welcomed() {
+    heard.add(ReleaseSwitch.getDefaultInstance());
+  }
+
   /** Doesn't block. */
-  public void officeRuns(String version) {
-    heard.add(version);
+  public void switched(ReleaseSwitch latest) {
+    heard.add(latest);
   }
 
   /**
    * Returns once the office runs another release, which this PC has and is to start from now on.
    */
   public void awaitSwitch(Consumer<List<String>> installed) throws InterruptedException {
-    String office = "";
+    ReleaseSwitch office = ReleaseSwitch.getDefaultInstance();
+    boolean noted = false;
     while (true) {
-      String news = heard.poll(LOOK_SECONDS, TimeUnit.SECONDS);
-      if (news != null && Releases.isAfter(news, office)) {
-        office = news;
-        if (office.equals(own)) {
-          var _ = note(own);
-        } else if (!installation.has(office)) {
+      ReleaseSwitch news = heard.poll(LOOK_SECONDS, TimeUnit.SECONDS);
+      office = news != null && news.hasPosition() ? news : office;
+      List<String> later = installed();
+      if (Releases.isAfter(office.getRelease(), own)) {
+        Optional<String> next = choose(later, office);
+        if (next.isPresent() && note(next.get())) {
+          log.info("Switching to deskfarm {}", next.get());
+          return;
+        } else if (next.isEmpty() && office.equals(news)) {
           log.warn(
-              "The office has switched to deskfarm {}. This PC is away until that is installed",
-              office);
+              "The office has switched to deskfarm {}{}. This PC is away until that is installed",
+              office.getRelease(),
+              office.getOrLater() ? " or later" : "");
         }
+      } else if (news != null && !noted) {
+        noted = note(own);
       }
-      if (!office.equals(own) && installation.has(office) && note(office)) {
-        log.info("Switching to deskfarm {}", office);
-        return;
-      }
-      installed.accept(installed());
+      installed.accept(later);
     }
+  }
+
+  private static Optional<String> choose(List<String> later, ReleaseSwitch office) {
+    return later.stream()
+        .filter(
+            each ->
+                each.equals(office.getRelease())
+                    || (office.getOrLater() && Releases.isAfter(each, office.getRelease())))
+        .reduce((one, other) -> Releases.isAfter(one, other) ? other : one);
   }
 
   private boolean note(String version) {

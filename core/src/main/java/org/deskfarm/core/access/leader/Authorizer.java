@@ -308,7 +308,11 @@ public final class Authorizer {
         reply -> {
           call.answer(reply.toBuilder());
           if (reply.getKindCase() == Reply.KindCase.KIND_NOT_SET) {
-            log.switchTo(asked.getRelease());
+            if (asked.getStop()) {
+              log.stopForLaterRelease();
+            } else {
+              log.switchTo(asked.getRelease());
+            }
           }
         });
   }

@@ -281,7 +281,7 @@ public final class Caller implements Network.Receiver {
           if (first && !reply.hasRefusal() && reply.getRelease().isEmpty()) {
             refuseAll(
                 new Refused(
-                    Refusal.Reason.INVALID,
+                    Refusal.Reason.FORBIDDEN,
                     "the office runs an earlier release of deskfarm, which would misread this one's"
                         + " requests; upgrade the office first"));
           }

@@ -408,12 +408,17 @@ public final class Directory implements Network.Receiver {
   }
 
   public void noteSwitch(ReleaseSwitch heard) {
-    if (!heard.equals(lastSwitch)
-        && Releases.isAfter(heard.getRelease(), lastSwitch.getRelease())) {
+    if (!heard.equals(lastSwitch) && supersedes(heard, lastSwitch)) {
       lastSwitch = heard;
       save();
       switched.run();
     }
+  }
+
+  /** A later epoch's switch stands even if its release is lower, since a recovery calls one off. */
+  private static boolean supersedes(ReleaseSwitch one, ReleaseSwitch other) {
+    int byEpoch = Long.compare(one.getPosition().getEpoch(), other.getPosition().getEpoch());
+    return byEpoch == 0 ? Releases.isAfter(one.getRelease(), other.getRelease()) : byEpoch > 0;
   }
 
   public void onSwitch(Runnable listener) {

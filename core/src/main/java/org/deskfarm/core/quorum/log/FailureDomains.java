@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.deskfarm.format.topology.Floors;
+import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.PeerInfo;
 
 /** How likely two peers are to fail together. */
@@ -20,8 +20,18 @@ public final class FailureDomains {
    * machine.
    */
   public static int overlapWithSites(PeerInfo one, PeerInfo other) {
-    boolean sameSite = Floors.sameSite(one.getContact().getFloor(), other.getContact().getFloor());
+    boolean sameSite = place(Tier.SITE, one).equals(place(Tier.SITE, other));
     return overlap(one, other) + (sameSite ? 100 : 0);
+  }
+
+  /**
+   * As {@link Tier#of}, except that a witness is in a third place. It is not in the site that has
+   * no name, just because it names none either.
+   */
+  public static String place(Tier tier, PeerInfo peer) {
+    String named = tier.of(peer);
+    boolean witness = peer.getStoresNothing() && peer.getSlots() == 0;
+    return witness && named.isEmpty() ? "/" + Tier.FLOOR.of(peer) : named;
   }
 
   /**

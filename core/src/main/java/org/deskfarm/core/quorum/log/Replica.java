@@ -89,6 +89,11 @@ public interface Replica {
       throw new IllegalStateException("this log has only one release");
     }
 
+    /** As {@link #switchTo}, for whichever later release comes. */
+    default void stopForLaterRelease() {
+      switchTo(Releases.justAfter(release().getVersion()));
+    }
+
     /** Runs {@code read} once the state holds everything that was committed before this call. */
     void read(Runnable read);
 

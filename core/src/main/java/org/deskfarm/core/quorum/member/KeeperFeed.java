@@ -100,6 +100,11 @@ final class KeeperFeed {
     return kept == null || base != null || continuable(kept);
   }
 
+  /** Whether the keeper's copy begins with a snapshot at this index, or a later one. */
+  boolean beginsAt(long index) {
+    return kept != null && has(index) && kept.getLast().getBase().getIndex() >= index;
+  }
+
   boolean worthWaitingFor() {
     return following() && !refused && Math.max(repeats, failures) < SILENT_MILLIS / REPEAT_MILLIS;
   }

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.Barrier;
 import org.deskfarm.core.quorum.log.DurabilityLevel;
 import org.deskfarm.core.quorum.log.MetadataBackupStore;
@@ -35,6 +36,7 @@ final class LeaderLog implements Replica.Log {
   private final MembershipManager membershipManager;
   private final AgreedClock clock;
   private final Acknowledgements acknowledgements;
+  private final MetadataBackupSender backupSender;
   private final Barrier barrier;
   private final Deque<ByteString> unproposed = new ArrayDeque<>();
   private final Deque<Consumer<Reply>> unapplied = new ArrayDeque<>();
@@ -49,7 +51,9 @@ final class LeaderLog implements Replica.Log {
       RaftStateMachine machine,
       MembershipManager membershipManager,
       AgreedClock clock,
-      Acknowledgements acknowledgements) {
+      Acknowledgements acknowledgements,
+      MetadataBackupSender backupSender) {
+    this.backupSender = backupSender;
     loop = ports.loop();
     shelf = ports.shelf();
     this.clock = clock;
@@ -83,18 +87,28 @@ final class LeaderLog implements Replica.Log {
 
   @Override
   public void switchTo(String release) {
+    endWith(RaftOperation.newBuilder().setSwitchTo(release).build());
+  }
+
+  @Override
+  public void stopForLaterRelease() {
+    String earliest = Releases.justAfter(release().getVersion());
+    endWith(RaftOperation.newBuilder().setSwitchTo(earliest).setOrLater(true).build());
+  }
+
+  private void endWith(RaftOperation last) {
     decide(
         () -> {
           if (!switching) {
             switching = true;
-            proposeSwitch(release);
+            backupSender.leaveOnlySnapshots(() -> proposeSwitch(last));
           }
         });
   }
 
-  private void proposeSwitch(String release) {
-    if (!over && !consensus.proposeSwitch(release)) {
-      loop.after(RETRY_MILLIS, () -> proposeSwitch(release));
+  private void proposeSwitch(RaftOperation last) {
+    if (!over && !consensus.proposeSwitch(last)) {
+      loop.after(RETRY_MILLIS, () -> proposeSwitch(last));
     }
   }
 

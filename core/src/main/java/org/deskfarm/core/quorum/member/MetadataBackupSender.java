@@ -28,6 +28,11 @@ final class MetadataBackupSender {
   /** Snapshots that are not urgent are spaced out so as to take about 2 MB/s. */
   private static final long BYTES_PER_MILLI = 2_000;
 
+  /** The office takes no changes while its keepers are sent their last snapshot. */
+  private static final long LAST_SNAPSHOT_MILLIS = 15_000;
+
+  private static final long LOOK_MILLIS = 5;
+
   private final Loop loop;
   private final SeatPorts ports;
   private final RaftStateMachine machine;
@@ -74,6 +79,26 @@ final class MetadataBackupSender {
   /** Somebody waits for the keepers to have the entry at this index. */
   void hurryTo(long index) {
     feeds.values().stream().filter(feed -> !feed.has(index)).forEach(KeeperFeed::advance);
+  }
+
+  /**
+   * Before a switch: replaces the keepers' records, which the next release's own code can't apply,
+   * with a snapshot. A keeper that is silent or too slow is left to the converter.
+   */
+  void leaveOnlySnapshots(Runnable done) {
+    machine.renewKeepersSnapshot();
+    feeds.values().forEach(KeeperFeed::startAfresh);
+    awaitSnapshots(machine.position().getIndex(), loop.now() + LAST_SNAPSHOT_MILLIS, done);
+  }
+
+  private void awaitSnapshots(long index, long until, Runnable done) {
+    if (loop.now() < until
+        && feeds.values().stream()
+            .anyMatch(feed -> feed.worthWaitingFor() && !feed.beginsAt(index))) {
+      loop.after(LOOK_MILLIS, () -> awaitSnapshots(index, until, done));
+    } else {
+      done.run();
+    }
   }
 
   Acknowledgements.Spread spread(long index) {

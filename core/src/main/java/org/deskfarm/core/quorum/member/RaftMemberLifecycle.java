@@ -22,6 +22,7 @@ import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatEcho;
 import org.deskfarm.format.wire.SeatInquiry;
@@ -137,10 +138,12 @@ final class RaftMemberLifecycle {
 
   /** Why a peer that has a log can't vote. Otherwise empty. */
   String abstention() {
-    if (handedOver) {
+    if (stopped()) {
       return "it lacks deskfarm "
           + directory.lastSwitch().getRelease()
-          + ", which the office has switched to";
+          + (directory.lastSwitch().getOrLater()
+              ? " or later, which the office has stopped for"
+              : ", which the office has switched to");
     } else if (!isOfThisRelease()) {
       return "only the release that wrote its log can replay it. Install that one again beside"
           + " this, and then use `deskfarm admin switch`";
@@ -198,11 +201,23 @@ final class RaftMemberLifecycle {
   }
 
   void thaw() {
-    frozen = handedOver;
+    frozen = stopped();
     inquiries.countAfresh();
   }
 
-  /** Stops for good, and leaves the log as the next release needs it. */
+  /** Whether it has handed over, and founded no epoch since. */
+  private boolean stopped() {
+    return handedOver && seat == null;
+  }
+
+  /** The office runs this release. Returns whether the peer had handed over to another. */
+  boolean takeBack() {
+    boolean had = handedOver;
+    handedOver = false;
+    return had;
+  }
+
+  /** Stops, and leaves the log as the next release needs it. */
   void handOver(Position switched) {
     handedOver = true;
     Seat running = seat;
@@ -228,8 +243,8 @@ final class RaftMemberLifecycle {
    * snapshot lies beyond it.
    */
   private boolean isOfThisRelease() {
-    if (handedOver || !foreign || dormant == null) {
-      return !handedOver;
+    if (stopped() || !foreign || dormant == null) {
+      return !stopped();
     }
     Position switched = directory.lastSwitch().getPosition();
     return dormant.charter().getEpoch() == switched.getEpoch()
@@ -265,6 +280,18 @@ final class RaftMemberLifecycle {
       lone = null;
       requireNonNull(seat).establish();
       directory.keepTrial();
+      callOffSwitch();
+    }
+  }
+
+  /** Not sooner, since a lone epoch may yet give way to the one that switched. */
+  private void callOffSwitch() {
+    if (handedOver) {
+      directory.noteSwitch(
+          ReleaseSwitch.newBuilder()
+              .setRelease(raftTransport.release().getVersion())
+              .setPosition(Positions.of(epoch(), 0, 0))
+              .build());
     }
   }
 

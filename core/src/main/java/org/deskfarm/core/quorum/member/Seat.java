@@ -349,7 +349,14 @@ final class Seat {
         var acknowledgements =
             new Acknowledgements(loop, consensus, machine, membershipManager, backupSender);
         var log =
-            new LeaderLog(ports, consensus, machine, membershipManager, clock, acknowledgements);
+            new LeaderLog(
+                ports,
+                consensus,
+                machine,
+                membershipManager,
+                clock,
+                acknowledgements,
+                backupSender);
         lead = new Lead(machine.replica().lead(log), log, backupSender, acknowledgements);
         backupSender.open(lead.leadership());
         membershipManager.open(lead.leadership());

@@ -200,10 +200,19 @@ final class SeatPlan {
    */
   private Tier spreadOver() {
     if (spreadOver == null) {
-      long sites = candidates().values().stream().map(Tier.SITE::of).distinct().limit(3).count();
+      long sites =
+          candidates().values().stream()
+              .map(peer -> FailureDomains.place(Tier.SITE, peer))
+              .distinct()
+              .limit(3)
+              .count();
       spreadOver = sites < 3 ? Tier.FLOOR : Tier.SITE;
     }
     return spreadOver;
+  }
+
+  private String placeOf(PeerInfo peer) {
+    return FailureDomains.place(spreadOver(), peer);
   }
 
   /** Whether a place with a PC to spare has at least two seats fewer than another. */
@@ -212,7 +221,7 @@ final class SeatPlan {
         voters.stream()
             .map(voter -> candidates().get(voter.getName()))
             .filter(Objects::nonNull)
-            .collect(Collectors.groupingBy(spreadOver()::of, Collectors.counting()));
+            .collect(Collectors.groupingBy(this::placeOf, Collectors.counting()));
     long most = seats.values().stream().max(Long::compare).orElse(0L);
     return Stream.concat(only(standbys, Health.READY).stream().map(Member::getName), outsiders())
         .map(candidates()::get)
@@ -220,7 +229,7 @@ final class SeatPlan {
             peer ->
                 peer != null
                     && !peer.getQuarantined()
-                    && seats.getOrDefault(spreadOver().of(peer), 0L) + 2 <= most);
+                    && seats.getOrDefault(placeOf(peer), 0L) + 2 <= most);
   }
 
   /** Whether the leader has been set aside for computing wrongly, and a sound voter could lead. */

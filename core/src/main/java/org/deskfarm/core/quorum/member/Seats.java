@@ -61,7 +61,7 @@ public final class Seats implements Network.Receiver {
    */
   private final Set<Link> askers = new LinkedHashSet<>();
 
-  private Consumer<String> handedOver = _ -> {};
+  private Consumer<ReleaseSwitch> handedOver = _ -> {};
 
   public Seats(
       Loop loop,
@@ -92,8 +92,10 @@ public final class Seats implements Network.Receiver {
     followSwitch();
   }
 
-  /** The listener hears the release that the office has switched to, once it may have the disk. */
-  public void onHandover(Consumer<String> listener) {
+  /**
+   * The listener hears of a switch once that release may have the disk, and if it is called off.
+   */
+  public void onHandover(Consumer<ReleaseSwitch> listener) {
     handedOver = listener;
   }
 
@@ -104,7 +106,15 @@ public final class Seats implements Network.Receiver {
         tellEveryPeer();
       }
       lifecycle.handOver(last.getPosition());
-      disk.sync(() -> handedOver.accept(last.getRelease()));
+      disk.sync(() -> handedOver.accept(directory.lastSwitch()));
+    } else if (lifecycle.takeBack()) {
+      if (!refounder.frozen()) {
+        lifecycle.thaw();
+      }
+      if (lead() != null) {
+        tellEveryPeer();
+      }
+      handedOver.accept(last);
     }
   }
 
@@ -256,7 +266,7 @@ public final class Seats implements Network.Receiver {
 
   private static void refuse(Link from, Message message) {
     if (message.hasRequest()) {
-      Refusal refusal = new Refused(Refusal.Reason.INVALID, LOST_HISTORY).toMessage();
+      Refusal refusal = new Refused(Refusal.Reason.INTERNAL, LOST_HISTORY).toMessage();
       refuse(from, message.getRequest(), Reply.newBuilder().setRefusal(refusal));
     } else {
       Hello hello = message.getHello();

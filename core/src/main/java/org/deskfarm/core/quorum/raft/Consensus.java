@@ -229,14 +229,14 @@ public final class Consensus {
   }
 
   /** As {@link #propose}. Each member takes a snapshot there, so empty entries may come first. */
-  public boolean proposeSwitch(String release) {
+  public boolean proposeSwitch(RaftOperation last) {
     var filler = RaftOperation.newBuilder().setBatch(RaftBatch.getDefaultInstance()).build();
     while (!SnapshotSpacing.leavesRoomAfter(lastIndex() + 1)) {
       if (!propose(filler)) {
         return false;
       }
     }
-    return propose(RaftOperation.newBuilder().setSwitchTo(release).build());
+    return propose(last);
   }
 
   /**

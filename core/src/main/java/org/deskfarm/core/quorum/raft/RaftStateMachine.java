@@ -208,7 +208,11 @@ public final class RaftStateMachine implements StateMachine {
     }
     if (entry.hasSwitchTo()) {
       noteSwitch(
-          ReleaseSwitch.newBuilder().setRelease(entry.getSwitchTo()).setPosition(position).build());
+          ReleaseSwitch.newBuilder()
+              .setRelease(entry.getSwitchTo())
+              .setOrLater(entry.getOrLater())
+              .setPosition(position)
+              .build());
     }
     // No keeper's copy gets as far as a switch, so the next release begins each from its snapshot.
     if (!superseded) {
@@ -259,6 +263,11 @@ public final class RaftStateMachine implements StateMachine {
           recent.snapshotInstalled(weigh(parts));
           tail.snapshotInstalled();
         });
+  }
+
+  /** Takes a snapshot for the keepers alone. The Raft library allows its own only now and then. */
+  public void renewKeepersSnapshot() {
+    recent.snapshotTaken(new RecentLog.Base(position, SnapshotParts.of(state.snapshot()).unread()));
   }
 
   private RecentLog.Base weigh(List<Checksummed> snapshot) {

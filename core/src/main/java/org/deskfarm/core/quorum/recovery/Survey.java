@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param allAnswered no peer that anyone has heard of was silent
  * @param desktops those that answered, may hold a seat and can write to their disks
  * @param silentHolders seats, standbys and keepers that did not answer, and may hold more
+ * @param officeRelease the one that the office last switched to, or empty
  */
 public record Survey(
     @Nullable String leader,
@@ -40,7 +41,8 @@ public record Survey(
     SortedMap<String, Holdings> holdings,
     boolean allAnswered,
     List<Contact> desktops,
-    List<String> silentHolders) {
+    List<String> silentHolders,
+    String officeRelease) {
 
   /**
    * The newest state of the catalogue that a peer holds.
@@ -116,7 +118,8 @@ public record Survey(
             && silent.isEmpty()
             && answers.keySet().containsAll(contacts.keySet()),
         desktops,
-        silent);
+        silent,
+        seating.getLastSwitch().getRelease());
   }
 
   static Stream<Contact> holdersIn(Seating seating) {
@@ -198,7 +201,8 @@ public record Survey(
         holdings,
         allAnswered,
         desktops,
-        silentHolders);
+        silentHolders,
+        officeRelease);
   }
 
   /** Whether someone has seen a client's change that this source lacks. */
@@ -249,6 +253,23 @@ public record Survey(
   /** Those that answered, but can't begin an epoch that this release could work with. */
   public List<String> ofOtherReleases() {
     return holdings.keySet().stream().filter(peer -> !isOfThisRelease(heldBy(peer))).toList();
+  }
+
+  /** Whether this release has handed the office over, so that its recovery would call that off. */
+  public boolean awaitsLaterRelease() {
+    return Releases.isAfter(officeRelease, Releases.own().getVersion());
+  }
+
+  /** The release that must do the recovery instead: one that has taken over, or that all run. */
+  public Optional<String> rightfulRelease() {
+    boolean noneOfOurs = ofOtherReleases().size() == answers();
+    return holdings.values().stream()
+        .map(Holdings::getRelease)
+        .filter(Releases::isVersion)
+        .filter(
+            theirs ->
+                noneOfOurs || (awaitsLaterRelease() && !Releases.isAfter(officeRelease, theirs)))
+        .reduce((one, other) -> Releases.isAfter(one, other) ? one : other);
   }
 
   private static boolean isOfThisRelease(Holdings held) {
