@@ -401,6 +401,9 @@ final class RightsTest {
 
   @Test
   void aPurgeNamesTheSnapshotsThatStillHoldItsFiles() {
+    seat.have(ANN, share("/claims", "bob", true));
+    Asks.put(seat, BOB, "/claims/motor/a");
+    seat.have(ANN, unshare("/claims", "bob"));
     for (String path : List.of("/claims", "/claims/medical", "/claims/motor")) {
       seat.have(ANN, snapshot(path, false));
     }

@@ -2,9 +2,11 @@ package org.deskfarm.core.store.state;
 
 import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.deskfarm.core.env.Identity;
@@ -68,14 +70,29 @@ final class FolderMerge {
     Inode old = names.find(path);
     Puts.requireSameKind(path, old, node);
     if (old != null && old.isFolder()) {
-      node.children().forEach((name, child) -> place(Paths.join(path, name), child));
+      // Another client may have made a name in its other spelling since this one listed the folder.
+      var stored = new Spellings.Lookup(old.children().keySet());
+      Set<String> placed = new HashSet<>();
+      node.children()
+          .forEach(
+              (name, child) -> {
+                String same = stored.find(name);
+                if (!placed.add(same == null ? Spellings.composed(name) : same)) {
+                  throw Spellings.twins(Paths.join(path, name));
+                }
+                place(Paths.join(path, same == null ? name : same), child);
+              });
     } else {
       names.checkReplaceable(path, user);
+      names.checkNewNames(path, node);
       added.put(path, node);
     }
   }
 
-  /** Such a folder goes to the trash as one thing, and can be restored as one. */
+  /**
+   * Such a folder goes to the trash as one thing, and can be restored as one. One with rights of
+   * its own stays, so that they cover what comes there later.
+   */
   private void removeEmptiedFolders() {
     NavigableSet<String> parents = new TreeSet<>();
     removed.forEach(path -> parents.add(Paths.parent(path)));
@@ -87,12 +104,20 @@ final class FolderMerge {
       List<String> children =
           names.get(path).children().keySet().stream().map(prefix::concat).toList();
       if (removed.containsAll(children)
+          && !hasOwnRights(path)
           && added.subMap(prefix, prefix + Character.MAX_VALUE).isEmpty()) {
         children.forEach(removed::remove);
         removed.add(path);
         parents.add(Paths.parent(path));
       }
     }
+  }
+
+  private boolean hasOwnRights(String path) {
+    Inode node = names.get(path);
+    return node.sharing().getGrantsCount() + node.sharing().getWithheldCount() > 0
+        || !(node.origin != null
+            || node.owner.equals(names.ownerAt(Paths.parent(path), node.owner)));
   }
 
   private boolean isInPlace(StampedFile file) {

@@ -54,8 +54,7 @@ public final class FolderSnapshots {
 
     /** For a path that is its own, or above or below that. */
     boolean hasAnyOf(String other) {
-      return !Paths.within(other, path())
-          || node.find(Paths.names(other.substring(path().length()))) != null;
+      return !Spellings.within(other, path()) || Spellings.wayIn(node, path(), other) != null;
     }
   }
 
@@ -131,20 +130,28 @@ public final class FolderSnapshots {
         : new Spot(found.readAs(), found.node, new SnapshotRights(names).audience(found));
   }
 
-  /** Adds the files that only snapshots have, each once, as far as the user may read them. */
-  void addOwnFiles(Identity user, Map<String, Inode> files) {
+  /** Adds the files that these trees lack, each once, as far as the user may read them. */
+  void addOtherFiles(Identity user, Map<String, Inode> trees) {
+    List<Kept> readable = readable(kept.values().stream(), user).toList();
+    if (readable.isEmpty()) {
+      return;
+    }
     Set<Inode> seen = new HashSet<>();
-    readable(kept.values().stream(), user)
-        .forEachOrdered(each -> addOwnFiles(each.readAs(), each.node, seen, files));
+    trees.values().stream()
+        .flatMap(Inode::files)
+        .filter(file -> file.snapshots > 0)
+        .forEach(seen::add);
+    readable.forEach(each -> addUnseen(each.readAs(), each.node, seen, trees));
   }
 
   /** What a snapshot has at a tidy path. */
   @Nullable Inode find(String path) {
     Kept found = holding(path);
-    List<String> parts = Paths.names(path);
-    return found == null
-        ? null
-        : found.node.find(parts.subList(Paths.names(found.path()).size(), parts.size()));
+    if (found == null) {
+      return null;
+    }
+    List<String> way = Spellings.wayIn(found.node, found.path(), path);
+    return way == null ? null : found.node.find(way);
   }
 
   /** The snapshots of single files in this folder, by the names that they are read as. */
@@ -158,11 +165,23 @@ public final class FolderSnapshots {
   void requireOutside(String path) {
     Kept found = holding(path);
     if (found != null) {
-      throw new Refused(
-          INVALID,
-          found.readAs()
-              + " is a snapshot, which can't be changed; `deskfarm snapshot remove` ends it");
+      throw unchangeable(found);
     }
+  }
+
+  /** The same for a name inside a tree that is about to be attached. */
+  void requireNoneAt(String path) {
+    Kept found = kept.get(composed(path));
+    if (found != null) {
+      throw unchangeable(found);
+    }
+  }
+
+  private static Refused unchangeable(Kept snapshot) {
+    return new Refused(
+        INVALID,
+        snapshot.readAs()
+            + " is a snapshot, which can't be changed; `deskfarm snapshot remove` ends it");
   }
 
   /** To be called before a name is taken away. */
@@ -269,16 +288,16 @@ public final class FolderSnapshots {
     return read;
   }
 
-  private static void addOwnFiles(
+  private static void addUnseen(
       String path, Inode node, Set<Inode> seen, Map<String, Inode> files) {
-    if (node.onlyInSnapshots && seen.add(node)) {
+    if (!node.isFolder() && seen.add(node)) {
       files.put(path, node);
     }
     node.children()
         .forEach(
             (name, child) -> {
-              if (child.isFolder() || child.onlyInSnapshots) {
-                addOwnFiles(Paths.join(path, name), child, seen, files);
+              if (!seen.contains(child)) {
+                addUnseen(Paths.join(path, name), child, seen, files);
               }
             });
   }
@@ -289,6 +308,7 @@ public final class FolderSnapshots {
     Inode node = names.get(path);
     Spot spot = names.spot(path);
     String owner = spot.audience().owner();
+    String readAs = Spellings.inUse(path + "@" + name, names);
     if (spot.audience().isCommon() || node.isKeptState()) {
       throw new Refused(
           INVALID,
@@ -297,9 +317,8 @@ public final class FolderSnapshots {
               + ", and can have no snapshot");
     } else if (!clearance.governs(owner)) {
       throw notOwn(path, owner);
-    } else if (kept.containsKey(composed(path + "@" + name))
-        || names.find(path + "@" + name) != null) {
-      throw new Refused(EXISTS, path + "@" + name + " exists already");
+    } else if (kept.containsKey(composed(readAs)) || names.find(readAs) != null) {
+      throw new Refused(EXISTS, readAs + " exists already");
     } else if (kept.size() >= MOST) {
       throw new Refused(INVALID, "there are " + MOST + " snapshots already; remove some");
     }
@@ -307,7 +326,7 @@ public final class FolderSnapshots {
     if (closed != null) {
       throw clearance.denied(closed.path(), closed);
     }
-    names.reservations.checkFree(Paths.tidy(path + "@" + name));
+    names.reservations.checkFree(Paths.tidy(readAs));
     var fact = SnapshotFact.newBuilder();
     Inode copy = node.sharingFiles(owner);
     fact.getEntryBuilder()
@@ -363,7 +382,7 @@ public final class FolderSnapshots {
   @Nullable Kept holding(String path) {
     for (String at = path; at.indexOf('@') >= 0; at = Paths.parent(at)) {
       Kept found = kept.get(composed(at));
-      if (found != null && names.find(at) == null) {
+      if (found != null && names.find(Spellings.inUse(at, names)) == null) {
         return found;
       }
     }
@@ -371,7 +390,8 @@ public final class FolderSnapshots {
   }
 
   private Stream<Kept> of(String path) {
-    return startingWith(composed(path) + "@").filter(each -> each.path().equals(path));
+    return startingWith(composed(path) + "@")
+        .filter(each -> composed(each.path()).equals(composed(path)));
   }
 
   private Stream<Kept> atOrBelow(String path) {

@@ -193,6 +193,7 @@ public final class Inode {
       return this;
     }
     Inode copy = folder(folderOwner, createdMillis);
+    copy.origin = origin;
     children.forEach(
         (name, child) -> {
           if (!child.isKeptState()) {
@@ -264,9 +265,13 @@ public final class Inode {
     if (old != null) {
       Sharing.Builder kept = old.sharing().toBuilder();
       setSharing(old.owner.equals(owner) ? kept : kept.clearGrants());
-      old.childrenWithOtherRights().stream()
-          .filter(children::containsKey)
-          .forEach(name -> edit(List.of(name), child -> child.sharedLike(old.child(name))));
+      var lookup = new Spellings.Lookup(children.keySet());
+      for (String name : old.childrenWithOtherRights()) {
+        String same = lookup.find(name);
+        if (same != null) {
+          edit(List.of(same), child -> child.sharedLike(old.child(name)));
+        }
+      }
     }
     return this;
   }
@@ -430,6 +435,19 @@ public final class Inode {
         (name, child) -> {
           if (wanted.test(name)) {
             child.walk(Paths.join(path, name), wanted, visitor);
+          }
+        });
+  }
+
+  /** Like {@link #walk}, but it makes no file's path. */
+  void forEachFolder(String path, BiConsumer<String, Inode> visitor) {
+    if (isFolder()) {
+      visitor.accept(path, this);
+    }
+    children.forEach(
+        (name, child) -> {
+          if (child.isFolder()) {
+            child.forEachFolder(Paths.join(path, name), visitor);
           }
         });
   }

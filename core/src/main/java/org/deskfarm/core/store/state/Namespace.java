@@ -94,9 +94,9 @@ public final class Namespace {
     return FileList.find(chosen, this::readableIn);
   }
 
-  /** In the tree, or else in a snapshot. */
+  /** In the tree, or else in a snapshot, however it is spelt. */
   public @Nullable Inode findReadable(String path) {
-    Inode live = find(path);
+    Inode live = find(Spellings.inUse(path, this));
     return live != null ? live : snapshots.find(path);
   }
 
@@ -258,6 +258,9 @@ public final class Namespace {
       if (!removable(path, user).children().isEmpty() && !remove.getRecursive()) {
         throw new Refused(INVALID, path + " is a folder that isn't empty; use -r to remove it");
       }
+      if (remove.getPurge()) {
+        checkPurgeable(path, user);
+      }
     }
     List<Inode> purged = remove.getPurge() ? paths.stream().map(this::get).toList() : List.of();
     trash.inOneSweep(
@@ -270,6 +273,27 @@ public final class Namespace {
           }
         });
     return snapshots.keepersOf(purged, user);
+  }
+
+  /** The trash guards an owner against her writers, who may destroy only what they stored. */
+  private void checkPurgeable(String path, Identity user) {
+    Clearance clearance = clearance(user);
+    if (clearance.ownersOnWayTo(path).stream().anyMatch(clearance::governs)) {
+      return;
+    }
+    get(path)
+        .walk(
+            path,
+            (at, node) -> {
+              if (!node.isFolder()
+                  && !clearance.governs(node.owner)
+                  && !node.payer.equals(user.name())) {
+                throw new Refused(
+                    FORBIDDEN,
+                    "%s belongs to %s, and %s did not store it; without --purge it goes to the owner's trash"
+                        .formatted(at, node.owner, user.name()));
+              }
+            });
   }
 
   void restore(Restore restore, Identity user) {
@@ -426,6 +450,24 @@ public final class Namespace {
   private void checkFits(String path, Inode node, Identity user, String parentOwner) {
     checkVacant(path, user, parentOwner);
     node.walk(path, (at, _) -> Paths.tidy(at));
+    checkHidesNoSnapshot(path, node);
+  }
+
+  /** For whatever is to be attached at a path that has been checked. */
+  void checkHidesNoSnapshot(String path, Inode tree) {
+    tree.forEachFolder(
+        path,
+        (at, folder) ->
+            folder.children().keySet().stream()
+                .filter(name -> name.contains("@"))
+                .forEach(name -> snapshots.requireNoneAt(Paths.join(at, name))));
+  }
+
+  /** For the tree that a put or a sync brings. */
+  void checkNewNames(String path, Inode tree) {
+    checkHidesNoSnapshot(path, tree);
+    tree.forEachFolder(
+        path, (at, folder) -> Spellings.requireNoTwins(at, folder.children().keySet()));
   }
 
   /** A move takes on the rights of the new folder, and only an owner may add to them. */

@@ -119,9 +119,12 @@ public final class ObjectLifecycle {
     return table.contains(id) && table.kind(id) != ObjectPurpose.UNCOMMITTED;
   }
 
-  /** Whether no PC has it, present or away, and parity can't give it. */
+  /**
+   * Whether no PC has it, present or away, and parity can't give it. One that was purged is not
+   * lost.
+   */
   public boolean isLost(long id) {
-    if (hasCopy(id)) {
+    if (!table.contains(id) || hasCopy(id)) {
       return false;
     }
     ParityGroup group = table.group(id);

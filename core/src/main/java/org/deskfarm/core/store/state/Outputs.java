@@ -121,7 +121,7 @@ final class Outputs {
   }
 
   boolean holds(String path, long job) {
-    Inode node = names.find(path);
+    Inode node = names.findReadable(path);
     return node != null && new Inode.Origin(job, false).equals(node.origin);
   }
 
@@ -130,7 +130,7 @@ final class Outputs {
   }
 
   long writerOf(String path) {
-    Inode node = names.find(path);
+    Inode node = names.findReadable(path);
     return node == null || node.origin == null ? 0 : node.origin.job();
   }
 
@@ -138,6 +138,7 @@ final class Outputs {
     var jobs = new LongOpenHashSet();
     addWriters(names.get(Paths.ROOT), jobs);
     trashed.forEach(item -> addWriters(item.node(), jobs));
+    names.snapshots.forEach((_, node) -> addWriters(node, jobs));
     return jobs;
   }
 

@@ -186,6 +186,7 @@ public final class Puts {
       return new Assembly(
           whole, merge.draft(put.owner, date, preparation.getNumber()), merge::apply);
     }
+    names.checkNewNames(put.path(), node);
     node.draftedAs(names.ownerAt(put.path(), put.owner), date, preparation.getNumber())
         .sharedLike(old);
     return new Assembly(

@@ -166,7 +166,7 @@ public final class RecoveredFolders {
     Inode there = names.find(path);
     if (there == null) {
       additions.put(path, found);
-      return isFree(path);
+      return isFree(path, found);
     } else if (isEmptyFile(found)) {
       // Two tags may both have carried it.
       return isEmptyFile(there);
@@ -189,9 +189,10 @@ public final class RecoveredFolders {
         && (one.owner.equals(Inode.SHARED) || one.createdMillis == other.createdMillis);
   }
 
-  private boolean isFree(String path) {
+  private boolean isFree(String path, Inode found) {
     try {
       names.checkVacant(path, admin);
+      names.checkHidesNoSnapshot(path, found);
       return true;
     } catch (Refused _) {
       return false;

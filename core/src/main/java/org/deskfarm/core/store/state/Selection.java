@@ -4,7 +4,6 @@ import static org.deskfarm.core.store.state.Spellings.composed;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -125,7 +124,7 @@ public final class Selection {
     var parts = new TreeMap<String, Inode>();
     browse(typed).forEach(spot -> clearance.addReadableParts(spot, parts));
     if (Paths.names(typed).isEmpty()) {
-      snapshots.addOwnFiles(clearance.user, parts);
+      snapshots.addOtherFiles(clearance.user, parts);
     }
     return parts;
   }
@@ -186,7 +185,7 @@ public final class Selection {
             && folder.node().isFolder()
             && !clearance.reads(folder.audience())
             && (children.isEmpty()
-                || (NamePattern.isPattern(part) && !folder.node().children().containsKey(part)))) {
+                || new Spellings.Lookup(folder.node().children().keySet()).find(part) == null)) {
           throw denied(typed, folder);
         }
         children.forEach(child -> below.put(child.path(), child));
@@ -295,23 +294,14 @@ public final class Selection {
   }
 
   /**
-   * A name such as "claims [final].csv" means itself. Failing that, accents match however they are
-   * composed, since macOS writes a letter and its accent apart. Patterns match only visible names.
+   * A name such as "claims [final].csv" means itself, however its accents are composed, since macOS
+   * writes a letter and its accent apart. Patterns match only visible names.
    */
   public static List<String> matching(
       String part, Map<String, ?> folder, Predicate<String> visible) {
-    if (folder.containsKey(part)) {
-      return List.of(part);
-    }
-    if (!NamePattern.isPattern(part)) {
-      String wanted = composed(part);
-      Stream<String> usual = Stream.of(wanted, Normalizer.normalize(part, Normalizer.Form.NFD));
-      Stream<String> mixed = Spellings.isPlain(part) ? Stream.of() : folder.keySet().stream();
-      return Stream.concat(usual.filter(folder::containsKey), mixed)
-          .filter(name -> composed(name).equals(wanted))
-          .findFirst()
-          .stream()
-          .toList();
+    String itself = new Spellings.Lookup(folder.keySet()).find(part);
+    if (itself != null || !NamePattern.isPattern(part)) {
+      return Stream.ofNullable(itself).toList();
     }
     var pattern = new NamePattern(composed(part));
     var names = new ArrayList<String>();

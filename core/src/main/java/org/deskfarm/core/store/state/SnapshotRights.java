@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.state;
 
-import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import java.util.ArrayList;
@@ -108,8 +107,7 @@ final class SnapshotRights {
       set.clearPrincipals().addAllPrincipals(others);
     }
     names.snapshots.put(fact.clearGrants().addAllGrants(grants), snapshot.node());
-    return leftOpen(
-        List.of(requireNonNull(names.snapshots.holding(snapshot.readAs()))), principal, clearance);
+    return leftOpen(List.of(new Kept(fact.build(), snapshot.node())), principal, clearance);
   }
 
   RightsReport.Builder report(Kept snapshot, Clearance clearance) {

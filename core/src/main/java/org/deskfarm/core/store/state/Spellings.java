@@ -1,15 +1,60 @@
 package org.deskfarm.core.store.state;
 
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An accent may be one character with its letter, or follow it, and the two look alike. So what is
- * to get a name gets the spelling that the tree has for it already. Only the leader asks.
+ * to get a name gets the spelling that the tree has for it already. Stored names are never changed,
+ * since versions and tags depend on them.
  */
 public final class Spellings {
+  /** Finds names among those of one folder. */
+  static final class Lookup {
+    private final Set<String> stored;
+    private @Nullable Map<String, String> uncomposed;
+
+    Lookup(Set<String> stored) {
+      this.stored = stored;
+    }
+
+    /** The exact spelling comes first, since a folder from before 0.5.0 may have two. */
+    @Nullable String find(String name) {
+      if (stored.contains(name)) {
+        return name;
+      } else if (isPlain(name)) {
+        return null;
+      }
+      String wanted = composed(name);
+      return stored.contains(wanted) ? wanted : uncomposed().get(wanted);
+    }
+
+    /** Whether a stored name is a second spelling of another. */
+    boolean isTwin(String name) {
+      String first = isPlain(name) ? null : find(composed(name));
+      return first != null && !first.equals(name);
+    }
+
+    private Map<String, String> uncomposed() {
+      if (uncomposed == null) {
+        uncomposed =
+            stored.stream()
+                .filter(name -> !isPlain(name) && !composed(name).equals(name))
+                .collect(Collectors.toMap(Spellings::composed, name -> name, (first, _) -> first));
+      }
+      return uncomposed;
+    }
+  }
+
   private Spellings() {}
 
   /** Whether a path has no other spelling. */
@@ -37,20 +82,60 @@ public final class Spellings {
     String wanted = composed(name);
     int plain = (int) wanted.chars().takeWhile(character -> character < 128).count();
     String start = wanted.substring(0, plain);
-    Stream<String> stored =
+    String stored =
         node == null
-            ? Stream.of()
-            : node.children().tailMap(start).keySet().stream()
-                .takeWhile(other -> other.startsWith(start));
-    Stream<String> reserved =
-        names
+            ? null
+            : new Lookup(node.children().subMap(start, start + Character.MAX_VALUE).keySet())
+                .find(name);
+    return stored != null
+        ? stored
+        : names
             .reservations
             .below(folder)
-            .map(each -> Paths.names(each.getPath()).get(Paths.names(folder).size()));
-    return Stream.concat(stored, reserved)
-        .filter(other -> composed(other).equals(wanted))
-        .findFirst()
-        .orElse(name);
+            .map(each -> Paths.names(each.getPath()).get(Paths.names(folder).size()))
+            .filter(other -> composed(other).equals(wanted))
+            .findFirst()
+            .orElse(name);
+  }
+
+  static void requireNoTwins(String folder, Set<String> names) {
+    var lookup = new Lookup(names);
+    for (String name : names) {
+      if (lookup.isTwin(name)) {
+        throw twins(Paths.join(folder, name));
+      }
+    }
+  }
+
+  static Refused twins(String path) {
+    return new Refused(
+        Refusal.Reason.INVALID,
+        path + " comes twice, with its accents written in two ways; rename one of them");
+  }
+
+  /** As {@link Paths#within}, however either is spelt. */
+  static boolean within(String path, String folder) {
+    return Paths.within(composed(path), composed(folder));
+  }
+
+  /**
+   * The names that lead to a path in a tree, as the tree spells them. Null if it has nothing there.
+   *
+   * @param topPath where the tree is or was, which is that path or above it
+   */
+  static @Nullable List<String> wayIn(Inode top, String topPath, String path) {
+    List<String> wanted = Paths.names(path);
+    List<String> way = new ArrayList<>();
+    Inode node = top;
+    for (String name : wanted.subList(Paths.names(topPath).size(), wanted.size())) {
+      String stored = new Lookup(node.children().keySet()).find(name);
+      if (stored == null) {
+        return null;
+      }
+      way.add(stored);
+      node = node.child(stored);
+    }
+    return way;
   }
 
   /**
