@@ -38,6 +38,12 @@ final class FetchedTablesIT extends InOwnFolders {
         "--output=~/suffixes");
     run("get", "--table", "~/suffixes", local("suffixes.csv"));
     assertThat(Files.readString(local("suffixes.csv")))
-        .isEqualTo("policy,suffix\n1,\"\"\n2,\n3,x\n");
+        .isEqualTo(
+"""
+policy,suffix
+1,""
+2,
+3,x
+""");
   }
 }

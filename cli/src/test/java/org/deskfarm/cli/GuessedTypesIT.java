@@ -40,10 +40,12 @@ final class GuessedTypesIT extends InOwnFolders {
         () -> {
           put(
               "t.csv",
-              "house |storeys |town\n"
-                  + "H1    |3       |Bath\n"
-                  + "H2    |-       |Hull\n"
-                  + "H3    |2       |York\n");
+"""
+house |storeys |town
+H1    |3       |Bath
+H2    |-       |Hull
+H3    |2       |York
+""");
           assertAnswer("SELECT min(storeys) FROM '~/t.csv'", "2");
         });
   }
@@ -59,7 +61,14 @@ final class GuessedTypesIT extends InOwnFolders {
     rightOrRefused(
         "agency",
         () -> {
-          put("t.csv", "agency,premium\n\"\t0047\",640\n\"\t047\",85\n\"\t47\",210\n");
+          put(
+              "t.csv",
+"""
+agency,premium
+"\t0047",640
+"\t047",85
+"\t47",210
+""");
           assertAnswer("SELECT count(DISTINCT agency) FROM '~/t.csv'", "3");
         });
   }

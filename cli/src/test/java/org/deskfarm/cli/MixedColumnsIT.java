@@ -100,7 +100,10 @@ final class MixedColumnsIT extends InOwnFolders {
   @ValueSource(
       strings = {
         "1, 28/06/2021\n2, 04/01/2023\n",
-        "1,\"6/28/2021, 4:10:00 PM\"\n2,\"11/4/2023, 9:30:00 AM\"\n",
+"""
+1,"6/28/2021, 4:10:00 PM"
+2,"11/4/2023, 9:30:00 AM"
+""",
         "1,28JUN52\n2,04JAN23\n"
       })
   @KnownBug(
@@ -133,10 +136,12 @@ final class MixedColumnsIT extends InOwnFolders {
         () -> {
           put(
               "t.csv",
-              "policy,notified\n"
-                  + "1,2023-03-02\n"
-                  + "2,2023-03-09 18:00:00+09:00\n"
-                  + "3,2023-03-09 12:00:00+01:00\n");
+"""
+policy,notified
+1,2023-03-02
+2,2023-03-09 18:00:00+09:00
+3,2023-03-09 12:00:00+01:00
+""");
           assertAnswer("SELECT policy FROM '~/t.csv' ORDER BY notified", "1; 2; 3");
         });
   }
