@@ -1,0 +1,43 @@
+package org.deskfarm.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
+
+/** The Java client writes to a stream as its caller's own code would. */
+final class CallersStreamsIT extends OnOneFarm {
+  @Test
+  @KnownBug(
+      slug = "java_read_deadlocks_on_locked_stream",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "The Java client's `read` never returns if its caller holds the lock of the stream that"
+              + " it writes to.",
+      failsWith = "the read has ended")
+  void theCallerMayHoldTheStreamsLock() throws Exception {
+    farm.ok("put", write("note", "renewed\n"), "/note");
+    try (var client = org.deskfarm.client.Deskfarm.connect(farm.profile())) {
+      // Connects, so that the wait below is only for the read.
+      client.read("/note", OutputStream.nullOutputStream());
+      var out = new ByteArrayOutputStream();
+      var read =
+          new FutureTask<>(
+              () -> {
+                synchronized (out) {
+                  client.read("/note", out);
+                  return out.toString(UTF_8);
+                }
+              });
+      Thread caller = Thread.ofPlatform().daemon().start(read);
+      assertThat(caller.join(Duration.ofSeconds(10))).as("the read has ended").isTrue();
+      assertThat(read.get()).isEqualTo("renewed\n");
+    }
+  }
+}
