@@ -22,6 +22,7 @@ import org.deskfarm.net.Credentials;
 import org.deskfarm.net.EventLoop;
 import org.deskfarm.net.Profile;
 import org.deskfarm.net.Transport;
+import org.deskfarm.testing.RandomMessages;
 import org.junit.jupiter.api.Test;
 
 /** No message from an analyst or a laptop harms a peer. */

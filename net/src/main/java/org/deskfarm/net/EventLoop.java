@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /** The real {@link Loop}: one daemon thread, on the machine's clocks. */
 public final class EventLoop implements Loop, AutoCloseable {
+  /** What the log says before a fault that the process outlived. */
+  public static final String SURVIVED = "A request or job failed on an internal error";
+
   private record Appointment(long at, Runnable action) {}
 
   private static final long SLOW_MILLIS = 25;
@@ -123,6 +126,11 @@ public final class EventLoop implements Loop, AutoCloseable {
     if (millis >= SLOW_MILLIS) {
       LoggerFactory.getLogger(EventLoop.class).debug("An action took {} ms: {}", millis, action);
     }
+  }
+
+  @Override
+  public void survive(Throwable fault) {
+    LoggerFactory.getLogger(EventLoop.class).error(SURVIVED, fault);
   }
 
   private static void halt(Throwable crash) {

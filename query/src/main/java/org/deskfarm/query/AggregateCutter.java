@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
@@ -59,9 +61,11 @@ final class AggregateCutter {
         input.compute(keys, aggregate.getKeysList().stream().map(ExpressionPrinter::name).toList());
     // A key that some set leaves out becomes NULL there, and says nothing of where a group lies.
     List<PlanColumn> common = new ArrayList<>(keys);
-    aggregate.getSetsList().forEach(set -> common.retainAll(columns(set)));
+    aggregate.getSetsList().forEach(set -> common.retainAll(new HashSet<>(columns(set))));
+    ToIntFunction<PlanColumn> places = PlanColumns.places(keys);
     for (PlanColumn key : common) {
-      rows = rows.lying(rows.partitioning().equating(aggregate.getKeys(keys.indexOf(key)), key));
+      rows =
+          rows.lying(rows.partitioning().equating(aggregate.getKeys(places.applyAsInt(key)), key));
     }
     List<PartialTotal> parts =
         IntStream.range(0, totals.size())
@@ -84,7 +88,7 @@ final class AggregateCutter {
     }
     List<PlanColumn> together = common;
     if (!rows.partitioning().groups(common) && parts.size() == totals.size() && !repeatsASet) {
-      List<PlanColumn> coarse = keys.stream().filter(nextKeys::contains).toList();
+      List<PlanColumn> coarse = keys.stream().filter(PlanColumns.among(nextKeys)).toList();
       together =
           aggregate.getSetsCount() > 0
               ? List.of()
@@ -97,7 +101,7 @@ final class AggregateCutter {
         Stream.concat(
                 aggregate.getCallsList().stream().map(ExpressionPrinter::print), groupingCalls())
             .toList();
-    rows = rows.keep(NeededColumns.by(aggregate.getCallsList()).or(keys::contains));
+    rows = rows.keep(NeededColumns.by(aggregate.getCallsList()).or(PlanColumns.among(keys)));
     return (rows.isRepeatable() ? chain.groupFew(rows, together) : chain.group(rows, together))
         .select(keys, PlanColumns.both(totals, groupings), values, groupBySets());
   }

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanNode;
@@ -98,7 +100,7 @@ public final class Cutter {
       case COMPUTE -> compute(input(place, 0), node, node.getCompute(), wanted);
       case REUSE ->
           compute(input(place, 0), node, node.getReuse(), wanted)
-              .keep(node.getMadeList()::contains);
+              .keep(PlanColumns.among(node.getMadeList()));
       case FILTER -> input(place, 0).filter(String.join(" AND ", print(node.getFilter())));
       case UNNEST ->
           NamedCall.extend(
@@ -125,6 +127,7 @@ public final class Cutter {
   private List<PlanColumn> nextKeys(int place) {
     for (int above = place + 1; above < plan.getNodesCount(); above++) {
       PlanNode reader = plan.getNodes(above);
+      WorkBudget.spend(1L + reader.getInputsCount());
       if (reader.getInputsList().contains(place)) {
         return switch (reader.getKindCase()) {
           case COMPUTE, FILTER -> nextKeys(above);
@@ -141,12 +144,11 @@ public final class Cutter {
   private static Relation compute(
       Relation rows, PlanNode node, Expressions values, Predicate<PlanColumn> wanted) {
     List<PlanColumn> made = node.getMadeList().stream().filter(wanted).toList();
+    ToIntFunction<PlanColumn> places = PlanColumns.places(node.getMadeList());
     return rows.compute(
         made,
         made.stream()
-            .map(
-                column ->
-                    ExpressionPrinter.print(values.getItems(node.getMadeList().indexOf(column))))
+            .map(column -> ExpressionPrinter.print(values.getItems(places.applyAsInt(column))))
             .toList());
   }
 

@@ -3,6 +3,7 @@ package org.deskfarm.query;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanExpression.FrameEdge;
@@ -30,6 +31,7 @@ public final class ExpressionPrinter {
 
   /** The cutter's own columns have negative ids. */
   private static String name(int id) {
+    WorkBudget.spend(2);
     return id < 0 ? "x" + -id : "c" + id;
   }
 

@@ -55,10 +55,10 @@ final class JoinCutter {
     Relation right =
         found
             .compute(own, keys.stream().map(ExpressionPrinter::name).toList())
-            .keep(each -> !keys.contains(each));
+            .keep(PlanColumns.among(keys).negate());
     return new JoinCutter(chain, onEqual(keys, own).build(), List.of())
         .cut(Optional.of(rows), Optional.of(right))
-        .keep(each -> !own.contains(each));
+        .keep(PlanColumns.among(own).negate());
   }
 
   /**

@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Gatherers;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanNode;
@@ -43,9 +45,9 @@ final class LeafRelations {
             && bytes(table, table.getColumnsList()) <= smallBytes;
     var source = SqlSource.newBuilder().setTable(node.getScan().getTable()).setBroadcast(small);
     List<PlanColumn> columns = node.getMadeList().stream().filter(needed).toList();
+    ToIntFunction<PlanColumn> places = PlanColumns.places(node.getMadeList());
     for (PlanColumn column : columns) {
-      source.addColumns(
-          table.getColumns(node.getScan().getColumns(node.getMadeList().indexOf(column))));
+      source.addColumns(table.getColumns(node.getScan().getColumns(places.applyAsInt(column))));
     }
     if (columns.isEmpty()) {
       source.addColumns(
@@ -135,6 +137,7 @@ final class LeafRelations {
 
   /** A guess, which takes the texts to fill the table's files. */
   private static long bytes(QueryTable table, List<SqlColumn> read) {
+    WorkBudget.spend(table.getColumnsCount() / 2);
     long texts = table.getColumnsList().stream().filter(LeafRelations::isText).count();
     return read.stream()
         .mapToLong(

@@ -1,10 +1,14 @@
 package org.deskfarm.query;
 
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanNode;
@@ -28,7 +32,7 @@ public final class NeededColumns {
     needed = Stream.generate(BitSet::new).limit(plan.getNodesCount()).toList();
     readers = new int[plan.getNodesCount()];
     readers[readers.length - 1] = 1;
-    plan.getResultsList().forEach(column -> needed.getLast().set(column.getId()));
+    plan.getResultsList().forEach(column -> mark(column.getId(), needed.getLast()));
     plan.getOrderList().forEach(key -> mark(key.getValue(), needed.getLast()));
     for (int place = readers.length - 1; place >= 0; place--) {
       if (readers[place] > 0) {
@@ -36,6 +40,7 @@ public final class NeededColumns {
         var below = (BitSet) needed.get(place).clone();
         uses(node, needed.get(place)).forEach(each -> mark(each, below));
         for (int input : node.getInputsList()) {
+          WorkBudget.make(below.length() / Byte.SIZE);
           needed.get(input).or(below);
           readers[input]++;
         }
@@ -54,13 +59,16 @@ public final class NeededColumns {
 
   /** Also for the cutter's own columns. */
   static Predicate<PlanColumn> by(List<PlanExpression> values) {
-    return column ->
-        values.stream()
-            .anyMatch(
-                each ->
-                    each.hasColumn()
-                        ? each.getColumn() == column.getId()
-                        : by(PlanExpressions.parts(each)).test(column));
+    Set<Integer> used = new HashSet<>();
+    for (var rest = new ArrayDeque<>(values); !rest.isEmpty(); ) {
+      PlanExpression next = rest.remove();
+      if (next.hasColumn()) {
+        used.add(next.getColumn());
+      } else {
+        rest.addAll(PlanExpressions.parts(next));
+      }
+    }
+    return column -> used.contains(column.getId());
   }
 
   private static Stream<PlanExpression> uses(PlanNode node, BitSet wanted) {
@@ -105,8 +113,13 @@ public final class NeededColumns {
     if (ignored.test(expression)) {
       return;
     } else if (expression.hasColumn()) {
-      columns.set(expression.getColumn());
+      mark(expression.getColumn(), columns);
     }
     PlanExpressions.parts(expression).forEach(part -> mark(part, columns));
+  }
+
+  private static void mark(int column, BitSet columns) {
+    WorkBudget.fit(column / Byte.SIZE);
+    columns.set(column);
   }
 }

@@ -4,8 +4,9 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.PlanColumn;
 
 /**
@@ -30,14 +31,12 @@ record Partitioning(boolean single, List<Set<PlanColumn>> keys) {
 
   /** Where each key is among these columns. Empty unless all are there. */
   List<Integer> places(List<PlanColumn> columns) {
+    ToIntFunction<PlanColumn> placeOf = PlanColumns.places(columns);
     List<Integer> places =
         keys.stream()
-            .flatMap(
-                key ->
-                    IntStream.range(0, columns.size())
-                        .filter(place -> key.contains(columns.get(place)))
-                        .limit(1)
-                        .boxed())
+            .flatMapToInt(
+                key -> key.stream().mapToInt(placeOf).filter(at -> at >= 0).min().stream())
+            .boxed()
             .toList();
     return places.size() == keys.size() ? places : List.of();
   }
@@ -53,6 +52,7 @@ record Partitioning(boolean single, List<Set<PlanColumn>> keys) {
 
   /** Given that two columns of one type are equal in every row. */
   Partitioning equating(PlanColumn one, PlanColumn other) {
+    WorkBudget.spend(keys.stream().mapToLong(Set::size).sum());
     return new Partitioning(
         single,
         keys.stream()

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.SqlSource;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,7 @@ record Relation(
   }
 
   Relation keep(Predicate<PlanColumn> needed) {
+    WorkBudget.spend(columns.size());
     List<PlanColumn> kept = columns.stream().filter(needed).toList();
     return kept.size() == columns.size()
         ? this

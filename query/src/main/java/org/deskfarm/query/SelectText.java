@@ -3,7 +3,7 @@ package org.deskfarm.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.SqlSource;
 
@@ -13,6 +13,13 @@ import org.deskfarm.format.wire.SqlSource;
  * @param texts what comes before each input, and after the last
  */
 record SelectText(List<String> texts, List<FragmentInput> inputs) {
+  /** Besides its characters. */
+  private static final long BYTES_PER_PIECE = 50;
+
+  SelectText {
+    WorkBudget.make(BYTES_PER_PIECE + (long) Long.BYTES * texts.size());
+  }
+
   static SelectText of(String text) {
     return new SelectText(List.of(text), List.of());
   }
@@ -20,6 +27,7 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
   /** The input's rows, under the names of these columns. */
   static SelectText reading(FragmentInput input, List<PlanColumn> columns) {
     String names = columns.isEmpty() ? "" : " t(" + ExpressionPrinter.names(columns) + ")";
+    WorkBudget.make(names.length());
     return new SelectText(List.of("SELECT * FROM ", names), List.of(input));
   }
 
@@ -30,19 +38,28 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
 
   /** Puts each in brackets, with the word between them. */
   static SelectText joined(List<SelectText> operands, String word) {
-    return operands.stream()
-        .map(each -> each.between("(", ")"))
-        .reduce((first, second) -> first.then(second.between(" " + word + " ", "")))
-        .orElseThrow();
+    List<SelectText> parts = new ArrayList<>();
+    SelectText between = of(") " + word + " (");
+    for (SelectText operand : operands) {
+      parts.add(between);
+      parts.add(operand);
+    }
+    parts.set(0, of("("));
+    parts.add(of(")"));
+    return concat(parts);
   }
 
   /** A SELECT from this one. SQL has no rows without columns, so no items give a dummy. */
   SelectText select(String items, String clauses) {
-    return between("(", ")").selectFromJoin(items, clauses);
+    return between(selectFrom(items) + "(", ")" + clauses);
   }
 
   SelectText selectFromJoin(String items, String clauses) {
-    return between("SELECT " + (items.isEmpty() ? "true" : items) + " FROM ", clauses);
+    return between(selectFrom(items), clauses);
+  }
+
+  private static String selectFrom(String items) {
+    return "SELECT " + (items.isEmpty() ? "true" : items) + " FROM ";
   }
 
   /** With every stored source read whole. */
@@ -51,6 +68,7 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
   }
 
   SelectText withSources(UnaryOperator<SqlSource.Builder> change) {
+    WorkBudget.make(BYTES_PER_PIECE * inputs.size());
     return new SelectText(
         texts,
         inputs.stream()
@@ -64,6 +82,7 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
 
   /** With no more than so many rows from each source. */
   SelectText ofFirstRows(int rows) {
+    WorkBudget.make(length());
     List<String> limited = new ArrayList<>(texts);
     for (int source = 0; source < inputs.size(); source++) {
       limited.set(source, limited.get(source) + "(FROM ");
@@ -73,6 +92,7 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
   }
 
   String print() {
+    WorkBudget.make(length() + BYTES_PER_PIECE * inputs.size());
     var text = new StringBuilder(texts.getFirst());
     for (int source = 0; source < inputs.size(); source++) {
       text.append("source(").append(source).append(")").append(texts.get(source + 1));
@@ -81,13 +101,36 @@ record SelectText(List<String> texts, List<FragmentInput> inputs) {
   }
 
   SelectText between(String before, String after) {
-    return of(before).then(this).then(of(after));
+    return concat(List.of(of(before), this, of(after)));
   }
 
   SelectText then(SelectText next) {
-    List<String> all = new ArrayList<>(texts);
-    all.add(all.removeLast() + next.texts.getFirst());
-    all.addAll(next.texts.subList(1, next.texts.size()));
-    return new SelectText(all, Stream.concat(inputs.stream(), next.inputs.stream()).toList());
+    return concat(List.of(this, next));
+  }
+
+  private long length() {
+    return texts.stream().mapToLong(String::length).sum();
+  }
+
+  private static SelectText concat(List<SelectText> parts) {
+    List<String> texts = new ArrayList<>();
+    List<FragmentInput> inputs = new ArrayList<>();
+    List<String> sinceInput = new ArrayList<>();
+    for (SelectText part : parts) {
+      sinceInput.add(part.texts.getFirst());
+      if (!part.inputs.isEmpty()) {
+        texts.add(glued(sinceInput));
+        texts.addAll(part.texts.subList(1, part.inputs.size()));
+        inputs.addAll(part.inputs);
+        sinceInput = new ArrayList<>(List.of(part.texts.getLast()));
+      }
+    }
+    texts.add(glued(sinceInput));
+    return new SelectText(texts, inputs);
+  }
+
+  private static String glued(List<String> pieces) {
+    WorkBudget.make(pieces.stream().mapToLong(String::length).sum());
+    return String.join("", pieces);
   }
 }

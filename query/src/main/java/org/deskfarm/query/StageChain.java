@@ -148,15 +148,14 @@ final class StageChain {
             + ", CAST("
             + route
             + " AS UBIGINT)";
+    List<SqlColumn> described = PlanColumns.described(sent);
+    List<Integer> places = keys.stream().mapToInt(PlanColumns.places(sent)).boxed().toList();
     List<SelectText> arrivals =
         maps.branches().stream()
             .map(
                 map ->
                     new FragmentInput.Exchanged(
-                        map.select(items, ""),
-                        PlanColumns.described(sent),
-                        partitions,
-                        keys.stream().map(sent::indexOf).toList()))
+                        map.select(items, ""), described, partitions, places))
             .map(input -> SelectText.reading(input, sent))
             .toList();
     return new Relation(

@@ -122,6 +122,6 @@ final class WindowCutter {
     nearest.addComparisonsBuilder().setLeft(place).setOperator(">=").setRight(start);
     return new JoinCutter(chain, nearest.build(), List.of())
         .sendingRight(rows, starts)
-        .keep(each -> !sampled.contains(each));
+        .keep(PlanColumns.among(sampled).negate());
   }
 }

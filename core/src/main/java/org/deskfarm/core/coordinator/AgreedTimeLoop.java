@@ -35,4 +35,9 @@ record AgreedTimeLoop(Loop loop, Replica.Log log) implements Loop {
   public RandomGenerator random() {
     return loop.random();
   }
+
+  @Override
+  public void survive(Throwable fault) {
+    loop.survive(fault);
+  }
 }

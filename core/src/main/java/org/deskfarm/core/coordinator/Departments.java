@@ -4,6 +4,7 @@ import java.util.Collections;
 import org.deskfarm.core.access.leader.Authorizer;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.StepGuard;
 import org.deskfarm.core.jobs.leader.JobLeader;
 import org.deskfarm.core.quarantine.leader.QuarantineLeader;
 import org.deskfarm.core.quorum.log.Replica;
@@ -24,7 +25,8 @@ record Departments(
     JobLeader jobs,
     Authorizer authorizer,
     QuarantineLeader quarantine,
-    Answers answers) {
+    Answers answers,
+    StepGuard guard) {
   Reply.Builder status() {
     Seating seating = log.seating();
     var status =

@@ -9,6 +9,7 @@ import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Notary;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.StepGuard;
 import org.deskfarm.core.jobs.leader.JobLeader;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.quarantine.leader.QuarantineLeader;
@@ -17,6 +18,8 @@ import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.StoreLeader;
+import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
@@ -28,6 +31,9 @@ import org.deskfarm.format.wire.SeatedPeer;
 /** One spell of leading: hands each message and tick to the roster, the store or the jobs. */
 final class Leader implements Replica.Leadership, SessionManager.Listener {
   private static final long TICK_MILLIS = 100;
+
+  /** Filling much more of an empty heap would take seconds. */
+  private static final long USUAL_STEP_BYTES = 150_000_000;
 
   private final Loop loop;
   private final SessionManager sessionManager;
@@ -51,12 +57,15 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     sessionManager = new SessionManager(loop, log, this);
     store = new StoreLeader(loop, books.catalogue(), sessionManager, log);
     store.forJobs().quotas().consult(books.register(), jobTable);
-    jobs = new JobLeader(loop, jobTable, books.register(), sessionManager, store.forJobs(), log);
+    var guard = new StepGuard(loop, () -> budget(books.catalogue()));
+    jobs =
+        new JobLeader(
+            loop, jobTable, books.register(), sessionManager, store.forJobs(), log, guard);
     authorizer = new Authorizer(loop, log, sessionManager, notary, books);
     quarantine =
         new QuarantineLeader(
             loop, log, sessionManager, quarantined, books.catalogue().departures(), jobs::follow);
-    departments = new Departments(loop, log, store, jobs, authorizer, quarantine, answers);
+    departments = new Departments(loop, log, store, jobs, authorizer, quarantine, answers, guard);
     loop.execute(this::tick);
   }
 
@@ -143,6 +152,17 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   @Override
   public void stayedAway(String peer, Departure how) {
     store.stayedAway(peer, how);
+  }
+
+  /** It grows with the catalogue, so that a step can always go through every file a few times. */
+  private WorkBudget budget(Catalogue catalogue) {
+    return new WorkBudget(
+        () -> catalogue.names.footprint() / 3,
+        () -> {
+          long names = catalogue.names.footprint();
+          long free = store.forJobs().memoryForJobs();
+          return names / 12 + Math.clamp(free / 2, 0, USUAL_STEP_BYTES + names / 2);
+        });
   }
 
   private void greet(Link from, Hello hello) {

@@ -82,6 +82,11 @@ final class PendingRequest implements Call {
     }
   }
 
+  @Override
+  public <T> T guarded(Supplier<T> step) {
+    return leader.guard().get(step);
+  }
+
   private void dispatch() {
     RequestSizes.check(request);
     switch (request.getKindCase()) {
@@ -126,7 +131,12 @@ final class PendingRequest implements Call {
       // A role never changes, so its refusal holds for every copy without being logged.
       leader.authorizer().requireRole(link, request);
       allowed = true;
-      step.run();
+      if (request.getJob().hasMapOutputs()) {
+        // This moves the scheduler's own state, which only a new leader could set right.
+        step.run();
+      } else {
+        leader.guard().run(step);
+      }
     } catch (Refused refused) {
       if (allowed && request.getStamp() != 0) {
         change(
@@ -201,7 +211,7 @@ final class PendingRequest implements Call {
         .read(
             () -> {
               try {
-                Reply.Builder reply = Answers.orRefusal(read);
+                Reply.Builder reply = Answers.orRefusal(() -> guarded(read));
                 if (reply.getStore().hasOpened() && !request.getStore().getOpen().getKeptStates()) {
                   OpenFiles open = request.getStore().getOpen();
                   recordRead(

@@ -40,5 +40,13 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /**
+   * Hears of a fault in deskfarm's own code that need not stop the process. Only a real process
+   * carries on, so that no test or model can pass over one.
+   */
+  default void survive(Throwable fault) {
+    throw new AssertionError("a guarded step went wrong", fault);
+  }
+
   RandomGenerator random();
 }

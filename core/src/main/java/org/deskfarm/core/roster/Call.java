@@ -29,6 +29,11 @@ public interface Call {
     decision.run();
   }
 
+  /** For a step that runs later, outside any other: it throws only {@link Refused}. */
+  default <T> T guarded(Supplier<T> step) {
+    return step.get();
+  }
+
   /** The answer will be a while. Until then, repeats of the request are not handled again. */
   default void postpone() {}
 

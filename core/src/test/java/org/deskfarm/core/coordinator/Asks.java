@@ -1,8 +1,13 @@
 package org.deskfarm.core.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.jobs.state.OnAJobLog;
+import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Entry;
@@ -13,6 +18,7 @@ import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.WatchJob;
@@ -89,5 +95,31 @@ final class Asks {
     return seat.have(LoneSeat.ADMIN, store(list)).getStore().getListing().getEntriesList().stream()
         .map(Entry::getPath)
         .toList();
+  }
+
+  /** Ann puts a folder of so many files, each with a chunk that three seats are said to hold. */
+  static void putChunks(LoneSeat seat, String folder, int files) {
+    CommitPut.Builder commit =
+        begun(
+            seat, LoneSeat.ANN, folder, IntStream.range(0, files).mapToObj(at -> "" + at).toList());
+    var add = AddChunks.newBuilder().setLease(commit.getLease());
+    for (int file = 0; file < files; file++) {
+      commit.getFilesBuilder(file).setSize(OnAJobLog.CHUNK_BYTES);
+      OnAJobLog.addChunk(add, file).clearOffset();
+      add.getChunksBuilder(file)
+          .setFile(file)
+          .getCopiesBuilderList()
+          .forEach(copy -> copy.setDisk(copy.getDisk() + 1));
+    }
+    // These seats keep no tags, so the records go straight to the log.
+    for (var record :
+        List.of(
+            StoreRecord.newBuilder().setAddChunks(add),
+            StoreRecord.newBuilder().setCommitPut(commit))) {
+      seat.append(
+          LogRecord.newBuilder().setUser(LoneSeat.ANN.name()).setStore(record).build(),
+          reply -> assertThat(reply.getRefusal().getMessage()).isEmpty());
+    }
+    seat.loop.run(100);
   }
 }

@@ -1,9 +1,11 @@
 package org.deskfarm.core.env;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A loop whose time passes only when a test says so. */
 public final class FakeLoop implements Loop {
@@ -15,6 +17,9 @@ public final class FakeLoop implements Loop {
   private long now;
   private long scheduled;
   public long wallClockError;
+
+  /** Once it is set, the loop outlives faults as a real one does, and lists them here. */
+  public @Nullable List<Throwable> survived;
 
   public FakeLoop(long seed) {
     random = new SplittableRandom(seed);
@@ -62,5 +67,14 @@ public final class FakeLoop implements Loop {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public void survive(Throwable fault) {
+    if (survived == null) {
+      Loop.super.survive(fault);
+    } else {
+      survived.add(fault);
+    }
   }
 }

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryStage;
 import org.deskfarm.format.wire.SqlColumn;
@@ -62,7 +63,8 @@ final class LocalChain {
     Map<Integer, StageSize> committed = new HashMap<>();
     List<QueryStage> started = new ArrayList<>();
     while (true) {
-      List<QueryStage> ready = Cutter.ready(plan, committed);
+      // Every query of the tests, TPC-DS among them, fits in what a full seat allows.
+      List<QueryStage> ready = WorkBudget.least().run(() -> Cutter.ready(plan, committed));
       assertThat(ready.containsAll(started)).as("started stages stay as they were").isTrue();
       started = new ArrayList<>(ready);
       QueryStage stage = started.remove(random.nextInt(started.size()));

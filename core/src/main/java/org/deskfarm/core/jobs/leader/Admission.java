@@ -17,8 +17,9 @@ import org.deskfarm.core.jobs.state.JobInput;
 import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.JobWeight;
-import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.LoggedQuery;
 import org.deskfarm.core.jobs.state.SkippedInput;
+import org.deskfarm.core.jobs.state.StageSpecs;
 import org.deskfarm.core.jobs.state.WaitingJob;
 import org.deskfarm.core.store.leader.JobMemoryLimit;
 import org.deskfarm.core.store.state.CodeShelf;
@@ -28,6 +29,7 @@ import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Selection;
 import org.deskfarm.format.Replication;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.ChosenFiles;
@@ -35,6 +37,8 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ReusePlan;
+import org.deskfarm.format.wire.SkippedChunks;
+import org.deskfarm.format.wire.StageStart;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +156,23 @@ public final class Admission {
     return size(job, waiting.history().submitter(), choose(job, input), input.files(), slots);
   }
 
+  /**
+   * Weighs a query's stage as any job, beside those that start with it, and returns what it will
+   * take.
+   */
+  long checkRoom(LoggedQuery query, StageStart start, long besideBytes, int slots) {
+    SubmitJob spec = StageSpecs.spec(query, start);
+    long skipped = spec.getSkippedList().stream().mapToLong(SkippedChunks::getSerializedSize).sum();
+    WorkBudget.fit(skipped);
+    var splits =
+        new JobInput(
+            StageSpecs.input(query, start.getStage().getProgram()), spec, start.getSliceBytes());
+    long waiting = Footprint.ofJob(splits.files()) + JobWeight.waiting(spec, splits);
+    long work = JobWeight.work(spec, splits, slots);
+    checkRoom(besideBytes + waiting + Footprint.ofMessage(start.getSerializedSize()), work, slots);
+    return waiting + work;
+  }
+
   /** Whether, since this was last asked, a job has lacked memory that a failed one is keeping. */
   boolean takeMemoryWanted() {
     boolean wanted = memoryWanted;
@@ -222,6 +243,8 @@ public final class Admission {
     }
     within("a query's tables", query.getInputsCount(), 0, MAX_TABLES);
     long bytes = 2 * Footprint.ofMessage(query.getSerializedSize());
+    var rescans = new Rescans();
+    rescans.allow(input.files());
     for (String table : query.getInputsList()) {
       FileList files = storage.selection(user).input(List.of(table)).files();
       int place = admitted.getTablesCount();
@@ -240,9 +263,11 @@ public final class Admission {
                     + all.bytes()
                     - files.asReadBy(query.getProgram()).bytes());
       }
+      rescans.add(files);
       admitted.addTables(files.ids());
       // A stage that reads it has a list of its own.
       bytes += 2 * Footprint.ofJob(files);
+      WorkBudget.make(Footprint.ofWork(Footprint.ofJob(files)));
     }
     checkRoom(bytes, 0, slots);
     return admitted.clearInput();
@@ -324,12 +349,7 @@ public final class Admission {
     try {
       memory.checkJob(waitingBytes, workBytes);
     } catch (Refused full) {
-      long kept = 0;
-      for (LoggedJob failed : jobs.suspended()) {
-        kept +=
-            Footprint.ofJob(failed.splits.files()) + JobWeight.waiting(failed.spec, failed.splits);
-        kept += Math.max(JobWeight.work(failed.spec, failed.splits, slots), JobWeight.done(failed));
-      }
+      long kept = jobs.suspended().stream().mapToLong(job -> JobWeight.whole(job, slots)).sum();
       memoryWanted = kept > 0 && memory.holdsJob(waitingBytes - kept, workBytes);
       lastForMemory = full;
       throw full;

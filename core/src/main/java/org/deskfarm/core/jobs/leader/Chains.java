@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.StepGuard;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.WaitingJob;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * up nothing meanwhile.
  */
 final class Chains {
-  private static final long RETRY_MILLIS = 10_000;
-
-  private record Postponement(String why, long until) {}
 
   private final JobTable jobs;
   private final Admission admission;
@@ -33,7 +31,8 @@ final class Chains {
   /** Why the log refused a job's start. Trying it again would hold up every change for ever. */
   private final Map<Long, String> refusals = new HashMap<>();
 
-  private final Map<Long, Postponement> postponed = new HashMap<>();
+  private final Postponements postponed;
+  private final StepGuard guard;
   private boolean queued;
 
   /** {@code changed} is called whenever a record that this logged has been applied. */
@@ -43,7 +42,10 @@ final class Chains {
       PrincipalRegistry principals,
       Retries retries,
       SchedulerContext context,
+      StepGuard guard,
       Runnable changed) {
+    this.guard = guard;
+    postponed = new Postponements(context.loop);
     this.jobs = jobs;
     this.admission = admission;
     this.principals = principals;
@@ -54,12 +56,11 @@ final class Chains {
 
   /** Why a job whose turn has come has yet to start; null if it hasn't been put off. */
   @Nullable String obstacle(long job) {
-    Postponement last = postponed.get(job);
-    return last == null ? null : last.why;
+    return postponed.obstacle(job);
   }
 
   void startDue() {
-    postponed.keySet().removeIf(job -> !jobs.unfinished(job) || jobs.running(job) != null);
+    postponed.forget(job -> !jobs.unfinished(job) || jobs.running(job) != null);
     if (!queued && due().isPresent()) {
       queued = true;
       decide(() -> queued = false);
@@ -83,13 +84,8 @@ final class Chains {
   private Optional<WaitingJob> due() {
     return jobs.waiting().stream()
         .filter(job -> job.spec().getAfterList().stream().noneMatch(jobs::unfinished))
-        .filter(job -> !putOff(job.history().id()))
+        .filter(job -> !postponed.holds(job.history().id()))
         .findFirst();
-  }
-
-  private boolean putOff(long job) {
-    Postponement last = postponed.get(job);
-    return last != null && context.now() < last.until;
   }
 
   private void start(WaitingJob job) {
@@ -103,15 +99,14 @@ final class Chains {
       }
       record.setStart(
           JobStart.newBuilder()
-              .setAdmitted(admission.start(job, context.slotsToSizeBy()))
+              .setAdmitted(guard.get(() -> admission.start(job, context.slotsToSizeBy())))
               .setLeader(context.mark));
     } catch (Refused refused) {
       if (admission.takeMemoryWanted()) {
         retries.giveWay();
         return;
       } else if (admission.memoryMayComeFree(refused)) {
-        String why = refused.toMessage().getMessage();
-        postponed.put(id, new Postponement(why, context.now() + RETRY_MILLIS));
+        postponed.add(id, refused);
         return;
       }
       record.setAbandon(refused.toMessage().getMessage());

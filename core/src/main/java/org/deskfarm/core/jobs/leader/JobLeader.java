@@ -10,6 +10,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.env.StepGuard;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
@@ -75,19 +76,20 @@ public final class JobLeader implements SessionManager.Listener {
       PrincipalRegistry principals,
       SessionManager sessionManager,
       ObjectLocations store,
-      Replica.Log log) {
+      Replica.Log log,
+      StepGuard guard) {
     this.jobs = jobs;
     admission = new Admission(jobs, store.jobMemoryLimit(), log.release().getVersion());
     context = new SchedulerContext(loop, sessionManager, store, log);
     scheduler = new Scheduler(context, jobs, log.release().getVersion(), this::follow);
     this.principals = principals;
     retries = new Retries(jobs, principals, context, this::follow);
-    chains = new Chains(jobs, admission, principals, retries, context, this::follow);
+    chains = new Chains(jobs, admission, principals, retries, context, guard, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
     quotas = new JobQuotas(jobs, context, this::follow);
     queries = new JobQueries(jobs, this::status);
     waker = new Waker(loop, sessionManager, store, this::appetites);
-    driver = new QueryDriver(jobs, scheduler, context, this::follow);
+    driver = new QueryDriver(jobs, scheduler, admission, retries, context, guard, this::follow);
   }
 
   public void handle(JobRequest request, Call call) {
@@ -289,10 +291,12 @@ public final class JobLeader implements SessionManager.Listener {
         query != null
             ? QueryStatusView.of(query, jobs.queries().runningStages(query), this::status)
             : run == null ? history.status().toBuilder() : JobStatusView.of(run, context);
-    String putOff = chains.obstacle(history.id());
+    String putOff = query != null ? driver.obstacle(query.id()) : chains.obstacle(history.id());
+    boolean idle =
+        query != null ? jobs.queries().runningStages(query).isEmpty() : status.getWaiting();
     if (run == null && jobs.running(history.id()) != null) {
       status.getStallBuilder().setObstacle("other large jobs have the coordinator's memory");
-    } else if (putOff != null && status.getWaiting()) {
+    } else if (putOff != null && idle) {
       status.getStallBuilder().setObstacle(putOff);
     }
     status.setElapsedMillis(Math.max(0, context.loop.wallClock() - status.getSubmittedMillis()));

@@ -2,12 +2,17 @@ package org.deskfarm.core.jobs.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.schedule.Sizing;
 import org.deskfarm.core.jobs.state.LoggedQuery;
 import org.deskfarm.core.jobs.state.StageSpecs;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.QueryStage;
 import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.Refusal.Reason;
+import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlProgram;
 import org.deskfarm.format.wire.SqlSource;
 import org.deskfarm.format.wire.StageStart;
@@ -22,6 +27,13 @@ final class StageSizing {
 
   private static final long LEAST_REDUCE_BYTES = 32_000_000;
   private static final long USUAL_REDUCE_BYTES = 500_000_000;
+
+  /** Each task's order carries its stage's whole program. */
+  private static final int MOST_PROGRAM_BYTES = 12_000_000;
+
+  static final String CURE =
+      "Each branch of a UNION ALL gets its own copy of what is applied to it, so read a folder as"
+          + " one table, or store a long list as a table";
 
   private StageSizing() {}
 
@@ -41,6 +53,7 @@ final class StageSizing {
           "a stage would have %d map fragments, and send each task %d chunks"
               .formatted(program.getMapsCount(), broadcast));
     }
+    checkSize(query, program);
     if (program.getAnswer() && !asked.getOutput().isEmpty()) {
       var _ = StoredColumns.of(query.plan());
     }
@@ -54,6 +67,29 @@ final class StageSizing {
         .setReducers(program.hasReduce() ? reducers : 0)
         .setSliceBytes(
             asked.getMaps() > 0 ? slice : Math.max(slice, ChunkCutter.DEFAULT_CHUNK_SIZE));
+  }
+
+  private static void checkSize(LoggedQuery query, SqlProgram program) {
+    long bytes = program.getReduce().getSerializedSize();
+    var rescans = new Rescans();
+    Set<String> scanned = new HashSet<>();
+    for (SqlFragment map : program.getMapsList()) {
+      bytes += map.getSerializedSize();
+      if (bytes > MOST_PROGRAM_BYTES) {
+        throw new Refused(
+            Reason.TOO_LARGE,
+            "one of its stages would have more than %d MB of SQL. %s"
+                .formatted(MOST_PROGRAM_BYTES / 1_000_000, CURE));
+      }
+      StageSources.shared(map)
+          .ifPresent(
+              source -> {
+                if (scanned.add(StageSources.name(source))) {
+                  rescans.allow(query.files(source));
+                }
+                rescans.add(query.files(source));
+              });
+    }
   }
 
   /** One wave, unless that would make them large. Most stages send on far less than they read. */

@@ -56,6 +56,13 @@ public final class JobWeight {
             + orders);
   }
 
+  /** All that a job takes once it has begun, with its frozen input. */
+  public static long whole(LoggedJob job, int slots) {
+    return Footprint.ofJob(job.splits.files())
+        + waiting(job.spec, job.splits)
+        + Math.max(work(job.spec, job.splits, slots), done(job));
+  }
+
   /** Each order carries the program, and is in the leader's memory until its peer has it. */
   public static long mostOrdersOnTheWay(SubmitJob spec) {
     return Math.ceilDiv(ORDERS_BYTES, Math.max(1, spec.getProgram().getSerializedSize()));

@@ -31,7 +31,7 @@ public final class StageSpecs {
     return FileList.concat(program.getMapsList().stream().map(map -> shared(query, map)).toList());
   }
 
-  static SubmitJob spec(LoggedQuery query, StageStart start) {
+  public static SubmitJob spec(LoggedQuery query, StageStart start) {
     SubmitJob whole = query.spec();
     SqlProgram program = start.getStage().getProgram();
     var stage =

@@ -139,21 +139,21 @@ final class StoreQueries {
 
   void place(Place request, Call call) {
     request.getAvoidList().forEach(sessionManager::doubt);
-    hold(last -> tryPlace(request, call, last));
+    hold(call, last -> tryPlace(request, call, last));
   }
 
   void locate(Locate request, Call call) {
     request.getAvoidList().forEach(sessionManager::doubt);
-    hold(last -> tryLocate(request, call, last));
+    hold(call, last -> tryLocate(request, call, last));
   }
 
   void fsck(Fsck request, Call call) {
     request.getAvoidList().forEach(sessionManager::doubt);
-    hold(last -> tryFsck(request, call, last));
+    hold(call, last -> tryFsck(request, call, last));
   }
 
   void census(int from, Call call) {
-    hold(last -> tryCensus(from, call, last));
+    hold(call, last -> tryCensus(from, call, last));
   }
 
   void retryHeld() {
@@ -242,7 +242,16 @@ final class StoreQueries {
     return informed;
   }
 
-  private void hold(Predicate<Boolean> tryToAnswer) {
+  private void hold(Call call, Predicate<Boolean> step) {
+    Predicate<Boolean> tryToAnswer =
+        last -> {
+          try {
+            return call.guarded(() -> step.test(last));
+          } catch (Refused refused) {
+            call.answer(Reply.newBuilder().setRefusal(refused.toMessage()));
+            return true;
+          }
+        };
     if (!tryToAnswer.test(members.complete())) {
       held.add(new Held(tryToAnswer, loop.now() + HOLD_MILLIS));
     }

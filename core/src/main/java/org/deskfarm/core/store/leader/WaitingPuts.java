@@ -56,7 +56,7 @@ final class WaitingPuts {
     call.postpone();
     waiting.put(
         confirmations.prepare(
-            preparation -> puts.draft(commit, call.caller(), preparation),
+            preparation -> call.guarded(() -> puts.draft(commit, call.caller(), preparation)),
             wait -> {
               try {
                 var record =

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.FolderFiles;
 import org.deskfarm.format.wire.Manifest;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileList {
   private static final long FNV_PRIME = 0x100000001b3L;
+
+  /** While a list is made: its arrays are there twice as they grow, and again as it is built. */
+  private static final long GROWING_FILE_BYTES = 28;
+
+  private static final long GROWING_RUN_BYTES = 120;
 
   private final String[] names;
   private final Inode[] files;
@@ -196,6 +202,8 @@ public final class FileList {
     private final IntArrayList runStarts = new IntArrayList();
 
     void add(String folder, String name, Inode file) {
+      WorkBudget.spend(4);
+      WorkBudget.fit(files.size() * GROWING_FILE_BYTES + folders.size() * GROWING_RUN_BYTES);
       if (folders.isEmpty() || !folders.top().equals(folder)) {
         folders.add(folder);
         runStarts.add(files.size());

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Chunk;
@@ -219,8 +220,8 @@ public final class KeptStates {
   public static KeptState parse(Inode file) {
     try {
       return KeptState.parseFrom(file.keptState());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a kept state was damaged in memory", e);
+    } catch (InvalidProtocolBufferException _) {
+      throw new DamagedState("a kept state");
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.WorkBudget;
 
 /**
  * One name of a path, as a pattern of Hadoop's: *, ?, [a-c], [^a-c], {a,b}, and \ before a
@@ -31,6 +32,7 @@ public final class NamePattern {
   private final List<Step> steps = new ArrayList<>();
 
   public NamePattern(String text) {
+    WorkBudget.spend(4L * text.length());
     this.text = text;
     if (CHOICE.matcher(text).results().mapToInt(choice -> choice.group().length()).sum()
         > MOST_CHOICES) {
@@ -79,6 +81,7 @@ public final class NamePattern {
     for (int at = 0; at < name.length() && !reached.isEmpty(); ) {
       int character = name.codePointAt(at);
       at += Character.charCount(character);
+      WorkBudget.spend(reached.cardinality());
       next.clear();
       for (int i = reached.nextSetBit(0);
           i >= 0 && i < steps.size();

@@ -6,6 +6,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import java.util.Arrays;
 import java.util.List;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.WorkBudget;
 
 /** The rules for names. A tidy path is "/", or names that each follow one "/". */
 public final class Paths {
@@ -18,6 +19,9 @@ public final class Paths {
   public static final int FILES_PER_PUT = 1_000_000;
 
   private static final int SHOWN_CHARACTERS = 120;
+
+  /** The catalogue holds only names, so a list of longer paths could take many times its size. */
+  private static final int USUAL_CHARACTERS = 260;
 
   private Paths() {}
 
@@ -32,6 +36,7 @@ public final class Paths {
   }
 
   private static String tidy(String path, boolean mayBePattern) {
+    WorkBudget.spend(path.length() / 4);
     if (path.codePoints().anyMatch(Character::isISOControl)) {
       throw invalid(path, "a name can't hold a line break or another control character");
     }
@@ -60,11 +65,14 @@ public final class Paths {
   }
 
   public static List<String> names(String path) {
+    WorkBudget.spend(8 + path.length() / 16);
     return Arrays.stream(path.split("/")).filter(name -> !name.isEmpty()).toList();
   }
 
   /** The path of {@code relative} under {@code folder}, which is itself if that is empty. */
   public static String join(String folder, String relative) {
+    WorkBudget.spend(4);
+    WorkBudget.make(Math.max(0, folder.length() + relative.length() - USUAL_CHARACTERS));
     return relative.isEmpty() ? folder : prefix(folder) + relative;
   }
 

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Listing;
@@ -29,6 +31,9 @@ import org.deskfarm.format.wire.StoreReply;
 public final class Reads {
   private static final int ENTRIES_PER_PAGE = 10_000;
 
+  /** {@link Paths#join} charges for a long one. */
+  private static final long USUAL_PATH_BYTES = 200;
+
   /** Listing so many costs less than a second request would. */
   private static final int FEW_CHUNKS = 1_000;
 
@@ -41,9 +46,13 @@ public final class Reads {
     var opened = OpenedFiles.newBuilder();
     var files = new FileList.Builder();
     Queue<String> emptyFolders = new ArrayDeque<>();
+    Consumer<String> noteEmpty =
+        path -> {
+          WorkBudget.make(USUAL_PATH_BYTES);
+          emptyFolders.add(path);
+        };
     var walk =
-        new TreeWalk(files, (_, _) -> true, emptyFolders::add)
-            .withKeptStates(request.getKeptStates());
+        new TreeWalk(files, (_, _) -> true, noteEmpty).withKeptStates(request.getKeptStates());
     for (String each : typed) {
       Selection selection = names.selection(user);
       var matches =

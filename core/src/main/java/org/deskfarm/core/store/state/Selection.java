@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.VersionRead;
@@ -46,6 +47,8 @@ public final class Selection {
       List<VersionRead> versions) {}
 
   private static final int LEFT_OUT_SHOWN = 5;
+  private static final long MATCH_BYTES = 130;
+  private static final int MATCH_STEPS = 30;
 
   private final Clearance clearance;
   private final FolderSnapshots snapshots;
@@ -54,6 +57,7 @@ public final class Selection {
   private final NavigableSet<String> leftOut = new TreeSet<>();
 
   private final NavigableSet<String> tableLogs = new TreeSet<>();
+  private long matchedBytes;
 
   Selection(Clearance clearance, FolderSnapshots snapshots) {
     this.snapshots = snapshots;
@@ -188,7 +192,10 @@ public final class Selection {
                 || new Spellings.Lookup(folder.node().children().keySet()).find(part) == null)) {
           throw denied(typed, folder);
         }
-        children.forEach(child -> below.put(child.path(), child));
+        for (Spot child : children) {
+          charge(child.path());
+          below.put(child.path(), child);
+        }
       }
       found = below;
     }
@@ -201,6 +208,13 @@ public final class Selection {
     }
     noteLogsAbove(path, found, logsPassed);
     return found;
+  }
+
+  /** Every match is remembered, however many patterns it is found by. */
+  private void charge(String match) {
+    matchedBytes += MATCH_BYTES + match.length();
+    WorkBudget.spend(MATCH_STEPS);
+    WorkBudget.fit(matchedBytes);
   }
 
   /** The top of the tree, or of the snapshot that a path lies in. */

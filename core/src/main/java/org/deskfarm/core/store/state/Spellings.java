@@ -9,6 +9,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +157,7 @@ public final class Spellings {
   }
 
   public static String composed(String name) {
+    WorkBudget.spend(1 + name.length() / 16);
     return Normalizer.normalize(name, Normalizer.Form.NFC);
   }
 

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.Refusal;
 
 /**
@@ -73,6 +74,7 @@ public final class TreeWalk {
   }
 
   private void addFolder(String path, Inode folder) {
+    WorkBudget.spend(1L + folder.children().size());
     if (folder.children().isEmpty()) {
       emptyFolders.accept(path);
     }

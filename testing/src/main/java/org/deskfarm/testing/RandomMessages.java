@@ -1,4 +1,4 @@
-package org.deskfarm.cli;
+package org.deskfarm.testing;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Random;
 
 /** Messages that parse, but hold nonsense: what gets past a decoder and reaches the logic. */
-final class RandomMessages {
+public final class RandomMessages {
   private static final List<String> TEXTS =
       List.of(
           "", "/", "/fuzz", "/fuzz/a", "/fuzz/b", "..", "a\0b", "%s%n", "first", "é/".repeat(3000));
@@ -31,12 +31,15 @@ final class RandomMessages {
   private static final int[] LENGTHS = {0, 1, 16, 32, 32, 91};
 
   private final Random random;
+  private final List<String> texts = new ArrayList<>(TEXTS);
 
-  RandomMessages(long seed) {
+  /** {@code words} are further texts to draw from, such as names that exist. */
+  public RandomMessages(long seed, String... words) {
+    texts.addAll(List.of(words));
     random = new Random(seed);
   }
 
-  <B extends Message.Builder> B fill(B builder) {
+  public <B extends Message.Builder> B fill(B builder) {
     fill(builder, 6);
     return builder;
   }
@@ -64,7 +67,7 @@ final class RandomMessages {
       case FLOAT -> (float) number;
       case DOUBLE -> (double) number;
       case BOOLEAN -> random.nextBoolean();
-      case STRING -> any(TEXTS);
+      case STRING -> any(texts);
       case ENUM -> any(field.getEnumType().getValues());
       case BYTE_STRING -> {
         byte[] bytes = new byte[LENGTHS[random.nextInt(LENGTHS.length)]];
