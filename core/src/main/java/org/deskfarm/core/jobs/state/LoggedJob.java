@@ -324,8 +324,11 @@ public final class LoggedJob {
   public List<NamedFile> outputFiles() {
     TextOptions reading = outputReading();
     List<NamedFile> files = new ArrayList<>();
-    for (List<Winner> part : winners.files()) {
-      String name = String.format(Locale.ROOT, "part-%05d%s", files.size(), spec.getPartSuffix());
+    List<List<Winner>> parts = winners.files();
+    // Readers go by the order of names, so all the numbers have one width.
+    String format = "part-%0" + Math.max(5, String.valueOf(parts.size() - 1).length()) + "d%s";
+    for (List<Winner> part : parts) {
+      String name = String.format(Locale.ROOT, format, files.size(), spec.getPartSuffix());
       files.add(file(name, part, reading));
     }
     files.add(file("_SUCCESS", List.of(), reading));

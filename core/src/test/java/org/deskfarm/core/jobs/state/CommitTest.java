@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.state;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,13 +11,18 @@ import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.StorePart;
 import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.UntaggedCommit;
+import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTest extends OnAJobLog {
@@ -97,5 +103,24 @@ class CommitTest extends OnAJobLog {
 
   private void change(CopiesChanged.Builder copies) {
     store(ADMIN, StoreRecord.newBuilder().setCopies(copies));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, part-00002", "100000, part-99999", "100001, part-100000"})
+  void partsNamesSortAsTheirNumbersDo(int maps, String last) {
+    long id =
+        submit(
+            ANN,
+            SubmitJob.newBuilder().setOutput("/parts").setKey(KEY).setMaps(maps).setReducers(0));
+    LoggedJob job = requireNonNull(jobs.running(id));
+    for (int map = 0; map < maps; map++) {
+      var _ =
+          job.winners.add(
+              Winner.newBuilder().setTask(TaskName.newBuilder().addSplits(map)).build());
+    }
+
+    assertThat(job.outputFiles().subList(0, maps).stream().map(NamedFile::getPath).toList())
+        .isSorted()
+        .endsWith(last);
   }
 }
