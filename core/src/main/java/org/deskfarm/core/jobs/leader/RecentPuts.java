@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import org.deskfarm.core.store.state.FileList;
 
 /**
@@ -27,15 +28,10 @@ final class RecentPuts {
 
   private RecentPuts() {}
 
-  /** A put is known by its time, which is never 0. */
-  static long putOf(FileList files, int file) {
-    return Math.max(1, files.createdMillis(file));
-  }
-
-  static Set<Long> of(FileList files) {
+  static Set<Long> of(FileList files, IntToLongFunction putOf) {
     NavigableMap<Long, Long> bytesByPut = new TreeMap<>();
     for (int file = 0; file < files.count(); file++) {
-      bytesByPut.merge(putOf(files, file), files.manifest(file).size(), Long::sum);
+      bytesByPut.merge(putOf.applyAsLong(file), files.manifest(file).size(), Long::sum);
     }
     long total = files.bytes();
     long taken = 0;

@@ -12,6 +12,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.schedule.Sizing;
 import org.deskfarm.core.jobs.state.JobInput;
+import org.deskfarm.core.jobs.state.StateCoverage;
 import org.deskfarm.core.jobs.state.StateNames;
 import org.deskfarm.core.jobs.state.StateWriter;
 import org.deskfarm.core.store.state.FileList;
@@ -146,6 +147,8 @@ final class ReusePlanner {
     long ranges = state.getReducers() + (long) state.getLayout().getBoundariesCount();
     if (state.getVersion() != StateWriter.VERSION) {
       return "another release of deskfarm made the state";
+    } else if (!StateCoverage.isSound(state)) {
+      return "the state's runs might not hold each record exactly once";
     } else if (files.bytes() / ranges > OUTGROWN_RANGE_BYTES
         && Math.max(sized.getReducers(), sized.getWantedRanges()) >= OUTGROWTH * ranges) {
       return "the input has outgrown the state's key ranges";
@@ -200,14 +203,13 @@ final class ReusePlanner {
 
   /** A file that has once been mapped among the old ones stays there, as its maps mix them. */
   private void group() {
-    Set<Long> recent = RecentPuts.of(files);
+    Set<Long> recent = RecentPuts.of(files, this::putOf);
     var old = new BitSet();
     long baseBytes = 0;
     long oldBytes = 0;
     for (int file = 0; file < files.count(); file++) {
       KeptFile kept = entries.get(file);
-      if ((kept != null && kept.getCohort() == 0)
-          || !recent.contains(RecentPuts.putOf(files, file))) {
+      if ((kept != null && kept.getCohort() == 0) || !recent.contains(putOf(file))) {
         old.set(file);
         oldBytes += files.manifest(file).size();
         baseBytes += kept != null && kept.getInBase() ? files.manifest(file).size() : 0;
@@ -221,8 +223,19 @@ final class ReusePlanner {
     for (int file = 0; file < files.count(); file++) {
       KeptFile kept = entries.get(file);
       long ifOld = kept == null || plan.getFold() ? 0 : kept.getCohort();
-      plan.addCohorts(old.get(file) ? ifOld : RecentPuts.putOf(files, file));
+      plan.addCohorts(old.get(file) ? ifOld : putOf(file));
     }
+  }
+
+  /**
+   * A put is known by its time, which is never 0. A reused file stays with those that share its
+   * maps, whatever its date is now: an empty one that was put again passes for the same.
+   */
+  private long putOf(int file) {
+    KeptFile kept = entries.get(file);
+    return kept != null && kept.getCohort() != 0
+        ? kept.getCohort()
+        : Math.max(1, files.createdMillis(file));
   }
 
   /** How many sets of kept maps, each of one job and one cohort, could go into the base. */

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.JobStorage;
-import org.deskfarm.core.store.state.KeptStates;
 import org.deskfarm.core.store.state.StateRuns;
 import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.wire.KeptBase;
@@ -32,9 +31,16 @@ public final class StateWriter {
 
   private StateWriter() {}
 
-  /** Null if it would be too large, or might outlive a file that the job shipped. */
+  /** Null if it is in doubt, would be too large, or might outlive a file that the job shipped. */
   static @Nullable KeptState write(LoggedJob job, KeptWorkImage work, JobStorage storage) {
-    KeptState state = write(job, work, storage.states());
+    KeptState whole = write(job, work);
+    if (!StateCoverage.isExact(whole)) {
+      job.kept.note("no state is kept, since its runs would not hold each record exactly once");
+      return null;
+    }
+    // A file that lost its name while the job ran may have been purged, and must not come back.
+    KeptState state =
+        StateRuns.withoutFiles(whole, file -> !storage.states().inPlace(job.splits.files(), file));
     if (state.getSerializedSize() > MOST_BYTES) {
       job.kept.note("no state is kept, since its list of files and maps would be too large");
       return null;
@@ -45,7 +51,7 @@ public final class StateWriter {
     return state;
   }
 
-  private static KeptState write(LoggedJob job, KeptWorkImage work, KeptStates states) {
+  private static KeptState write(LoggedJob job, KeptWorkImage work) {
     ReusePlan plan = work.getPlan();
     ShuffleImage.Builder shuffle = job.shuffle.image();
     var state =
@@ -89,8 +95,7 @@ public final class StateWriter {
               .setCohort(plan.getCohorts(file))
               .setInBase(splits > 0 && baseSplits.get(job.splits.firstSplit(file))));
     }
-    // A file that lost its name while the job ran may have been purged, and must not come back.
-    return StateRuns.withoutFiles(state.build(), file -> !states.inPlace(files, file));
+    return state.build();
   }
 
   private static Winner.Builder kept(LoggedJob job, Winner map) {
