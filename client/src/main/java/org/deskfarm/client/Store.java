@@ -173,7 +173,7 @@ public final class Store {
     List<Contact> present = presentPeers(requests, remote);
     boolean wholeStore = Paths.names(remote).isEmpty();
     CopyCheck check =
-        wholeStore ? transfers.checkPeers(present) : transfers.checkCopies(paths.keySet());
+        wholeStore ? transfers.checkPeers(present) : transfers.checkCopiesOrParity(paths.keySet());
     FsckReport.Builder report = names.fsck(remote, check.unreached()).toBuilder();
     Set<Long> damaged =
         check.damaged().stream().map(DamagedCopy::object).collect(toCollection(HashSet::new));

@@ -12,10 +12,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.CheckObjects;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
+import org.deskfarm.format.wire.Term;
 import org.deskfarm.net.BulkStream;
 
 /**
@@ -54,6 +56,29 @@ public record CopyCheck(
       }
     }
     return run(holders, requests);
+  }
+
+  /** Adds a check of the blocks from which these objects would be rebuilt. */
+  CopyCheck withRecipes(Holders holders, Locations locations)
+      throws IOException, InterruptedException {
+    Map<Contact, CheckObjects.Builder> requests = new HashMap<>();
+    Set<Long> blocks = new HashSet<>();
+    for (Location location : locations.getLocationsList()) {
+      for (Term term : location.getRecipe().getTermsList()) {
+        long block = term.getObject().getId();
+        if (!sound.containsKey(block) && blocks.add(block)) {
+          for (Contact holder : term.getHoldersList()) {
+            requests.computeIfAbsent(holder, _ -> CheckObjects.newBuilder()).addObjects(block);
+          }
+        }
+      }
+    }
+    CopyCheck more = run(holders, requests);
+    return new CopyCheck(
+        sound,
+        Stream.concat(damaged.stream(), more.damaged.stream()).distinct().toList(),
+        Stream.concat(differing.stream(), more.differing.stream()).collect(Collectors.toSet()),
+        Stream.concat(unreached.stream(), more.unreached.stream()).distinct().toList());
   }
 
   static CopyCheck ofPeers(Holders holders, Collection<Contact> peers)

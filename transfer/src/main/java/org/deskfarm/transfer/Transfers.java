@@ -208,6 +208,15 @@ public final class Transfers {
     return interruptibly(() -> CopyCheck.ofObjects(holders, locate(objects)));
   }
 
+  /** The same, and for those with no sound copy in reach, the blocks that would rebuild them. */
+  public CopyCheck checkCopiesOrParity(Collection<Long> objects)
+      throws IOException, InterruptedException {
+    CopyCheck own = checkCopies(objects);
+    List<Long> rest = objects.stream().filter(id -> !own.sound().containsKey(id)).toList();
+    return interruptibly(
+        () -> own.withRecipes(holders, Fetch.locate(requests, rest, own.unreached())));
+  }
+
   /** The same for everything that these peers hold, parity and map outputs included. */
   public CopyCheck checkPeers(Collection<Contact> peers) throws IOException, InterruptedException {
     return interruptibly(() -> CopyCheck.ofPeers(holders, peers));

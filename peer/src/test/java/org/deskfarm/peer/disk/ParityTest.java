@@ -62,6 +62,14 @@ class ParityTest extends OfficeTest {
   }
 
   @Test
+  void aCheckReadsTheParityThatAChunkRestsOn() throws Exception {
+    peer(8).volume.failingReads.set(Integer.MAX_VALUE);
+
+    assertThat(office.client.checkCopiesOrParity(List.of(lost.id())).damaged())
+        .anyMatch(copy -> copy.object() == parityId);
+  }
+
+  @Test
   void theSignatureOfParityIsTheSumOfItsChunksSignatures() throws Exception {
     long[] signatures = new long[group.size()];
     for (int i = 0; i < signatures.length; i++) {

@@ -65,6 +65,10 @@ public final class Locator {
     return rebuildable(id, this::anyPresent);
   }
 
+  public boolean rebuildableOnceAllReturn(long id) {
+    return rebuildable(id, block -> table.copies(block) > 0);
+  }
+
   private boolean rebuildable(long id, LongPredicate inReach) {
     ParityGroup group = table.group(id);
     if (group == null) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.placement.Headroom;
@@ -20,6 +21,7 @@ import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
 import org.deskfarm.core.store.state.ObjectTable;
+import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reliance;
@@ -94,9 +96,9 @@ public final class DecommissionCheck {
     long wanting = 0;
     boolean moreToCopy = false;
     for (long id : table.objectsOf(peer)) {
-      if (table.kind(id) == ObjectPurpose.PARITY) {
-        wanting += servesARebuild(id) ? 1 : 0;
-      } else if (table.holds(id) > 0) {
+      if (servesOnlyItsGroup(id)) {
+        wanting += restingOn(id).anyMatch(locator::rebuildableOnceAllReturn) ? 1 : 0;
+      } else {
         Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
         List<PeerRecord> staying =
             table.holders(id).stream()
@@ -113,7 +115,7 @@ public final class DecommissionCheck {
       requireRoomWithout(peer);
     }
     if (wanting == 0 && mayHaveUnlisted(peer)) {
-      wanting = withFewerCopies(COPIES, handover);
+      wanting = mayBeAmongUnlisted(List.of(peer), COPIES, handover);
     }
     if (wanting == 0) {
       Reliance tags = tags(handover, List.of(peer), COPIES);
@@ -137,7 +139,16 @@ public final class DecommissionCheck {
     long only = 0;
     for (Member member : members.reconciled(leaving)) {
       for (long id : table.objectsOf(member.peer)) {
-        if (table.kind(id) != ObjectPurpose.PARITY && table.holds(id) > 0) {
+        if (servesOnlyItsGroup(id)) {
+          only +=
+              restingOn(id)
+                      .anyMatch(
+                          chunk ->
+                              locator.rebuildableOnceAllReturn(chunk)
+                                  && !locator.readableWithout(chunk, without))
+                  ? 1
+                  : 0;
+        } else {
           List<PeerRecord> others = table.holders(id);
           others.removeAll(leaving);
           Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
@@ -150,7 +161,7 @@ public final class DecommissionCheck {
       }
     }
     if (leaving.stream().anyMatch(this::mayHaveUnlisted)) {
-      only += withFewerCopies(1, handover);
+      only += mayBeAmongUnlisted(leaving, 1, handover);
     }
     List<PeerRecord> present = leaving.stream().filter(members::counts).toList();
     return unread + only == 0 && !present.isEmpty()
@@ -211,13 +222,22 @@ public final class DecommissionCheck {
     return present == null || present.session.disk().getSetAside() > 0;
   }
 
-  private long withFewerCopies(int copies, Handover handover) {
+  /** Nothing is listed of a peer that is lost or takes no calls. */
+  private boolean isLikelyToHaveUnlisted(PeerRecord peer) {
+    return members.counts(peer)
+        ? mayHaveUnlisted(peer)
+        : table.count(peer) == 0 && !peer.info.getStoresNothing();
+  }
+
+  private long mayBeAmongUnlisted(List<PeerRecord> leaving, int copies, Handover handover) {
     if (loop.now() >= handover.recountAt || handover.lacking == 0) {
+      boolean likely = leaving.stream().anyMatch(this::isLikelyToHaveUnlisted);
       handover.recountAt = loop.now() + RECOUNT_MILLIS;
       handover.lacking =
           IntStream.range(0, table.rows())
               .mapToLong(table::idAt)
-              .filter(id -> id != 0 && table.copies(id) < copies && table.holds(id) > 0)
+              .filter(id -> id != 0 && table.holds(id) > 0)
+              .filter(id -> table.copies(id) < copies || (likely && !locator.readable(id)))
               .filter(
                   id ->
                       table.kind(id) != ObjectPurpose.PARITY
@@ -234,11 +254,17 @@ public final class DecommissionCheck {
     return handover;
   }
 
-  /** Otherwise it is simply built again once its peer has gone. */
-  private boolean servesARebuild(long parity) {
-    return Objects.requireNonNull(table.group(parity))
-        .data()
-        .anyMatch(id -> table.holds(id) > 0 && table.copies(id) == 0 && locator.rebuildable(id));
+  /** Parity, or a removed chunk that parity still needs. Neither is copied. */
+  private boolean servesOnlyItsGroup(long id) {
+    return table.kind(id) == ObjectPurpose.PARITY || table.holds(id) == 0;
+  }
+
+  /** The chunks of this block's group that have no copy in reach. Absent disks may be dead. */
+  private LongStream restingOn(long block) {
+    ParityGroup group = table.group(block);
+    return group == null
+        ? LongStream.empty()
+        : group.data().filter(id -> table.holds(id) > 0 && !members.anyCopyCounts(id, table));
   }
 
   /** Has more of these holders read, if need be. False if there is nothing more to wait for. */

@@ -353,9 +353,16 @@ public final class RedundancyMonitor {
   private boolean holdsUpARemoval(long id, int present) {
     ParityGroup group = table.group(id);
     boolean needed =
-        (present < COPIES && table.anyHolder(id, holder -> !holder.stays()))
-            || (present == 0 && group != null && catalogue.holdings.groups.isBroken(group));
+        (present < COPIES && isOnADrainingPeer(id))
+            || (present == 0
+                && group != null
+                && (catalogue.holdings.groups.isBroken(group)
+                    || group.all().anyMatch(this::isOnADrainingPeer)));
     return needed && (present > 0 || locator.rebuildable(id));
+  }
+
+  private boolean isOnADrainingPeer(long id) {
+    return table.anyHolder(id, holder -> !holder.stays());
   }
 
   private static int counted(List<PeerRecord> holders, Predicate<PeerRecord> test) {

@@ -120,6 +120,9 @@ final class ChunkTable {
   }
 
   int count() {
+    if (count != words[0]) {
+      throw new DamagedState("a file's manifest");
+    }
     return count;
   }
 

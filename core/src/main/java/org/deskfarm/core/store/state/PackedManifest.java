@@ -67,6 +67,9 @@ public final class PackedManifest {
 
   private final int columnsChecksum;
 
+  /** Of the sizes and flags above. No snapshot has those, so the seats never compare them. */
+  private final int factsHash;
+
   PackedManifest(Manifest manifest) {
     this(manifest, null, PackedManifest::tabulate);
   }
@@ -107,6 +110,24 @@ public final class PackedManifest {
             && rowInEveryChunk
             && lines.getMax() == 0
             && rows.getMax() == 0;
+    factsHash = hashOfFacts();
+  }
+
+  private int hashOfFacts() {
+    int flags =
+        (indivisible ? 1 : 0)
+            | (hasTail ? 2 : 0)
+            | (lineInEveryChunk ? 4 : 0)
+            | (rowInEveryChunk ? 8 : 0)
+            | (selfContainedChunks ? 16 : 0);
+    return Long.hashCode(size ^ packedBytes ^ start) ^ longestChunk ^ flags;
+  }
+
+  private PackedManifest checked() {
+    if (hashOfFacts() != factsHash) {
+      throw new DamagedState("a file's manifest");
+    }
+    return this;
   }
 
   public static PackedManifest parse(ByteString serialised, ByteString columns) {
@@ -142,11 +163,11 @@ public final class PackedManifest {
   }
 
   public long size() {
-    return size;
+    return checked().size;
   }
 
   public Usage usage() {
-    return new Usage(size, packedBytes);
+    return new Usage(checked().size, packedBytes);
   }
 
   /** A hash of where the file starts: its first object, and its place among small files there. */
@@ -160,7 +181,7 @@ public final class PackedManifest {
   }
 
   public long start() {
-    return start;
+    return checked().start;
   }
 
   /** The stored copy of a compressed file's text, or null. */
@@ -185,25 +206,25 @@ public final class PackedManifest {
   }
 
   public int longestChunk() {
-    return longestChunk;
+    return checked().longestChunk;
   }
 
   /** Whether it is Parquet, whose records may each be many chunks long. */
   public boolean hasTail() {
-    return hasTail;
+    return checked().hasTail;
   }
 
   public boolean indivisible() {
-    return indivisible;
+    return checked().indivisible;
   }
 
   public boolean recordStartsInEveryChunk(RecordKind kind) {
-    return kind == RecordKind.CSV_ROWS ? rowInEveryChunk : lineInEveryChunk;
+    return kind == RecordKind.CSV_ROWS ? checked().rowInEveryChunk : checked().lineInEveryChunk;
   }
 
   /** Whether each chunk's records can be read without any other chunk. */
   public boolean selfContainedChunks() {
-    return selfContainedChunks;
+    return checked().selfContainedChunks;
   }
 
   public ByteString columns() {

@@ -209,6 +209,54 @@ class DeparturesTest {
     assertThat(office.holders(id)).filteredOn(peer -> !peer.equals(leaving)).hasSizeGreaterThan(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void parityThatAChunkRestsOnGoesOnlyOnceTheChunkIsRebuilt(int seed) {
+    var office = new FakeOffice(40, seed);
+    long id = office.putProtected("/claims", 2).getFirst();
+    office.putProtected("/newer", 150);
+    office.holders(id).forEach(FakePeer::leave);
+    office.run(60_000);
+    List<FakePeer> parity =
+        office
+            .catalogue
+            .objects
+            .group(id)
+            .parity()
+            .boxed()
+            .flatMap(block -> office.holders(block).stream())
+            .toList();
+    var revocation = AccessRequest.newBuilder();
+    parity.forEach(peer -> revocation.addToRevoke(peer.name));
+    assertThat(office.holders(id)).noneMatch(peer -> peer.up);
+    assertThat(office.awaitHandover(revocation, 60_000).getShortOfCopies()).isPositive();
+
+    parity.forEach(peer -> drain(office, peer));
+
+    assertThat(parity).allMatch(peer -> stillNeeded(office, peer) == 0);
+    assertThat(office.holders(id)).anyMatch(peer -> peer.up && !parity.contains(peer));
+  }
+
+  @Test
+  void aPeerWhoseCopiesAreUnlistedIsNeededWhileAnythingIsOutOfReach() {
+    var office = new FakeOffice(12, 1);
+    long id = office.putProtected("/claims", 1).getFirst();
+    FakePeer laptop = office.holders(id).getFirst();
+    laptop.leave();
+    office.run(StoreLeader.CLOCK_STEP_MILLIS);
+    office.skip(Peers.LOST_AFTER_MILLIS);
+    office.run(60_000);
+    List<FakePeer> others = office.holders(id);
+    others.forEach(FakePeer::leave);
+    office.run(5_000);
+
+    drain(office, laptop);
+
+    assertThat(stillNeeded(office, laptop)).isOne();
+    others.getFirst().join();
+    assertThat(stillNeeded(office, laptop)).isZero();
+  }
+
   private static void drain(FakeOffice office, FakePeer peer) {
     office.catalogue.departures().drain(peer.name);
     peer.info = peer.info.toBuilder().setDraining(true).build();

@@ -9,6 +9,8 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.ObjectRef;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PackedManifestTest {
   @Test
@@ -38,5 +40,57 @@ class PackedManifestTest {
       memory[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
     }
     assertThat(packed.unpack()).isEqualTo(manifest.build());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "size",
+        "packedBytes",
+        "start",
+        "longestChunk",
+        "indivisible",
+        "hasTail",
+        "lineInEveryChunk",
+        "rowInEveryChunk",
+        "selfContainedChunks"
+      })
+  void soIsOneInWhatIsKeptBesideTheBytes(String name) throws ReflectiveOperationException {
+    PackedManifest packed = longFile();
+
+    flip(packed, name);
+
+    assertThatThrownBy(packed::size).isInstanceOf(DamagedState.class);
+    assertThatThrownBy(packed::selfContainedChunks).isInstanceOf(DamagedState.class);
+  }
+
+  @Test
+  void soIsOneInTheCountOfChunks() throws ReflectiveOperationException {
+    PackedManifest packed = longFile();
+    var table = PackedManifest.class.getDeclaredField("table");
+    table.setAccessible(true);
+
+    flip(table.get(packed), "count");
+
+    assertThatThrownBy(packed::chunkCount).isInstanceOf(DamagedState.class);
+    assertThatThrownBy(packed::spelledOut).isInstanceOf(DamagedState.class);
+  }
+
+  private static PackedManifest longFile() {
+    var manifest = Manifest.newBuilder().setSize(210);
+    for (int i = 0; i < 21; i++) {
+      manifest.addChunksBuilder().setOffset(10L * i).setLength(10).getObjectBuilder().setId(1L + i);
+    }
+    return new PackedManifest(manifest.build());
+  }
+
+  private static void flip(Object holder, String name) throws ReflectiveOperationException {
+    var field = holder.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    switch (field.get(holder)) {
+      case Long value -> field.set(holder, value ^ 1);
+      case Integer value -> field.set(holder, value ^ 1);
+      case Object value -> field.set(holder, !(Boolean) value);
+    }
   }
 }
