@@ -358,6 +358,8 @@ final class RightsTest {
       assertThat(refusal(BOB, way)).as("%s", way).contains("not shared with bob");
     }
     assertThat(notice).contains("stay closed to bob", "/claims@q");
+    assertThat(refusal(EVE, open("/claims@q"))).contains("not shared with eve");
+    seat.have(ANN, share("/claims@q", "eve", false));
     seat.have(EVE, open("/claims@q"));
     assertThat(refusal(EVE, share("/claims@q", "bob", false))).contains("only its owner");
   }
@@ -369,9 +371,11 @@ final class RightsTest {
     seat.have(ANN, share("/claims", name, false));
     seat.have(ANN, share("/claims", "eve", false));
     seat.have(ANN, snapshot("/claims", false));
-    seat.have(ANN, purge("/claims/medical"));
     seat.have(BOB, open("/claims@q"));
     seat.have(ANN, unshare(closed, name));
+    assertThat(refusal(BOB, open("/claims@q"))).contains("not shared");
+    seat.have(EVE, open("/claims@q"));
+    seat.have(ANN, share("/claims@q", "eve", false));
     seat.have(ANN, purge("/claims/motor"));
     seat.have(ANN, share("/claims", "bob", false));
     assertThat(refusal(BOB, open("/claims@q"))).contains("not shared");
@@ -414,6 +418,7 @@ final class RightsTest {
     var empty = StoreRequest.newBuilder().setEmptyTrash(EmptyTrash.newBuilder().setPath("/"));
     assertThat(notice(ANN, Asks.store(empty))).contains(": /claims/medical@q, /claims@q. ");
     seat.have(ANN, share("/claims", "bob", true));
+    seat.have(ANN, share("/claims/motor@q", "bob", false));
     assertThat(notice(BOB, purge("/claims/motor/*"))).contains(": /claims/motor@q and 1 more. ");
   }
 

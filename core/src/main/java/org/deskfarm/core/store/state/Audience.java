@@ -3,12 +3,12 @@ package org.deskfarm.core.store.state;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.Grant;
 import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Sharing;
@@ -17,24 +17,28 @@ import org.deskfarm.format.wire.Sharing;
  * Who may read and write a file or folder, as the way down from the top decides.
  *
  * @param owner that of the nearest folder that has one, if it has none itself
- * @param readers a user must be in each of these sets of principals
+ * @param hosts the owners on the way down, but for {@linkplain #isGuest guests}
+ * @param readers a user must be in each of these sets of principals. The first is the folders', and
+ *     the others are outputs' limits
  * @param frozen it is a snapshot's, and so that of all in it, whatever has become of the files
  */
-record Audience(String owner, List<Set<String>> readers, Set<String> writers, boolean frozen) {
-  static final Audience TOP = new Audience(Inode.SHARED, List.of(Set.of()), Set.of(), false);
+record Audience(
+    String owner,
+    List<String> hosts,
+    List<Set<String>> readers,
+    Set<String> writers,
+    boolean frozen) {
+  static final Audience TOP =
+      new Audience(Inode.SHARED, List.of(Inode.SHARED), List.of(Set.of()), Set.of(), false);
 
-  /** An output's sets are in its tags, and in those of outputs that are made from it. */
-  private static final int MOST_SETS = 16;
-
-  private static final int MOST_IN_A_SET = 1_000;
-
-  static Audience ofSnapshot(String owner, List<PrincipalSet> readers, List<String> grants) {
+  /** Its grants count in place of {@code readers}, but not of {@code limits}. */
+  static Audience ofSnapshot(
+      String owner, List<PrincipalSet> readers, List<String> grants, List<PrincipalSet> limits) {
     Set<String> named = amended(grants, List.of(), Set.of(owner));
-    return new Audience(
-        owner,
-        readers.stream().map(set -> amended(set.getPrincipalsList(), List.of(), named)).toList(),
-        Set.of(),
-        true);
+    List<Set<String>> sets = new ArrayList<>();
+    readers.forEach(set -> sets.add(amended(set.getPrincipalsList(), List.of(), named)));
+    limits.forEach(set -> sets.add(amended(set.getPrincipalsList(), List.of(), Set.of(owner))));
+    return new Audience(owner, List.of(owner), sets, Set.of(), true);
   }
 
   /** That of a child. Most have the same one, and get this very instance. */
@@ -44,21 +48,41 @@ record Audience(String owner, List<Set<String>> readers, Set<String> writers, bo
       return this;
     }
     Sharing sharing = child.sharing();
-    Set<String> reading = new HashSet<>(Set.of(childOwner));
-    Set<String> writing = new HashSet<>(reading);
-    for (Grant grant : sharing.getGrantsList()) {
-      reading.add(grant.getPrincipal());
-      if (grant.getWrite()) {
-        writing.add(grant.getPrincipal());
-      }
-    }
+    List<String> withheld = sharing.getWithheldList();
+    Set<String> pastLimits = granted(childOwner, sharing, grant -> !grant.getLimited());
     List<Set<String>> sets = new ArrayList<>();
-    readers.forEach(set -> sets.add(amended(set, sharing.getWithheldList(), reading)));
+    sets.add(amended(readers.getFirst(), withheld, granted(childOwner, sharing, _ -> true)));
+    limits().forEach(set -> sets.add(amended(set, withheld, pastLimits)));
     sharing
         .getInputReadersList()
-        .forEach(set -> sets.add(amended(set.getPrincipalsList(), List.of(), reading)));
+        .forEach(set -> sets.add(amended(set.getPrincipalsList(), List.of(), pastLimits)));
+    boolean foreign = !childOwner.equals(host());
+    if (foreign
+        && !isCommon()
+        && !sharing.getGivenIn().equals(host())
+        && (isGuest() || child.isOutput())) {
+      return new Audience(childOwner, hosts, sets, writers, false);
+    }
     return new Audience(
-        childOwner, sets, amended(writers, sharing.getWithheldList(), writing), false);
+        childOwner,
+        foreign ? Stream.concat(hosts.stream(), Stream.of(childOwner)).toList() : hosts,
+        sets,
+        amended(writers, withheld, granted(childOwner, sharing, Grant::getWrite)),
+        false);
+  }
+
+  /** Who decides who writes here. */
+  String host() {
+    return hosts.getLast();
+  }
+
+  /** Whether it is one user's output in another's folder. Its owner decides only who reads it. */
+  boolean isGuest() {
+    return !owner.equals(host());
+  }
+
+  List<Set<String>> limits() {
+    return readers.stream().skip(1).toList();
   }
 
   /** Whether it is the top, or a folder there that is nobody's. Anyone may add to those. */
@@ -82,33 +106,18 @@ record Audience(String owner, List<Set<String>> readers, Set<String> writers, bo
 
   /** Those who are in all these audiences, as {@code Sharing.input_readers} has them. */
   static List<PrincipalSet> commonReaders(Collection<Audience> audiences) {
-    List<NavigableSet<String>> smallestFirst =
+    return Sharings.fewest(
         audiences.stream()
             .filter(audience -> !audience.isCommon())
             .flatMap(audience -> audience.readers.stream())
-            .filter(set -> !set.contains(Principals.EVERYONE))
-            .distinct()
-            .<NavigableSet<String>>map(TreeSet::new)
-            .sorted(
-                Comparator.<Set<String>>comparingInt(Set::size)
-                    .thenComparing(set -> String.join(" ", set)))
-            .toList();
-    List<Set<String>> needed = new ArrayList<>();
-    for (Set<String> set : smallestFirst) {
-      if (needed.stream().anyMatch(set::containsAll)) {
-        continue;
-      }
-      if (needed.size() < MOST_SETS) {
-        needed.add(set);
-      } else {
-        // Like the limit below, this can only leave readers out.
-        needed.getLast().retainAll(set);
-      }
-    }
-    return needed.stream()
-        .map(set -> set.stream().limit(MOST_IN_A_SET).toList())
-        .map(set -> PrincipalSet.newBuilder().addAllPrincipals(set).build())
-        .toList();
+            .filter(set -> !set.contains(Principals.EVERYONE)));
+  }
+
+  private static Set<String> granted(String owner, Sharing sharing, Predicate<Grant> counts) {
+    return Stream.concat(
+            Stream.of(owner),
+            sharing.getGrantsList().stream().filter(counts).map(Grant::getPrincipal))
+        .collect(Collectors.toSet());
   }
 
   private static boolean covers(Set<String> wide, Set<String> narrow) {

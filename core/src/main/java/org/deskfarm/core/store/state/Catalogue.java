@@ -319,6 +319,12 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
+  public void checkOutputKeepsOwner(
+      String path, Identity submitter, List<PrincipalSet> inputReaders) {
+    outputs.checkKeepsOwner(path, submitter, inputReaders);
+  }
+
+  @Override
   public void limitOutput(String path, Identity submitter, List<PrincipalSet> inputReaders) {
     outputs.limit(path, submitter, inputReaders);
   }

@@ -45,6 +45,16 @@ final class Clearance {
         || (!Collections.disjoint(audience.writers(), principals) && audience.includes(principals));
   }
 
+  /** A folder's owner may be rid even of what she can't read. */
+  boolean removes(Audience audience) {
+    return writes(audience) || hosts(audience);
+  }
+
+  /** Whether the user governs the place, or a folder above it. */
+  boolean hosts(Audience audience) {
+    return audience.hosts().stream().anyMatch(this::governs);
+  }
+
   /** Whether the user decides who else has rights there. */
   boolean governs(String owner) {
     return isAdmin() || owner.equals(user.name());

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.StampedFile;
 
 /**
@@ -114,10 +115,11 @@ final class FolderMerge {
   }
 
   private boolean hasOwnRights(String path) {
-    Inode node = names.get(path);
-    return node.sharing().getGrantsCount() + node.sharing().getWithheldCount() > 0
-        || !(node.origin != null
-            || node.owner.equals(names.ownerAt(Paths.parent(path), node.owner)));
+    Sharing sharing = names.get(path).sharing();
+    Audience own = names.spot(path).audience();
+    return !own.isGuest()
+        && (sharing.getGrantsCount() + sharing.getWithheldCount() > 0
+            || !own.owner().equals(names.spot(Paths.parent(path)).audience().owner()));
   }
 
   private boolean isInPlace(StampedFile file) {

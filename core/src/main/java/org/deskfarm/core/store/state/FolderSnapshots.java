@@ -189,7 +189,7 @@ public final class FolderSnapshots {
     if (!kept.isEmpty()) {
       overlapping(path).stream()
           .filter(each -> !each.fact.getDiverged() && each.hasAnyOf(path))
-          .forEach(new SnapshotRights(names)::fixReaders);
+          .forEach(new SnapshotRights(names)::diverge);
     }
   }
 
@@ -244,12 +244,12 @@ public final class FolderSnapshots {
     return file.snapshots > 0;
   }
 
-  void changeOwner(String path, String from, String to) {
-    for (Kept each : atOrBelow(path).filter(snapshot -> snapshot.owner().equals(from)).toList()) {
-      each.node.forEachNode(
-          node -> node.owner = node.isFolder() || node.onlyInSnapshots ? to : node.owner);
-      put(each.fact.toBuilder().setEntry(each.fact.getEntry().toBuilder().setOwner(to)), each.node);
-    }
+  /** For one that has not diverged, and so has no file to itself. */
+  void changeOwner(Kept snapshot, String to) {
+    snapshot.node.forEachNode(node -> node.owner = node.isFolder() ? to : node.owner);
+    SnapshotFact.Builder fact = snapshot.fact.toBuilder();
+    fact.getEntryBuilder().setOwner(to);
+    put(fact, snapshot.node);
   }
 
   boolean isEmpty() {
@@ -326,7 +326,7 @@ public final class FolderSnapshots {
     if (closed != null) {
       throw clearance.denied(closed.path(), closed);
     }
-    names.reservations.checkFree(Paths.tidy(readAs));
+    names.reservations.checkFree(Paths.tidy(readAs), clearance);
     var fact = SnapshotFact.newBuilder();
     Inode copy = node.sharingFiles(owner);
     fact.getEntryBuilder()
@@ -394,7 +394,7 @@ public final class FolderSnapshots {
         .filter(each -> composed(each.path()).equals(composed(path)));
   }
 
-  private Stream<Kept> atOrBelow(String path) {
+  Stream<Kept> atOrBelow(String path) {
     return Stream.concat(of(path), startingWith(Paths.prefix(composed(path))));
   }
 

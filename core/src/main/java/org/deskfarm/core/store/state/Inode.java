@@ -152,6 +152,11 @@ public final class Inode {
     footprint = Footprint.ofNode(manifest) + Footprint.ofKeptState(state.size());
   }
 
+  /** Whether it is a job's output, or was taken out of one. */
+  boolean isOutput() {
+    return origin != null || sharing().getInputReadersCount() > 0;
+  }
+
   public boolean hasSharing() {
     return sharing != null;
   }
@@ -242,18 +247,25 @@ public final class Inode {
 
   /** The same for this node, and for all under it that have rights of their own. */
   void rewriteRights(Consumer<Inode> change) {
-    change.accept(this);
-    childrenWithOtherRights()
-        .forEach(name -> edit(List.of(name), child -> child.rewriteRights(change)));
+    rewriteRights(_ -> false, change);
   }
 
-  /** Under {@link #edit}. */
-  void changeOwner(String from, String to) {
-    forEachNode(
-        node -> {
-          node.owner = node.owner.equals(from) ? to : node.owner;
-          node.uniform = null;
-        });
+  /** Passes over what is spared, and all under that. */
+  void rewriteRights(Predicate<Inode> spared, Consumer<Inode> change) {
+    if (!spared.test(this)) {
+      change.accept(this);
+      childrenWithOtherRights()
+          .forEach(name -> edit(List.of(name), child -> child.rewriteRights(spared, change)));
+    }
+  }
+
+  /** Under {@link #edit}. It passes over what is spared, and all under that. */
+  void changeOwner(String from, String to, Predicate<Inode> spared) {
+    if (!spared.test(this)) {
+      owner = owner.equals(from) ? to : owner;
+      uniform = null;
+      children.values().forEach(child -> child.changeOwner(from, to, spared));
+    }
   }
 
   /**
@@ -264,7 +276,7 @@ public final class Inode {
     rewriteRights(node -> node.setSharing(Sharing.newBuilder()));
     if (old != null) {
       Sharing.Builder kept = old.sharing().toBuilder();
-      setSharing(old.owner.equals(owner) ? kept : kept.clearGrants());
+      setSharing(old.owner.equals(owner) ? kept : kept.clearGrants().clearGivenIn());
       var lookup = new Spellings.Lookup(children.keySet());
       for (String name : old.childrenWithOtherRights()) {
         String same = lookup.find(name);

@@ -84,6 +84,9 @@ public interface JobStorage {
   /** Keeps the output that is reserved here from all who could not read the job's inputs. */
   void limitOutput(String path, Identity submitter, List<PrincipalSet> inputReaders);
 
+  /** Refuses a writer's replacement that the owner of the output could not read. */
+  void checkOutputKeepsOwner(String path, Identity submitter, List<PrincipalSet> inputReaders);
+
   /** Whether this job's output is at this path, with the files that the job gave it. */
   boolean holdsOutput(String path, long job);
 

@@ -29,6 +29,7 @@ import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.Restore;
+import org.deskfarm.format.wire.Sharing;
 import org.jspecify.annotations.Nullable;
 
 /** The tree of names, who may change it, and the names that running jobs have reserved. */
@@ -121,9 +122,12 @@ public final class Namespace {
   /**
    * Whose a new thing at this path is. It stays with the owner of what it replaces, or of the
    * folder that it goes into, even if an administrator makes it, and even if a job has yet to make
-   * that folder.
+   * that folder. A guest's output gives its owner no claim to the name.
    */
   String ownerAt(String path, String maker) {
+    if (spot(path).audience().isGuest()) {
+      return spot(Paths.parent(path)).audience().owner();
+    }
     for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
       Inode node = find(at);
       if (node != null && !node.owner.equals(Inode.SHARED)) {
@@ -148,6 +152,16 @@ public final class Namespace {
     checkUsable(path, user, ownerAt(path, user.name()));
   }
 
+  /** Refuses unless this user could change each thing in a folder, as a sync does. */
+  void checkMergeable(String path, Identity user) {
+    checkReplaceable(path, user);
+    Clearance.Spot closed =
+        find(path) == null ? null : Clearance.firstFailing(spot(path), clearance(user)::writes);
+    if (closed != null) {
+      throw foreign(closed, user);
+    }
+  }
+
   /** Refuses unless this user could give this name to something now. */
   void checkVacant(String path, Identity user) {
     checkVacant(path, user, ownerAt(path, user.name()));
@@ -169,7 +183,8 @@ public final class Namespace {
    */
   public void attach(String path, Inode node, String parentOwner, boolean output) {
     if (find(path) != null) {
-      trash.add(path, detach(path), output, new Rights(this).closuresAbove(path));
+      trash.add(
+          path, detach(path), output, Arrival.closuresAbove(path, this), namings.serial() + 1);
     }
     Naming naming = namings.give(clock.date);
     usage.add(node);
@@ -198,7 +213,7 @@ public final class Namespace {
   }
 
   void moveToTrash(String path) {
-    trash.add(path, detach(path), false, new Rights(this).closuresAbove(path));
+    trash.add(path, detach(path), false, Arrival.closuresAbove(path, this), namings.serial());
   }
 
   /** Gives up what has this name, if anything has, with no stay in the trash. */
@@ -237,8 +252,15 @@ public final class Namespace {
     }
     String parentOwner = parentOwner(to, node, user);
     checkFits(to, node, user, parentOwner);
-    checkNoWider(from, to, user);
-    attach(to, renamed(detach(from)), parentOwner, false);
+    Clearance clearance = clearance(user);
+    var arrival = new Arrival(this, clearance, to, node);
+    arrival.checkNoWider(from);
+    Sharing.Builder closures = Arrival.closuresAbove(from, this).toBuilder();
+    if (clearance.governs(node.owner)) {
+      closures.clearWithheld();
+    }
+    RecoveredFolders.handBack(from, renamed(detach(from)));
+    arrival.attach(closures.build(), parentOwner);
   }
 
   /** Removes all that was matched, or nothing. Returns a notice, which may be empty. */
@@ -278,7 +300,7 @@ public final class Namespace {
   /** The trash guards an owner against her writers, who may destroy only what they stored. */
   private void checkPurgeable(String path, Identity user) {
     Clearance clearance = clearance(user);
-    if (clearance.ownersOnWayTo(path).stream().anyMatch(clearance::governs)) {
+    if (clearance.hosts(clearance.audienceAt(path))) {
       return;
     }
     get(path)
@@ -308,12 +330,17 @@ public final class Namespace {
     String parentOwner = parentOwner(to, item.node(), user);
     checkFits(to, item.node(), user, parentOwner);
     trash.take(item);
-    if (to.equals(path) && find(Paths.parent(path)) == null) {
-      // The folders that are made again on the way don't close it as the old ones did.
-      item.node().setSharing(item.node().sharing().toBuilder().mergeFrom(item.closures()));
-    }
     Inode node = to.equals(path) ? item.node() : renamed(item.node());
-    attach(to, node, parentOwner, false);
+    var arrival = new Arrival(this, clearance(user), to, node);
+    if (to.equals(path) && find(Paths.parent(path)) == null && parentOwner.equals(node.owner)) {
+      // Its folder is made again, and must be as closed to what comes there next.
+      arrival.attach(item.closures().toBuilder().clearWithheld().build(), parentOwner);
+      edit(
+          Paths.parent(path),
+          folder -> folder.setSharing(item.closures().toBuilder().clearInputReaders()));
+    } else {
+      arrival.attach(item.closures(), parentOwner);
+    }
   }
 
   /** Returns a notice, which may be empty. */
@@ -412,22 +439,34 @@ public final class Namespace {
       throw new Refused(INVALID, CodeShelf.FOLDER + " is kept for job code");
     }
     snapshots.requireOutside(path);
-    reservations.checkFree(path);
-    for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
-      Inode parent = find(Paths.parent(at));
-      if (parent != null && !parent.isFolder()) {
-        throw new Refused(INVALID, Paths.parent(at) + " is a file, not a folder");
-      }
-
+    // From the top, so that a refusal confirms no guess at a private name further down.
+    String folder = Paths.ROOT;
+    for (String name : Paths.names(Paths.parent(path))) {
+      folder = Paths.join(folder, name);
+      Inode parent = find(folder);
       if (parent == null) {
-        checkUnclaimed(Paths.parent(at), user, parentOwner);
+        checkUnclaimed(folder, user, parentOwner);
+      } else if (!parent.isFolder()) {
+        throw new Refused(INVALID, folder + " is a file, not a folder");
       }
     }
     Clearance clearance = clearance(user);
     Clearance.Spot nearest = clearance.wayTo(path).getLast();
-    if (!clearance.writes(nearest.audience())) {
+    boolean replaces = nearest.path().equals(path);
+    if (!(replaces
+        ? clearance.removes(nearest.audience())
+        : clearance.writes(nearest.audience()))) {
       throw foreign(nearest, user);
     }
+    // What others added would be his, to keep when he is no longer welcome.
+    Clearance.Spot above = spot(Paths.parent(path));
+    if (above.audience().isGuest() && !clearance.governs(above.audience().owner())) {
+      throw new Refused(
+          FORBIDDEN,
+          "%s is an output that belongs to %s, who alone may add to it"
+              .formatted(above.path(), above.audience().owner()));
+    }
+    reservations.checkFree(path, clearance);
   }
 
   /** A job's commit checks nothing again, so the folders that it will make are its owner's now. */
@@ -438,7 +477,8 @@ public final class Namespace {
         throw new Refused(
             FORBIDDEN,
             "%s will belong to %s, whose job %d is about to write %s"
-                .formatted(folder, job.getOwner(), job.getJob(), job.getPath()));
+                .formatted(
+                    folder, job.getOwner(), job.getJob(), allowed ? job.getPath() : "there"));
       }
     }
   }
@@ -468,23 +508,6 @@ public final class Namespace {
     checkHidesNoSnapshot(path, tree);
     tree.forEachFolder(
         path, (at, folder) -> Spellings.requireNoTwins(at, folder.children().keySet()));
-  }
-
-  /** A move takes on the rights of the new folder, and only an owner may add to them. */
-  private void checkNoWider(String from, String to, Identity user) {
-    Clearance clearance = clearance(user);
-    Audience before = clearance.audienceAt(from);
-    Audience there = clearance.audienceAt(to);
-    if (!clearance.governs(before.owner())
-        && !before.isCommon()
-        && (there.isCommon()
-            || !clearance.ownersOnWayTo(from).containsAll(clearance.ownersOnWayTo(to))
-            || !there.below(get(from)).isWithin(before))) {
-      throw new Refused(
-          FORBIDDEN,
-          "%s belongs to %s, who alone may move it to where others have rights"
-              .formatted(from, before.owner()));
-    }
   }
 
   /** The right to write in a folder is no right to take that folder away. */
@@ -539,11 +562,17 @@ public final class Namespace {
     return Clearance.firstFailing(
         spot,
         spot.audience().isCommon()
-            ? audience -> audience.isCommon() || clearance.governs(audience.owner())
-            : clearance::writes);
+            ? audience -> audience.isCommon() || clearance.hosts(audience)
+            : clearance::removes);
   }
 
   private static Refused foreign(Clearance.Spot spot, Identity user) {
+    if (spot.audience().owner().equals(user.name())) {
+      return new Refused(
+          FORBIDDEN,
+          "%s is in a folder that belongs to %s, and %s may not write there"
+              .formatted(spot.path(), spot.audience().host(), user.name()));
+    }
     return new Refused(
         FORBIDDEN,
         "%s belongs to %s, and %s may not write to it"

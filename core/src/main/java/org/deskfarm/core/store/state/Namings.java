@@ -26,6 +26,11 @@ final class Namings {
     return naming(date);
   }
 
+  /** Of the latest that was given. */
+  long serial() {
+    return serial;
+  }
+
   /** Names from a backup have counts of their own. */
   void goOnFrom(Naming state) {
     serial = Math.max(serial, state.getSerial());

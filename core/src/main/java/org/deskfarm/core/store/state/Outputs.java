@@ -1,6 +1,7 @@
 package org.deskfarm.core.store.state;
 
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
+import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -60,22 +61,49 @@ final class Outputs {
     names.reservations.add(planned);
   }
 
-  /**
-   * A replacement, or an administrator's output, stays with the place's owner if it tells them
-   * nothing new.
-   */
+  /** For the leader. A writer may replace an output, but not take its name from its owner. */
+  void checkKeepsOwner(String path, Identity submitter, List<PrincipalSet> inputReaders) {
+    Clearance clearance = names.clearance(submitter);
+    String heir = heir(path, names.ownerAt(path, submitter.name()), submitter);
+    if (!heir.equals(submitter.name())
+        && !clearance.hosts(clearance.audienceAt(path))
+        && !isAmong(heir, inputReaders)) {
+      throw new Refused(
+          FORBIDDEN,
+          "%s belongs to %s, who may not read all of this job's input; share that, or give the output another name"
+              .formatted(path, heir));
+    }
+  }
+
   void limit(String path, Identity submitter, List<PrincipalSet> inputReaders) {
     Reservation reservation = names.reservations.at(path);
-    Clearance owner = names.clearance(new Identity(Identity.Role.USER, reservation.getOwner()));
-    boolean stays =
-        (submitter.role() == Identity.Role.ADMIN || names.find(path) != null)
-            && inputReaders.stream().noneMatch(owner::isOutside);
+    String heir = heir(path, reservation.getOwner(), submitter);
+    String owner = isAmong(heir, inputReaders) ? heir : submitter.name();
     names.reservations.add(
         reservation.toBuilder()
             .addAllInputReaders(inputReaders)
-            .setOutputOwner(
-                stays || submitter.name().equals(reservation.getOwner()) ? "" : submitter.name())
+            .setOutputOwner(owner.equals(reservation.getOwner()) ? "" : owner)
             .build());
+  }
+
+  /**
+   * Whose an output is, if it tells them nothing new. A replacement stays with an owner who may
+   * still write there, and an administrator's output with the place's.
+   */
+  private String heir(String path, String ownerOfPlace, Identity submitter) {
+    Audience old = names.spot(path).audience();
+    if (names.find(path) != null && !old.isCommon() && clearanceOf(old.owner()).writes(old)) {
+      return old.owner();
+    }
+    return submitter.role() == Identity.Role.ADMIN ? ownerOfPlace : submitter.name();
+  }
+
+  private boolean isAmong(String user, List<PrincipalSet> readers) {
+    return readers.stream().noneMatch(clearanceOf(user)::isOutside);
+  }
+
+  private Clearance clearanceOf(String user) {
+    return names.clearance(new Identity(Identity.Role.USER, user));
   }
 
   CommitDraft draft(String path, String submitter, List<NamedFile> files, Preparation preparation) {
@@ -92,21 +120,26 @@ final class Outputs {
           Paths.names(file.getPath()), Inode.file(owner, date, file.getManifest()), owner, date);
     }
     folder.origin = legacy ? null : new Inode.Origin(reservation.getJob(), false);
-    Sharing kept =
-        folder
-            .draftedAs(owner, date, preparation.getNumber())
-            .paidBy(submitter)
-            .sharedLike(names.find(path))
-            .sharing();
     List<PrincipalSet> readers = reservation.getInputReadersList();
-    var grants =
-        kept.getGrantsList().stream().filter(grant -> readers.isEmpty() || !grant.getFromUpgrade());
-    folder.setSharing(
-        Sharing.newBuilder()
-            .addAllGrants(grants.toList())
-            .addAllWithheld(kept.getWithheldList())
-            .addAllInputReaders(readers));
+    folder
+        .draftedAs(owner, date, preparation.getNumber())
+        .paidBy(submitter)
+        .sharedLike(names.find(path))
+        .rewriteRights(node -> inheritGrants(node, !readers.isEmpty(), owner.equals(submitter)));
+    folder.setSharing(Sharings.withLimits(folder.sharing(), readers));
     return new CommitDraft(path, folder);
+  }
+
+  /**
+   * Only its owner's own job can show private input to those whom the last output was shared with.
+   */
+  private static void inheritGrants(Inode node, boolean privateInput, boolean ownersJob) {
+    Sharing.Builder sharing = node.sharing().toBuilder().clearGrants();
+    node.sharing().getGrantsList().stream()
+        .filter(grant -> !(privateInput && grant.getFromUpgrade()))
+        .forEachOrdered(
+            grant -> sharing.addGrants(grant.toBuilder().setLimited(privateInput && !ownersJob)));
+    node.setSharing(sharing);
   }
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {

@@ -367,7 +367,9 @@ public final class Puts {
   private void checkVacant(BeginPut request, Identity user) {
     if (request.getCode()) {
       code.checkVacant(request, user);
-    } else if (request.getReplace() || request.getMerge()) {
+    } else if (request.getMerge()) {
+      names.checkMergeable(request.getPath(), user);
+    } else if (request.getReplace()) {
       names.checkReplaceable(request.getPath(), user);
     } else {
       names.checkVacant(request.getPath(), user);

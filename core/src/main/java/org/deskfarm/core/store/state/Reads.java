@@ -122,7 +122,7 @@ public final class Reads {
   /** The files under a folder, without their keys. There are none if nothing has the name. */
   public static PagedAnswers.Answer stamps(String typed, Catalogue catalogue, Identity user) {
     String folder = catalogue.spelling(Paths.tidy(typed));
-    catalogue.names.checkReplaceable(folder, user);
+    catalogue.names.checkMergeable(folder, user);
     Inode node = catalogue.names.find(folder);
     if (node != null && !node.isFolder()) {
       throw new Refused(INVALID, folder + " is a file, not a folder");

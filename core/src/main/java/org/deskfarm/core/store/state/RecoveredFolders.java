@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -52,6 +53,25 @@ public final class RecoveredFolders {
 
   public static boolean isStage(Inode folder) {
     return folder.owner.equals(STAGE_OWNER);
+  }
+
+  /**
+   * For a tree that is being moved. The folders that a recovery made above one user's files become
+   * that user's, or anyone could add to them in their new place.
+   */
+  static void handBack(String from, Inode tree) {
+    if (from.startsWith(WHOLE) && tree.owner.equals(Inode.SHARED)) {
+      List<String> owners = firstOwners(tree).distinct().toList();
+      if (owners.size() == 1) {
+        tree.changeOwner(Inode.SHARED, owners.getFirst(), _ -> false);
+      }
+    }
+  }
+
+  private static Stream<String> firstOwners(Inode node) {
+    return node.owner.equals(Inode.SHARED)
+        ? node.children().values().stream().flatMap(RecoveredFolders::firstOwners)
+        : Stream.of(node.owner);
   }
 
   void check(SalvagedFiles found) {

@@ -3,6 +3,7 @@ package org.deskfarm.core.store.state;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -37,16 +38,28 @@ final class Reservations {
   }
 
   /** Refuses if this name is reserved, or one above or below it. */
-  void checkFree(String path) {
+  void checkFree(String path, Clearance clearance) {
     String below = byPath.ceilingKey(Paths.prefix(path));
     if (below != null && Paths.within(below, path)) {
-      throw taken(below);
+      boolean shown = clearance.governs(at(below).getOwner()) || clearance.isShown(below);
+      throw taken(shown ? below : "something in " + path);
     }
     for (String at = path; !at.equals(Paths.ROOT); at = Paths.parent(at)) {
       if (byPath.containsKey(at)) {
         throw taken(at);
       }
     }
+  }
+
+  /** Takes a principal out of the limits that the outputs will have. */
+  void narrow(String principal) {
+    byPath.replaceAll(
+        (_, each) ->
+            each.toBuilder()
+                .clearInputReaders()
+                .addAllInputReaders(
+                    Sharings.narrowed(each.getInputReadersList(), List.of(principal)))
+                .build());
   }
 
   void save(Snapshot.Writer out) {

@@ -5,12 +5,9 @@ import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
@@ -54,32 +51,16 @@ public final class Rights {
           INVALID, "the top of the store can't be shared or given away; name a folder");
     }
     String name = change.getName();
-    String notice =
-        switch (change.getKind()) {
-          case SHARE -> {
-            share(
-                path,
-                owner,
-                Grant.newBuilder().setPrincipal(name).setWrite(change.getWrite()).build());
-            yield ofSnapshots.leftClosed(path, name, clearance);
-          }
-          case UNSHARE -> unshare(path, name, clearance);
-          case CHOWN -> {
-            chown(path, node.owner, name.intern());
-            if (clearance.user.role() == Identity.Role.ADMIN) {
-              names.usage.recount(
-                  node,
-                  tree ->
-                      tree.files()
-                          .filter(file -> file.owner.equals(name))
-                          .forEach(file -> file.payer = file.owner));
-            }
-            yield "";
-          }
-          case UNRECOGNIZED -> throw new Refused(INVALID, "this version doesn't know that change");
-        };
-    ofSnapshots.afterChangeAt(path);
-    return notice;
+    return switch (change.getKind()) {
+      case SHARE ->
+          share(
+              path,
+              Grant.newBuilder().setPrincipal(name).setWrite(change.getWrite()).build(),
+              clearance);
+      case UNSHARE -> new Withdrawal(names, name).unshare(path, clearance);
+      case CHOWN -> new OwnerChange(names, clearance, path, node.owner, name.intern()).apply();
+      case UNRECOGNIZED -> throw new Refused(INVALID, "this version doesn't know that change");
+    };
   }
 
   static void requireOwner(String path, String owner, Clearance clearance) {
@@ -102,19 +83,21 @@ public final class Rights {
   }
 
   public void apply(GroupChange change) {
-    if (!change.getRemove()) {
+    String group = change.getGroup().getName();
+    boolean existed = names.groups.has(group);
+    if (change.getRemove()) {
+      names.groups.remove(change.getGroup());
+    } else {
       names.groups.add(change.getGroup());
-      return;
     }
-    names.groups.remove(change.getGroup());
-    if (!names.groups.has(change.getGroup().getName())) {
-      // Or the next group of that name would have its rights.
-      String principal = Principals.ofGroup(change.getGroup().getName());
-      Consumer<Inode> revoke = node -> node.setSharing(without(node.sharing(), principal));
-      names.rewriteRights(Paths.ROOT, revoke);
-      names.trash.rewrite(item -> item.node().rewriteRights(revoke));
-      ofSnapshots.revoke(names.snapshots.overlapping(Paths.ROOT), principal);
-      ofSnapshots.afterChangeAt(Paths.ROOT);
+    // Or the next group of that name would have its rights.
+    var withdrawal = new Withdrawal(names, Principals.ofGroup(group));
+    if (!names.groups.has(group)) {
+      withdrawal.fromAllGrants();
+    }
+    // At a group's start too, since release 0.4.0 left those that ended in outputs' limits.
+    if (existed != names.groups.has(group)) {
+      withdrawal.fromAllLimits();
     }
   }
 
@@ -143,31 +126,20 @@ public final class Rights {
         owner = spot.audience().owner();
         grants.addFirst(Grant.newBuilder().setPrincipal(owner).setWrite(true).build());
       }
-      grants.forEach(
-          grant -> rights.add(HeldRight.newBuilder().setGrant(grant).setPath(spot.path())));
+      grants.forEach(grant -> rights.add(held(grant, spot)));
     }
     var report = RightsReport.newBuilder().setOwner(owner);
     rights.forEach(report::addRights);
     return report;
   }
 
-  /** How the folders above a path keep rights from further up away from it. */
-  Sharing closuresAbove(String path) {
-    List<Spot> way = Clearance.wayTo(Paths.parent(path), names.spot(Paths.ROOT));
-    List<Set<String>> readers = way.getLast().audience().readers();
-    var closures = Sharing.newBuilder();
-    way.stream()
-        .flatMap(spot -> spot.node().sharing().getWithheldList().stream())
-        .filter(principal -> !readers.getFirst().contains(principal))
-        .distinct()
-        .forEachOrdered(closures::addWithheld);
-    readers.stream()
-        .skip(1)
-        .forEachOrdered(
-            set -> closures.addInputReadersBuilder().addAllPrincipals(new TreeSet<>(set)));
-    return closures.getWithheldCount() + closures.getInputReadersCount() == 0
-        ? Sharing.getDefaultInstance()
-        : closures.build();
+  private static HeldRight.Builder held(Grant grant, Spot spot) {
+    var right = HeldRight.newBuilder().setPath(spot.path());
+    right.setGrant(grant.toBuilder().setWrite(grant.getWrite() && !spot.audience().isGuest()));
+    var own = List.of(grant.getPrincipal(), Principals.EVERYONE);
+    return right.addAllOnly(
+        Sharings.fewest(
+            spot.audience().limits().stream().filter(set -> Collections.disjoint(own, set))));
   }
 
   /** For a catalogue from before 0.4.0, in which everyone read everything. */
@@ -195,125 +167,50 @@ public final class Rights {
   }
 
   /** The owner's outputs that are in a folder now are shared with it. Later ones are not. */
-  private void share(String path, String owner, Grant grant) {
+  private String share(String path, Grant grant, Clearance clearance) {
+    Audience audience = clearance.audienceAt(path);
+    if (grant.getWrite() && audience.isGuest()) {
+      throw new Refused(
+          FORBIDDEN,
+          "%s is an output in a folder that belongs to %s, and only that folder's writers may write to it"
+              .formatted(path, audience.host()));
+    }
     String principal = grant.getPrincipal();
-    Sharing.Builder sharing = without(names.get(path).sharing(), principal);
+    Inode shared = names.get(path);
+    Sharing.Builder sharing = Sharings.withoutGrant(shared.sharing(), principal);
     requireRoom(path, sharing.getGrantsCount());
     long before =
         sharing.getGrantsList().stream()
             .filter(other -> other.getPrincipal().compareTo(principal) < 0)
             .count();
     names.edit(path, node -> node.setSharing(sharing.addGrants((int) before, grant)));
-    Inode shared = names.get(path);
-    names.rewriteRights(
-        path,
+    Predicate<Inode> closed =
+        node ->
+            node.sharing().getWithheldList().contains(principal)
+                && !Sharings.grants(node.sharing(), principal);
+    Consumer<Inode> widen =
         node -> {
-          if (node.owner.equals(owner) && !node.equals(shared)) {
-            Sharing.Builder widened = node.sharing().toBuilder();
-            widened.getInputReadersBuilderList().stream()
-                .filter(set -> !set.getPrincipalsList().contains(principal))
-                .forEach(set -> set.addPrincipals(principal));
-            node.setSharing(widened);
-          }
-        });
-  }
-
-  private String unshare(String path, String principal, Clearance clearance) {
-    Sharing sharing = names.get(path).sharing();
-    boolean withhold =
-        !sharing.getWithheldList().contains(principal)
-            && clearance.audienceAt(Paths.parent(path)).readers().getFirst().contains(principal);
-    if (principal.equals(clearance.audienceAt(path).owner())) {
-      throw new Refused(
-          INVALID, principal + " owns " + path + "; `deskfarm chown` gives it to another");
-    } else if (withhold) {
-      requireRoom(path, sharing.getWithheldCount());
-      names.edit(path, node -> node.setSharing(sharing.toBuilder().addWithheld(principal)));
-    } else if (without(sharing, principal).getGrantsCount() == sharing.getGrantsCount()
-        && !otherWays(path, principal, clearance).isEmpty()) {
-      throw new Refused(
-          INVALID,
-          "%s is not shared with %s by name, but with %s"
-              .formatted(path, Principals.name(principal), otherWays(path, principal, clearance)));
-    }
-    var kept = new TreeSet<String>();
-    names.rewriteRights(
-        path,
-        node -> {
-          Sharing.Builder less = without(node.sharing(), principal);
-          if (clearance.governs(node.owner) || node.owner.equals(Inode.SHARED)) {
-            node.setSharing(less);
-          } else if (less.getGrantsCount() < node.sharing().getGrantsCount()) {
-            kept.add(node.owner);
-          }
-          if (node.owner.equals(principal)) {
-            kept.add(node.owner);
-          }
-        });
-    names.trash.rewrite(item -> unshareInTrash(item, path, principal, clearance));
-    ofSnapshots.revoke(ofSnapshots.governed(path, clearance), principal);
-    String ways = otherWays(path, principal, clearance);
-    if (!ways.isEmpty()) {
-      return "%s can still read %s, which is shared with %s."
-          .formatted(Principals.name(principal), path, ways);
-    }
-    return kept.isEmpty()
-        ? ofSnapshots.leftOpen(ofSnapshots.governed(path, clearance), principal, clearance)
-        : "%s can still read some of what belongs to %s in %s."
-            .formatted(Principals.name(principal), String.join(" and ", kept), path);
-  }
-
-  /** Or a restore would bring the right back. */
-  private static void unshareInTrash(
-      Trash.Item item, String path, String principal, Clearance clearance) {
-    Consumer<Inode> revoke =
-        node -> {
-          if (clearance.governs(node.owner)) {
-            node.setSharing(without(node.sharing(), principal));
+          if (node.owner.equals(audience.owner()) && !node.equals(shared)) {
+            node.setSharing(Sharings.widened(node.sharing(), principal));
           }
         };
-    if (Paths.within(item.path(), path)) {
-      item.node().rewriteRights(revoke);
-    } else if (Paths.within(path, item.path())) {
-      List<String> inside = Paths.names(path.substring(item.path().length()));
-      Inode part = item.node().find(inside);
-      if (part != null && clearance.governs(part.owner)) {
-        item.node()
-            .edit(
-                inside,
-                node -> {
-                  node.rewriteRights(revoke);
-                  if (!node.sharing().getWithheldList().contains(principal)) {
-                    node.setSharing(node.sharing().toBuilder().addWithheld(principal));
-                  }
-                });
-      }
-    }
+    names.edit(path, node -> node.rewriteRights(closed, widen));
+    return (leftClosed(path, principal, clearance)
+            + " "
+            + ofSnapshots.leftClosed(path, principal, clearance))
+        .strip();
   }
 
-  /** For people: the other principals through which this one reads a path. */
-  private String otherWays(String path, String principal, Clearance clearance) {
-    Set<String> others = standingFor(principal);
-    Audience audience = clearance.audienceAt(path);
-    if (!audience.includes(others)) {
-      return "";
-    }
-    others.remove(principal);
-    others.retainAll(audience.readers().getFirst());
-    return others.stream().map(Principals::name).sorted().collect(Collectors.joining(" and "));
-  }
-
-  /** A principal, and those that it is part of. */
-  Set<String> standingFor(String principal) {
-    return Principals.isGroup(principal)
-        ? new HashSet<>(Set.of(Principals.EVERYONE, principal))
-        : names.groups.principalsOf(principal);
-  }
-
-  private void chown(String path, String from, String to) {
-    names.reservations.checkFree(path);
-    names.edit(path, node -> node.changeOwner(from, to));
-    names.snapshots.changeOwner(path, from, to);
+  private String leftClosed(String path, String principal, Clearance clearance) {
+    Spot closed =
+        Clearance.firstFailing(
+            names.spot(path),
+            audience ->
+                !clearance.reads(audience) || audience.readers().getFirst().contains(principal));
+    return closed == null
+        ? ""
+        : "This leaves out %s, which was unshared with %s. Sharing it by its own name opens it."
+            .formatted(closed.path(), Principals.name(principal));
   }
 
   static void requireRoom(String path, int principals) {
@@ -322,14 +219,5 @@ public final class Rights {
           INVALID,
           "the rights to %s may list %d names; share it with a group".formatted(path, MOST_NAMES));
     }
-  }
-
-  private static Sharing.Builder without(Sharing sharing, String principal) {
-    return sharing.toBuilder()
-        .clearGrants()
-        .addAllGrants(
-            sharing.getGrantsList().stream()
-                .filter(grant -> !grant.getPrincipal().equals(principal))
-                .toList());
   }
 }

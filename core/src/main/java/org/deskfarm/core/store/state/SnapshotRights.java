@@ -3,9 +3,10 @@ package org.deskfarm.core.store.state;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.core.store.state.FolderSnapshots.Kept;
@@ -16,8 +17,8 @@ import org.deskfarm.format.wire.RightsReport;
 import org.deskfarm.format.wire.SnapshotFact;
 
 /**
- * Who may read a snapshot: its owner, those whom it is shared with by name, and the readers of all
- * of its folder. Once anything of it has left the folder, those last can only become fewer.
+ * Who may read a snapshot: its owner, those whom it is shared with by name, and, until anything of
+ * it leaves the folder, the readers of all of that. What others own in it keeps their limits.
  */
 final class SnapshotRights {
   private final Namespace names;
@@ -28,19 +29,37 @@ final class SnapshotRights {
 
   Audience audience(Kept snapshot) {
     return Audience.ofSnapshot(
-        snapshot.owner(), throughFolder(snapshot), snapshot.fact().getGrantsList());
+        snapshot.owner(),
+        throughFolder(snapshot),
+        snapshot.fact().getGrantsList(),
+        limits(snapshot));
   }
 
-  /** From now on it gains no reader through its folder. */
-  void fixReaders(Kept snapshot) {
-    names.snapshots.put(withFixedReaders(snapshot), snapshot.node());
+  /** To be called while its files are still in place. */
+  void diverge(Kept snapshot) {
+    names.snapshots.put(
+        snapshot.fact().toBuilder()
+            .setDiverged(true)
+            .clearReaders()
+            .clearLimits()
+            .addAllLimits(limits(snapshot)),
+        snapshot.node());
   }
 
-  /** Or a right that was taken away could come back, when a closed part leaves the folder. */
-  void afterChangeAt(String path) {
-    names.snapshots.overlapping(path).stream()
-        .filter(each -> each.fact().getDiverged())
-        .forEach(this::fixReaders);
+  /** Whether it has something of another owner's that this principal may not read. */
+  boolean isLimitedAgainst(Kept snapshot, String principal) {
+    return !Audience.ofSnapshot(snapshot.owner(), List.of(), List.of(), limits(snapshot))
+        .includes(names.groups.standingFor(principal));
+  }
+
+  /** Takes a principal out of the sets of every snapshot. */
+  void narrowAll(String principal) {
+    for (Kept each : names.snapshots.overlapping(Paths.ROOT)) {
+      SnapshotFact.Builder fact = each.fact().toBuilder().clearReaders().clearLimits();
+      fact.addAllReaders(Sharings.narrowed(each.fact().getReadersList(), List.of(principal)));
+      fact.addAllLimits(Sharings.narrowed(each.fact().getLimitsList(), List.of(principal)));
+      names.snapshots.put(fact, each.node());
+    }
   }
 
   /** Takes away what this principal was given by the snapshots' own names. */
@@ -62,7 +81,7 @@ final class SnapshotRights {
   String leftClosed(String path, String principal, Clearance clearance) {
     List<Kept> closed =
         governed(path, clearance).stream()
-            .filter(each -> Paths.within(each.path(), path) && !admits(each, principal))
+            .filter(each -> Spellings.within(each.path(), path) && !admits(each, principal))
             .toList();
     return closed.isEmpty()
         ? ""
@@ -90,22 +109,23 @@ final class SnapshotRights {
       grants.add(principal);
       names.snapshots.put(
           snapshot.fact().toBuilder().clearGrants().addAllGrants(grants), snapshot.node());
-      return "";
+      return isLimitedAgainst(snapshot, principal)
+          ? "%s stays closed to %s: it has another user's files, which that user has not shared so widely."
+              .formatted(snapshot.readAs(), Principals.name(principal))
+          : "";
     } else if (change.getKind() != RightsChange.Kind.UNSHARE) {
       throw new Refused(
           INVALID, snapshot.readAs() + " is a snapshot, which can only be shared for reading");
     }
-    SnapshotFact.Builder fact = withFixedReaders(snapshot);
+    List<PrincipalSet> readers = new ArrayList<>(readersThroughFolder(snapshot));
     if (principal.equals(Principals.EVERYONE)) {
       // Sets that have everyone are not kept, so there is none to take that name from.
-      fact.addReadersBuilder()
-          .addAllPrincipals(
-              new TreeSet<>(names.spot(snapshot.path()).audience().readers().getFirst()));
+      readers.addAll(Sharings.fewest(Stream.of(live(snapshot).audience().readers().getFirst())));
     }
-    for (PrincipalSet.Builder set : fact.getReadersBuilderList()) {
-      List<String> others = without(set.getPrincipalsList(), principal);
-      set.clearPrincipals().addAllPrincipals(others);
-    }
+    SnapshotFact.Builder fact =
+        snapshot.fact().toBuilder()
+            .clearReaders()
+            .addAllReaders(Sharings.narrowed(readers, List.of(principal)));
     names.snapshots.put(fact.clearGrants().addAllGrants(grants), snapshot.node());
     return leftOpen(List.of(new Kept(fact.build(), snapshot.node())), principal, clearance);
   }
@@ -115,25 +135,28 @@ final class SnapshotRights {
     var report = RightsReport.newBuilder().setOwner(snapshot.owner());
     List<String> named = new ArrayList<>(List.of(snapshot.owner()));
     named.addAll(without(snapshot.fact().getGrantsList(), snapshot.owner()));
-    named.forEach(
-        each ->
-            report
-                .addRightsBuilder()
-                .setPath(snapshot.readAs())
-                .getGrantBuilder()
-                .setPrincipal(each));
-    List<PrincipalSet> sets = withFixedReaders(snapshot).getReadersList();
+    List<PrincipalSet> limits = limits(snapshot);
+    for (String each : named) {
+      report.addRights(
+          held(each, snapshot.readAs(), each.equals(snapshot.owner()) ? List.of() : limits));
+    }
+    List<PrincipalSet> sets = readersThroughFolder(snapshot);
     for (String each :
         sets.isEmpty() ? List.of(Principals.EVERYONE) : sets.getFirst().getPrincipalsList()) {
       if (!named.contains(each)) {
-        HeldRight.Builder right = report.addRightsBuilder().setPath(snapshot.path());
-        right.getGrantBuilder().setPrincipal(each);
-        sets.stream()
-            .filter(set -> !set.getPrincipalsList().contains(each))
-            .forEach(right::addOnly);
+        report.addRights(held(each, snapshot.path(), sets));
       }
     }
     return report;
+  }
+
+  private static HeldRight.Builder held(String principal, String path, List<PrincipalSet> sets) {
+    HeldRight.Builder right = HeldRight.newBuilder().setPath(path);
+    right.getGrantBuilder().setPrincipal(principal);
+    sets.stream()
+        .filter(set -> !set.getPrincipalsList().contains(principal))
+        .forEach(right::addOnly);
+    return right;
   }
 
   private void requireRead(Kept snapshot, Clearance clearance) {
@@ -142,31 +165,59 @@ final class SnapshotRights {
   }
 
   private boolean admits(Kept snapshot, String principal) {
-    return audience(snapshot).includes(new Rights(names).standingFor(principal));
+    return audience(snapshot).includes(names.groups.standingFor(principal));
   }
 
-  private SnapshotFact.Builder withFixedReaders(Kept snapshot) {
-    Audience now = Audience.ofSnapshot(snapshot.owner(), throughFolder(snapshot), List.of());
-    return snapshot.fact().toBuilder()
-        .setDiverged(true)
-        .clearReaders()
-        .addAllReaders(Audience.commonReaders(List.of(now)));
+  private List<PrincipalSet> readersThroughFolder(Kept snapshot) {
+    return Audience.commonReaders(
+        List.of(
+            Audience.ofSnapshot(snapshot.owner(), throughFolder(snapshot), List.of(), List.of())));
   }
 
-  /** Nobody reads it so unless its owner has something at its path. */
   private List<PrincipalSet> throughFolder(Kept snapshot) {
-    Spot live = names.spot(snapshot.path());
-    boolean inPlace =
-        live.path().equals(snapshot.path()) && live.audience().owner().equals(snapshot.owner());
+    if (!isInPlace(snapshot)) {
+      return List.of(PrincipalSet.getDefaultInstance());
+    }
     List<PrincipalSet> sets = new ArrayList<>(snapshot.fact().getReadersList());
-    sets.addAll(
-        inPlace
-            ? Audience.commonReaders(Clearance.audiencesIn(live))
-            : List.of(PrincipalSet.getDefaultInstance()));
+    sets.addAll(Audience.commonReaders(Clearance.audiencesIn(live(snapshot))));
     return sets;
   }
 
-  private static List<String> without(Collection<String> principals, String principal) {
-    return principals.stream().filter(each -> !each.equals(principal)).toList();
+  /** Those that its owner could not lift by sharing the folder. */
+  private List<PrincipalSet> limits(Kept snapshot) {
+    if (!isInPlace(snapshot)) {
+      return snapshot.fact().getLimitsList();
+    }
+    List<Set<String>> sets = new ArrayList<>();
+    addLimits(live(snapshot), snapshot.node(), snapshot.owner(), sets);
+    return Sharings.fewest(sets.stream().filter(set -> !set.contains(Principals.EVERYONE)));
+  }
+
+  private static void addLimits(Spot live, Inode kept, String owner, List<Set<String>> sets) {
+    if (!live.audience().owner().equals(owner)) {
+      sets.addAll(
+          live.node().sharing().getWithheldCount() > 0
+              ? live.audience().readers()
+              : live.audience().limits());
+    }
+    for (String name : live.node().childrenWithOtherRights()) {
+      if (kept.children().containsKey(name)) {
+        addLimits(live.child(name), kept.child(name), owner, sets);
+      }
+    }
+  }
+
+  private boolean isInPlace(Kept snapshot) {
+    return !snapshot.fact().getDiverged()
+        && names.find(snapshot.path()) != null
+        && live(snapshot).audience().owner().equals(snapshot.owner());
+  }
+
+  private Spot live(Kept snapshot) {
+    return names.spot(snapshot.path());
+  }
+
+  private static List<String> without(List<String> principals, String principal) {
+    return Sharings.without(principals, List.of(principal));
   }
 }

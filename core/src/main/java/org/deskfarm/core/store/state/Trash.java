@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.deskfarm.format.wire.Listing;
@@ -26,7 +27,21 @@ public final class Trash {
   /** In place of a time, for an item that a lost history may have restored. Those come first. */
   private static final long HELD = Long.MAX_VALUE;
 
-  public record Item(String path, Inode node, long expires, boolean replaced, Sharing closures) {}
+  /** See {@code TrashFact}. */
+  public record Item(
+      String path, Inode node, long expires, boolean replaced, Sharing closures, long leftAt) {
+    /** Changes as much of it as was at or below a path. For {@link #rewrite}. */
+    void editPartAt(String other, Consumer<Inode> change) {
+      if (Spellings.within(path, other)) {
+        change.accept(node);
+      } else if (Spellings.within(other, path)) {
+        List<String> way = Spellings.wayIn(node, path, other);
+        if (way != null) {
+          node.edit(way, change);
+        }
+      }
+    }
+  }
 
   final UsageLedger usage = new UsageLedger();
 
@@ -52,8 +67,8 @@ public final class Trash {
     this.inputs = inputs;
   }
 
-  void add(String path, Inode node, boolean replaced, Sharing closures) {
-    enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced, closures));
+  void add(String path, Inode node, boolean replaced, Sharing closures, long leftAt) {
+    enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced, closures, leftAt));
     if (replaced) {
       var versions =
           items.stream()
@@ -150,6 +165,20 @@ public final class Trash {
     }
   }
 
+  void rewriteClosures(Function<Item, Sharing> change) {
+    if (items.stream().anyMatch(item -> !change.apply(item).equals(item.closures))) {
+      renew(
+          item ->
+              new Item(
+                  item.path,
+                  item.node,
+                  item.expires,
+                  item.replaced,
+                  change.apply(item),
+                  item.leftAt));
+    }
+  }
+
   void expire() {
     var due = items.stream().dropWhile(item -> item.expires == HELD);
     inOneSweep(due.takeWhile(item -> item.expires <= clock.elapsed).toList(), this::purge);
@@ -158,7 +187,7 @@ public final class Trash {
   /** A lost history may have restored any of this, so only a user may discard it. */
   void hold() {
     if (items.stream().anyMatch(item -> item.expires != HELD)) {
-      renew(item -> new Item(item.path, item.node, HELD, false, item.closures));
+      renew(item -> new Item(item.path, item.node, HELD, false, item.closures, item.leftAt));
     }
   }
 
@@ -168,7 +197,12 @@ public final class Trash {
       renew(
           item ->
               new Item(
-                  item.path, item.node, clock.elapsed + KEPT_MILLIS, item.replaced, item.closures));
+                  item.path,
+                  item.node,
+                  clock.elapsed + KEPT_MILLIS,
+                  item.replaced,
+                  item.closures,
+                  item.leftAt));
     }
   }
 
@@ -193,7 +227,8 @@ public final class Trash {
       if (item.closures.getSerializedSize() > 0) {
         fact.setClosures(item.closures);
       }
-      out.add(StoreFact.newBuilder().setTrash(fact.setReplaced(item.replaced)));
+      out.add(
+          StoreFact.newBuilder().setTrash(fact.setReplaced(item.replaced).setLeftAt(item.leftAt)));
       item.node.save("", out);
     }
   }
@@ -207,7 +242,8 @@ public final class Trash {
               Inode.load(in),
               fact.getExpires(),
               fact.getReplaced(),
-              fact.getClosures()));
+              fact.getClosures(),
+              fact.getLeftAt()));
     }
   }
 

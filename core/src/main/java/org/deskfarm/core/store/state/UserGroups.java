@@ -45,6 +45,13 @@ public final class UserGroups {
     return principals;
   }
 
+  /** A principal, and those that it is part of. */
+  Set<String> standingFor(String principal) {
+    return Principals.isGroup(principal)
+        ? Set.of(Principals.EVERYONE, principal)
+        : principalsOf(principal);
+  }
+
   void add(UserGroup added) {
     int memberships = members.values().stream().mapToInt(Set::size).sum();
     if ((members.size() >= MOST_GROUPS && !has(added.getName()))

@@ -2,6 +2,7 @@ package org.deskfarm.core.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,5 +22,134 @@ final class ClosuresTest {
     store.run("ann sync /claims -medical/a -medical/b -motor/a", "ann sync /claims medical/c");
     assertThat(store.reads("bob", "/claims/medical/c")).isFalse();
     assertThat(store.catalogue.exists("/claims/motor")).isFalse();
+  }
+
+  @Test
+  void aPartCanBeClosedBeforeItsFolderIsShared() {
+    store.run("ann unshare /claims/medical bob");
+    String notice = store.notice("ann share /claims bob");
+    assertThat(store.reads("bob", "/claims/medical")).isFalse();
+    assertThat(notice).contains("leaves out /claims/medical");
+  }
+
+  @Test
+  void unsharingNamesAPartThatAGroupStillReads() {
+    store.run("it group team bob", "ann share /claims bob", "ann share /claims/medical @team");
+    assertThat(store.notice("ann unshare /claims bob"))
+        .isEqualTo("bob can still read /claims/medical, which is shared with team.");
+  }
+
+  @Test
+  void anEarlierVersionComesBackClosed() {
+    store.run(
+        "ann share /claims bob", "ann put /claims/medical c", "ann unshare /claims/medical bob");
+    store.run("ann mv /claims/medical /wrong", "ann restore /claims/medical");
+    assertThat(store.reads("bob", "/claims/medical/a")).isFalse();
+  }
+
+  @Test
+  void aFolderThatARestoreMakesAgainIsClosedToAllThatFollows() {
+    store.run(
+        "ann share /claims bob", "ann unshare /claims/medical bob", "ann put /claims/medical/c");
+    store.run(
+        "ann rm /claims/medical/a",
+        "ann rm /claims/medical/b",
+        "ann rm /claims/medical/c",
+        "ann rm /claims/medical");
+    store.run(
+        "ann restore /claims/medical/a",
+        "ann restore /claims/medical/b",
+        "ann restore /claims/medical/c /claims/c",
+        "ann put /claims/medical/d");
+    assertThat(List.of("medical/a", "medical/b", "c", "medical/d"))
+        .noneMatch(name -> store.reads("bob", "/claims/" + name));
+  }
+
+  @Test
+  void aPartKeepsItsOutputsLimit() {
+    store.run("ann job /team/out /claims", "ann mv /team/out/a /team/moved");
+    store.run(
+        "ann job /team/next /claims",
+        "ann rm /team/next/a",
+        "ann restore /team/next/a /team/restored");
+    assertThat(List.of("/team/moved", "/team/restored"))
+        .noneMatch(path -> store.reads("bob", path));
+    store.run("ann share /team bob");
+    assertThat(store.reads("bob", "/team")).isTrue();
+  }
+
+  @Test
+  void aShareThatWasTakenBackLeavesNothingInOutputs() {
+    store.run(
+        "ann job /ann/out /claims",
+        "ann job /ann/next /claims",
+        "ann share /ann *",
+        "ann rm /ann/next/a",
+        "ann unshare /ann *");
+    store.run("ann mv /ann/out /team/out", "ann restore /ann/next/a /team/part");
+    assertThat(List.of("/team/out", "/team/part")).noneMatch(path -> store.reads("bob", path));
+  }
+
+  @Test
+  void aNewGroupGetsNoOutputOfTheOneThatHadItsName() {
+    store.run(
+        "it group audit cy",
+        "ann share /claims @audit",
+        "ann job /team/out /claims",
+        "ann job /team/next /claims");
+    store.run(
+        "ann rm /team/next/a",
+        "ann start /team/late /claims",
+        "it ungroup audit",
+        "it group audit bob");
+    store.run("ann commit /team/late", "ann restore /team/next/a /team/part");
+    assertThat(List.of("/team/out", "/team/late", "/team/part"))
+        .noneMatch(path -> store.reads("bob", path));
+  }
+
+  @Test
+  void joiningAGroupOpensNothingThatHadLeftItsFolder() {
+    store.run(
+        "it group team bob",
+        "ann share /claims @team",
+        "ann snapshot /claims",
+        "ann purge /claims/medical",
+        "it group team cy");
+    assertThat(store.reads("cy", "/claims")).isTrue();
+    assertThat(store.reads("cy", "/claims@q")).isFalse();
+  }
+
+  @Test
+  void aNewOwnerGetsTheFoldersTrashThroughItsReplacements() {
+    store.run("ann rm /claims/motor", "ann put /claims a", "ann put /claims b");
+    store.restart();
+    assertThat(store.notice("it chown /claims bob")).isEmpty();
+    for (String restore : List.of("/claims /second", "/claims /first", "/claims/motor /motor")) {
+      assertThat(store.refusal("ann restore " + restore)).contains("nothing of yours");
+      store.run("bob restore " + restore);
+    }
+  }
+
+  @Test
+  void aNewOwnerGetsNothingOfAnEarlierFolderOfThatName() {
+    store.run(
+        "ann snapshot /claims",
+        "ann rm /claims/motor",
+        "ann rm /claims",
+        "ann put /claims template");
+    assertThat(store.notice("ann chown /claims bob")).contains("/claims@q", "Older trash");
+    assertThat(store.reads("bob", "/claims@q")).isFalse();
+    for (String restore : List.of("/claims /first", "/claims/motor /motor")) {
+      assertThat(store.refusal("bob restore " + restore)).contains("nothing of yours");
+      store.run("ann restore " + restore);
+    }
+  }
+
+  @Test
+  void aFolderThatARecoveryMadeIsNotCommonOnceItIsMovedBack() {
+    store.catalogue.names.attach(
+        "/recovered-trash/work/a", Inode.folder("ann", 0), Inode.SHARED, false);
+    store.run("it mv /recovered-trash/work /work");
+    assertThat(store.refusal("bob put /work/b")).startsWith("/work belongs to ann");
   }
 }

@@ -117,6 +117,7 @@ final class TypedStore {
 
   private void start(Identity user, String output, List<String> inputs) {
     List<PrincipalSet> readers = catalogue.selection(user).input(inputs).readers();
+    catalogue.checkOutputKeepsOwner(output, user, readers);
     catalogue.reserve(
         catalogue.planOutput(output, user, true).toBuilder().setJob(++time).build(), user);
     catalogue.limitOutput(output, user, readers);
