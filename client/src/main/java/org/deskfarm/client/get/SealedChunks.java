@@ -1,5 +1,6 @@
 package org.deskfarm.client.get;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -68,12 +69,12 @@ final class SealedChunks {
       out.write(frame, start, part.chunk().getLength());
       return;
     }
-    byte[] key = part.file().getManifest().getKey().toByteArray();
+    ByteString key = part.file().getManifest().getKey();
     List<ByteBuffer> rejected = new ArrayList<>();
     for (long written = start; ; ) {
       ByteBuffer body = Objects.requireNonNull(bodies.get(part.piece()));
       try {
-        SectionReader reader = SectionReader.ofSections(part.id(), key, Cut.BODY_SECTION, body);
+        SectionReader reader = SectionReader.ofChunk(part.chunk(), key, Cut.BODY_SECTION, body);
         for (long at = 0; at < end; ) {
           int length = readFrame(reader, part.id(), at == 0);
           int from = Math.clamp(written - at, 0, length);

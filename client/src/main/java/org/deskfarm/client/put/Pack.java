@@ -14,7 +14,10 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PutChunk;
 
-/** Small files that share one object, and so one placement, three syncs and one row of parity. */
+/**
+ * Small files that share one object, and so one placement, three syncs and one row of parity. They
+ * share its key too, so they are all of one folder.
+ */
 final class Pack {
   static final int LARGEST_FILE_BYTES = 64 << 10;
 
@@ -23,17 +26,25 @@ final class Pack {
 
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final List<PutChunk> chunks = new ArrayList<>();
+  private String folder = "";
 
-  boolean hasRoomFor(Cut cut, int chunkSize) {
+  boolean takes(String name, Cut cut, int chunkSize) {
     int mostBytes = Math.min(chunkSize, ObjectWriter.FRAME_BYTES);
-    return chunks.size() < MOST_FILES && body.size() + cut.chunk().getLength() <= mostBytes;
+    return folder.equals(folderOf(name))
+        && chunks.size() < MOST_FILES
+        && body.size() + cut.chunk().getLength() <= mostBytes;
   }
 
   /** Copies a cut that is all of a file. */
-  void add(PutChunk place, Cut cut) {
+  void add(String name, PutChunk place, Cut cut) {
+    folder = folderOf(name);
     Chunk.Builder chunk = cut.chunk().toBuilder().setBodyStart(body.size());
     chunks.add(place.toBuilder().setChunk(chunk).setDigest(Lease.digest(cut)).build());
     body.write(cut.bytes(), 0, chunk.getLength());
+  }
+
+  private static String folderOf(String name) {
+    return name.substring(0, name.lastIndexOf('/') + 1);
   }
 
   /** Without their object. */

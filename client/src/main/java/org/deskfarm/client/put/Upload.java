@@ -345,10 +345,11 @@ public final class Upload {
       } else if (!place.getUnpacked()
           && length <= Pack.LARGEST_FILE_BYTES
           && length == source.files.get(file).size()) {
-        if (!pack.hasRoomFor(cut, options.chunkSize())) {
+        String name = source.files.get(file).name();
+        if (!pack.takes(name, cut, options.chunkSize())) {
           sendPack();
         }
-        pack.add(place, cut);
+        pack.add(name, place, cut);
         cut.release();
       } else {
         start((long) cut.bytes().length + length, cost -> send(place, cut, judge, turn, cost));

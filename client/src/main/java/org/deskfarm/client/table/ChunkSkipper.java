@@ -311,12 +311,11 @@ final class ChunkSkipper {
 
     Optional<byte[]> open(int section, Map<ObjectSlice, ByteBuffer> fetched) {
       ByteBuffer sealed = fetched.get(slice(section));
-      byte[] key = owner.manifest().getKey().toByteArray();
       try {
         return sealed == null
             ? Optional.empty()
             : Optional.of(
-                SectionReader.ofSections(carrier.getObject().getId(), key, section, sealed)
+                SectionReader.ofChunk(carrier, owner.manifest().getKey(), section, sealed)
                     .readAll());
       } catch (IOException damaged) {
         return Optional.empty();

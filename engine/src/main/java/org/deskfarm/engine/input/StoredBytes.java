@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.object.SeekableSection;
@@ -89,7 +90,9 @@ final class StoredBytes implements FileBytes {
             chunk,
             _ ->
                 new SeekableSection(
-                    id, files.openChunk(extent, split.getKey().toByteArray(), Cut.BODY_SECTION)));
+                    id,
+                    files.openChunk(
+                        extent, ChunkKeys.of(chunk, split.getKey()), Cut.BODY_SECTION)));
     if (bodies.size() > MOST_OPEN_CHUNKS) {
       bodies.pollFirstEntry();
     }

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.object.SectionReader;
@@ -127,7 +128,7 @@ final class StoredSplit {
     if (extent == null) {
       throw new TaskException(Blame.NOBODY, "The task wasn't given object " + ObjectIds.name(id));
     }
-    return files.openChunk(extent, split.getKey().toByteArray(), section);
+    return files.openChunk(extent, ChunkKeys.of(chunk, split.getKey()), section);
   }
 
   /** Unchecked, so that no layer above takes it for the end of the input, as gzip would. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.TableFeed;
+import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.text.Cut;
 import org.deskfarm.format.text.Splits;
@@ -121,7 +122,10 @@ final class StoredSources {
     StoredBlocks(Split split) {
       this.split = split;
       Extent extent = requireNonNull(extents.get(split.getChunks(0).getObject().getId()));
-      body = files.open(extent, split.getKey().toByteArray(), Cut.BODY_SECTION).asStream();
+      body =
+          files
+              .open(extent, ChunkKeys.of(split.getChunks(0), split.getKey()), Cut.BODY_SECTION)
+              .asStream();
     }
 
     @Override

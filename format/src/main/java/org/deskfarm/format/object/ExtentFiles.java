@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import javax.crypto.SecretKey;
 import org.deskfarm.format.wire.Extent;
 
 /** Opens readers on any number of extents, which share a few open files. One serves one task. */
@@ -23,14 +24,19 @@ public final class ExtentFiles implements Closeable {
 
   /** A reader of one of the sections that the extent covers. It works until {@link #close}. */
   public SectionReader open(Extent extent, byte[] key, int section) {
+    return open(extent, ObjectWriter.objectKey(key, extent.getObject()), section);
+  }
+
+  /** With the object's own key. */
+  public SectionReader open(Extent extent, SecretKey key, int section) {
     ByteSource source =
         (position, into, offset, length) -> read(extent, position, into, offset, length);
     return new SectionReader(
-        extent.getObject(), key, section, source, extent.getPosition(), extent.getLength());
+        key, extent.getObject(), section, source, extent.getPosition(), extent.getLength());
   }
 
   /** As {@link #open}, for a reader that may leave some of a chunk's columns on the disk. */
-  public SectionReader openChunk(Extent extent, byte[] key, int section) {
+  public SectionReader openChunk(Extent extent, SecretKey key, int section) {
     var source =
         new ByteSource() {
           private boolean checked;
@@ -53,7 +59,7 @@ public final class ExtentFiles implements Closeable {
           }
         };
     return new SectionReader(
-        extent.getObject(), key, section, source, extent.getPosition(), extent.getLength());
+        key, extent.getObject(), section, source, extent.getPosition(), extent.getLength());
   }
 
   private synchronized int read(Extent extent, long position, byte[] into, int offset, int length)

@@ -12,8 +12,10 @@ public final class Seals {
 
   /** The result opens this one object, and nothing else that the file's or job's key seals. */
   public static SealCheck checkOf(ObjectRef object, ByteString key) {
-    byte[] own = ObjectWriter.objectKey(key.toByteArray(), object.getId()).getEncoded();
-    return SealCheck.newBuilder().setObject(object).setKey(ByteString.copyFrom(own)).build();
+    return SealCheck.newBuilder()
+        .setObject(object)
+        .setKey(ChunkKeys.ofObject(object.getId(), key))
+        .build();
   }
 
   /**

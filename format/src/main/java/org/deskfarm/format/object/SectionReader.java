@@ -1,6 +1,7 @@
 package org.deskfarm.format.object;
 
 import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
 import javax.crypto.SecretKey;
 import org.deskfarm.format.column.MalformedException;
 import org.deskfarm.format.table.Table;
+import org.deskfarm.format.wire.Chunk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +52,25 @@ public final class SectionReader {
    */
   public SectionReader(
       long id, byte @Nullable [] key, int section, ByteSource source, long position, long length) {
+    this(
+        key == null ? null : ObjectWriter.objectKey(key, id),
+        id,
+        section,
+        source,
+        position,
+        length);
+  }
+
+  /** With the object's own key. */
+  SectionReader(
+      @Nullable SecretKey key,
+      long id,
+      int section,
+      ByteSource source,
+      long position,
+      long length) {
     this.id = id;
-    this.key = key == null ? null : ObjectWriter.objectKey(key, id);
+    this.key = key;
     this.section = section;
     this.source = source;
     this.position = position;
@@ -73,6 +92,18 @@ public final class SectionReader {
   /** Reads {@code section} out of consecutive sections that were fetched into memory. */
   public static SectionReader ofSections(long id, byte[] key, int section, ByteBuffer sections) {
     return new SectionReader(id, key, section, ByteSource.of(sections), 0, sections.remaining());
+  }
+
+  /** The same for a chunk of a file with this key: see {@link ChunkKeys#of}. */
+  public static SectionReader ofChunk(
+      Chunk chunk, ByteString fileKey, int section, ByteBuffer sections) {
+    return new SectionReader(
+        ChunkKeys.of(chunk, fileKey),
+        chunk.getObject().getId(),
+        section,
+        ByteSource.of(sections),
+        0,
+        sections.remaining());
   }
 
   /** Reads {@code section} out of a whole object of {@code size} bytes. */

@@ -13,12 +13,10 @@ import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
-import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.GroupSummary;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.ShippedFile;
-import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskFailure;
@@ -148,9 +146,9 @@ final class FailureClassifier {
   private ByteString keyOfDamaged(Attempt attempt, TaskFailure failure) {
     Task task = job.task(attempt.id, attempt.task);
     Predicate<Chunk> damaged = chunk -> chunk.getObject().getId() == failure.getDamagedObject();
-    for (Split split : task.getMap().getSplitsList()) {
-      if (Splits.read(split).anyMatch(damaged)) {
-        return split.getKey();
+    for (int split : task.getMap().getSplitNumbersList()) {
+      if (job.splits.chunks(split).stream().anyMatch(damaged)) {
+        return job.splits.fileKey(split);
       }
     }
     for (ShippedFile file : task.getShippedList()) {

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.state;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -196,6 +197,11 @@ public final class JobInput {
   /** Every chunk that a map of this split reads, its own first. */
   public List<Chunk> chunks(int split) {
     return generators > 0 ? List.of() : Splits.read(unnamed(place(split)).build()).toList();
+  }
+
+  /** For the leader alone: a task gets only its chunks' keys. */
+  public ByteString fileKey(int split) {
+    return files.manifest(file(split)).head().getKey();
   }
 
   /** If so, {@link #chunks} has only the split's own. */

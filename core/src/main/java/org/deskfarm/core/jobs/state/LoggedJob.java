@@ -17,6 +17,7 @@ import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.text.InputAgreement;
 import org.deskfarm.format.text.JoinedFile;
 import org.deskfarm.format.text.Misfits;
@@ -167,7 +168,8 @@ public final class LoggedJob {
       if (splits.generators() == 0) {
         task.getMapBuilder().addAllSplitNumbers(name.getSplitsList());
         name.getSplitsList()
-            .forEach(split -> task.getMapBuilder().addSplits(splits.describe(split)));
+            .forEach(
+                split -> task.getMapBuilder().addSplits(ChunkKeys.handOut(splits.describe(split))));
       }
     }
     kept.instruct(task, name);

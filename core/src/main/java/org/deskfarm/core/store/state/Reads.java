@@ -16,6 +16,7 @@ import java.util.function.IntFunction;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.WorkBudget;
+import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Listing;
@@ -93,11 +94,8 @@ public final class Reads {
         }
         if (request.getKeptStates()) {
           part.clearKey();
-          if (part.hasUnpacked()) {
-            part.getUnpackedBuilder().clearKey();
-          }
         }
-        opened.addFiles(file.setManifest(part));
+        opened.addFiles(file.setManifest(ChunkKeys.handOut(part)));
         opened.setContinued(opened.getContinued() || from > 0);
       }
 
