@@ -6,6 +6,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.nio.file.Files;
 import java.util.List;
+import org.deskfarm.client.Cluster;
 import org.deskfarm.engine.process.Folders;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -161,6 +162,21 @@ final class RightsIT extends OnOneFarm {
     ok("ann", "share /reports/extract --with eve");
     ok("ann", job + "--input=/medical --output=/reports/extract");
     assertThat(ok("eve", "cat /reports/extract")).contains("P-7731");
+  }
+
+  @Test
+  void smallFilesOfDifferentFoldersShareNoObjectAndSoNoKey() throws Exception {
+    int folders = 40;
+    for (int each = 0; each < folders; each++) {
+      write("cases/" + each + "/notes.txt", "x\n");
+    }
+    farm.ok("put", "cases", "/cases");
+    try (Cluster client = farm.connect()) {
+      assertThat(client.names().open("/cases").getFilesList())
+          .map(file -> file.getManifest().getChunks(0).getKey())
+          .hasSize(folders)
+          .doesNotHaveDuplicates();
+    }
   }
 
   @Test

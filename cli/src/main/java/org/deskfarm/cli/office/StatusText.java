@@ -130,7 +130,12 @@ final class StatusText {
     }
     List<String> latest =
         outputs.reversed().stream()
-            .map(output -> output.getPath() + " (job " + output.getJob() + ")")
+            .map(
+                output ->
+                    (output.getPath().isEmpty() ? "a private output" : output.getPath())
+                        + " (job "
+                        + output.getJob()
+                        + ")")
             .toList();
     return "it worked on " + firstOf(latest);
   }

@@ -27,7 +27,7 @@ record Departments(
     QuarantineLeader quarantine,
     Answers answers,
     StepGuard guard) {
-  Reply.Builder status() {
+  Reply.Builder status(Identity caller) {
     Seating seating = log.seating();
     var status =
         ClusterStatus.newBuilder()
@@ -36,14 +36,14 @@ record Departments(
             .addAllStandbys(seating.getStandbysList().stream().map(Contact::getName).toList());
     store.describe(status);
     jobs.describe(status);
-    quarantine.describe(status);
+    quarantine.describe(status, caller);
     authorizer.describe(status);
     return Reply.newBuilder().setStatus(status);
   }
 
   /** It names no PC, user or path. */
   Reply.Builder metrics(Identity caller) {
-    ClusterStatus whole = status().getStatus();
+    ClusterStatus whole = status(caller).getStatus();
     var figures =
         ClusterStatus.newBuilder()
             .addAllSeats(Collections.nCopies(whole.getSeatsCount(), ""))

@@ -64,7 +64,7 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
     authorizer = new Authorizer(loop, log, sessionManager, notary, books);
     quarantine =
         new QuarantineLeader(
-            loop, log, sessionManager, quarantined, books.catalogue().departures(), jobs::follow);
+            loop, log, sessionManager, quarantined, books.catalogue(), jobs::follow);
     departments = new Departments(loop, log, store, jobs, authorizer, quarantine, answers, guard);
     loop.execute(this::tick);
   }

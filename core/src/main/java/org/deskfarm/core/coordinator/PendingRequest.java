@@ -96,7 +96,9 @@ final class PendingRequest implements Call {
       case STATUS ->
           read(
               () ->
-                  request.getStatus().getForMetrics() ? leader.metrics(caller()) : leader.status());
+                  request.getStatus().getForMetrics()
+                      ? leader.metrics(caller())
+                      : leader.status(caller()));
       case KIND_NOT_SET -> throw new Refused(Reason.INVALID, "the request is of no known kind");
     }
   }

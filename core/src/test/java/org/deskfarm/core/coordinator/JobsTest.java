@@ -13,6 +13,7 @@ import static org.deskfarm.core.coordinator.Asks.won;
 import static org.deskfarm.core.coordinator.LoneSeat.ADMIN;
 import static org.deskfarm.core.coordinator.LoneSeat.ANN;
 
+import java.util.List;
 import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.JobRecord;
@@ -24,6 +25,7 @@ import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,21 @@ class JobsTest {
     finish(job);
 
     assertThat(status(seat, job).getMapsDone()).isZero();
+  }
+
+  @Test
+  void aQuarantineNamesAnOutputOnlyToThoseWhoMaySeeIt() {
+    long job = finish(submitted(seat, job("/ann/fraud")));
+    var aside = QuarantineChange.newBuilder().setPeer(won(job, 0).getJob().getWon().getPeer());
+    seat.have(
+        ADMIN, Request.newBuilder().setAccess(AccessRequest.newBuilder().setQuarantine(aside)));
+
+    assertThat(List.of(ADMIN, ANN, LoneSeat.BOB))
+        .map(
+            user ->
+                seat.have(user, Request.newBuilder().setStatus(StatusRequest.getDefaultInstance())))
+        .map(reply -> reply.getStatus().getQuarantined(0).getOutputs(0).getPath())
+        .containsExactly("/ann/fraud", "/ann/fraud", "");
   }
 
   @ParameterizedTest

@@ -224,6 +224,16 @@ final class RightsTest {
   }
 
   @Test
+  void aWritersJobIsRefusedIfItWouldTakeAnOutputFromItsOwner() {
+    seat.have(ANN, Asks.remove("/claims/motor/a"));
+    seat.have(ANN, share("/claims", "bob", true));
+    Asks.put(seat, BOB, "/bobs");
+    var job = Asks.job("/claims/motor").setReplace(true).clearMaps().addInputs("/bobs");
+    assertThat(refusal(BOB, Asks.submit(job)))
+        .contains("ann, who may not read all of this job's input");
+  }
+
+  @Test
   void aJobCannotShipAnothersCode() {
     var job = Asks.job("/out").addShipped(ShippedFile.newBuilder().setPath("/.code/ann/1234"));
     assertThat(refusal(BOB, Asks.submit(job))).contains("belongs under /.code/bob");

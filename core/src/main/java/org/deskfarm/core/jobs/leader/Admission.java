@@ -107,6 +107,11 @@ public final class Admission {
                 : submission.getAdmittedBuilder())
             .addAllInputReaders(fetched.readers())
             .addAllVersions(fetched.versions());
+        if (!output.isEmpty()) {
+          Admitted admitted =
+              submission.hasDeferred() ? submission.getDeferred() : submission.getAdmitted();
+          storage.checkOutputKeepsOwner(output, user, admitted.getInputReadersList());
+        }
       }
       return submission;
     } catch (Refused refused) {
@@ -153,6 +158,7 @@ public final class Admission {
     SubmitJob job = waiting.spec();
     Selection.Input input =
         select(job, waiting.history().submitter(), waiting.history().view().getSubmittedMillis());
+    storage.checkOutputKeepsOwner(job.getOutput(), waiting.history().submitter(), input.readers());
     return size(job, waiting.history().submitter(), choose(job, input), input.files(), slots);
   }
 

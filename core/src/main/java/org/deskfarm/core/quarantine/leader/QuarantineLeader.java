@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.quarantine.state.Quarantine;
@@ -11,13 +12,15 @@ import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
-import org.deskfarm.core.store.state.Departures;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.CommittedOutput;
 import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.QuarantineChange;
+import org.deskfarm.format.wire.QuarantinedPeer;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
@@ -38,7 +41,7 @@ public final class QuarantineLeader {
   private final Replica.Log log;
   private final SessionManager sessionManager;
   private final Quarantine quarantine;
-  private final Departures departures;
+  private final Catalogue catalogue;
   private final Runnable changed;
   private final Evidence evidence = new Evidence();
 
@@ -51,13 +54,13 @@ public final class QuarantineLeader {
       Replica.Log log,
       SessionManager sessionManager,
       Quarantine quarantine,
-      Departures departures,
+      Catalogue catalogue,
       Runnable changed) {
     this.loop = loop;
     this.log = log;
     this.sessionManager = sessionManager;
     this.quarantine = quarantine;
-    this.departures = departures;
+    this.catalogue = catalogue;
     this.changed = changed;
   }
 
@@ -94,7 +97,7 @@ public final class QuarantineLeader {
   /** For an administrator. {@code logged} logs the request, and passes on what applying it gave. */
   public void handle(QuarantineChange change, Call call, Consumer<Consumer<Reply>> logged) {
     String peer = change.getPeer();
-    if (!departures.knows(peer) && !holds(peer)) {
+    if (!catalogue.departures().knows(peer) && !holds(peer)) {
       throw new Refused(Reason.NOT_FOUND, "there is no peer named " + peer);
     } else if (change.getReason().length() > LONGEST_REASON) {
       throw new Refused(Reason.INVALID, "a reason has at most " + LONGEST_REASON + " characters");
@@ -113,8 +116,17 @@ public final class QuarantineLeader {
         });
   }
 
-  public void describe(ClusterStatus.Builder status) {
-    status.addAllQuarantined(quarantine.all());
+  public void describe(ClusterStatus.Builder status, Identity caller) {
+    for (QuarantinedPeer peer : quarantine.all()) {
+      QuarantinedPeer.Builder shown = peer.toBuilder();
+      shown.getOutputsBuilderList().stream()
+          .filter(
+              output ->
+                  caller.role() != Identity.Role.ADMIN
+                      && !catalogue.shows(output.getPath(), caller))
+          .forEach(CommittedOutput.Builder::clearPath);
+      status.addQuarantined(shown);
+    }
   }
 
   private void impose(String peer, String reason) {
