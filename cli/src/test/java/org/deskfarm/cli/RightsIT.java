@@ -170,7 +170,7 @@ final class RightsIT extends OnOneFarm {
     for (int each = 0; each < folders; each++) {
       write("cases/" + each + "/notes.txt", "x\n");
     }
-    farm.ok("put", "cases", "/cases");
+    ok("ann", "put cases /cases");
     try (Cluster client = farm.connect()) {
       assertThat(client.names().open("/cases").getFilesList())
           .map(file -> file.getManifest().getChunks(0).getKey())

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalogue as a run of facts, cut into parts. */
 final class Snapshot {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int FIRST_WITH_RIGHTS = 3;
 
   /** A smaller node takes less memory serialised than waiting to be. */
