@@ -114,7 +114,8 @@ class ChunkTableTest {
       switch (field.getJavaType()) {
         case LONG -> message.setField(field, value);
         case INT -> message.setField(field, (int) value);
-        default -> assertThat(field.getName()).isEqualTo("object");
+        // A key is handed out with a chunk, and never stored.
+        default -> assertThat(field.getName()).isIn("object", "key");
       }
       if (value == 0) {
         message.clearField(field);
