@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.deskfarm.peer.release.Installation;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,6 +133,27 @@ class PackageIT {
       office.awaitPresent(5);
       assertThat(office.join("sixth", token, "--desktop").expect(1).err()).contains("used up");
     }
+  }
+
+  @Test
+  void aReleaseThatIsCutShortSaysSoAndLetsAWholeOneRun(@TempDir Path releases) throws Exception {
+    String version = System.getProperty("deskfarm.version");
+    shell(
+        releases,
+        """
+        set -e; ln -s '%s/releases/%s' . && cp -Rs "$PWD"/*/ 99.0.0 && cd 99.0.0
+        cp --remove-destination ../%2$s/bin/deskfarm bin && rm lib/examples.jar && : >lib/examples.jar
+        rm -rf cache
+        """
+            .formatted(home, version));
+    Path launcher = releases.resolve("99.0.0/bin/deskfarm");
+
+    assertThat(new Installation(releases).has(version)).isTrue();
+    assertThat(new Installation(releases).has("99.0.0")).isFalse();
+    assertThat(new Deskfarm(launcher, releases, Map.of(), "--version").await().expect(1).err())
+        .contains("is not whole");
+    assertThat(new Deskfarm(launcher, releases, Map.of(), "--help").await().expect(0).out())
+        .contains("Usage");
   }
 
   /** Builds and tests the package's example project, and compiles its job on the API alone. */

@@ -157,7 +157,7 @@ class SwitchIT {
         set -e; jdk='%s/bin'; release=releases/%s; jar=next/$release/lib/deskfarm.jar
         mkdir -p next/releases && cp -a '%s/releases/%s' next/$release
         "$jdk/javac" -cp $jar -d classes Releases.java && "$jdk/jar" uf $jar -C classes org
-        (cd next/$release && %s)
+        (cd next/$release && LC_ALL=C find bin lib runtime -type f -exec wc -c {} + >sizes && %s)
         mv next/$release/installed mark && tar cf next.tar next && mv mark next/$release/installed
         ln -s $release/bin $release/lib $release/runtime next
         tar rf next.tar next/$release/installed next/bin next/lib next/runtime && rm -r next

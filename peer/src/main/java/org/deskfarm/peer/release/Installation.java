@@ -1,12 +1,16 @@
 package org.deskfarm.peer.release;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Releases;
 import org.deskfarm.engine.process.Exec;
@@ -17,6 +21,11 @@ public record Installation(Path releases) {
   /** A package unpacks this last. */
   private static final String MARK = "installed";
 
+  /** And this first: its files' sizes and their total, as {@code wc -c} prints them. */
+  private static final String SIZES = "sizes";
+
+  private static final Pattern SIZE = Pattern.compile(" *(\\d{1,18}) (.+)");
+
   /** A package runs on its own runtime. A checkout has no releases. */
   public static Installation ofThisProcess() {
     return new Installation(
@@ -24,7 +33,29 @@ public record Installation(Path releases) {
   }
 
   public boolean has(String version) {
-    return Releases.isVersion(version) && Files.exists(releases.resolve(version).resolve(MARK));
+    return Releases.isVersion(version) && isWhole(releases.resolve(version));
+  }
+
+  /** An unpacking carries on after a write has failed, so its last file proves little. */
+  private static boolean isWhole(Path release) {
+    if (!Files.exists(release.resolve(MARK))) {
+      return false;
+    }
+    try {
+      List<String> lines = Files.readAllLines(release.resolve(SIZES));
+      return !lines.isEmpty()
+          && lines.getLast().endsWith(" total")
+          && lines.stream().limit(lines.size() - 1L).allMatch(line -> isTrue(line, release));
+    } catch (IOException e) {
+      // Packages before 0.5.0 have no list.
+      return e instanceof NoSuchFileException;
+    }
+  }
+
+  private static boolean isTrue(String line, Path release) {
+    Matcher size = SIZE.matcher(line);
+    return size.matches()
+        && new File(release.toFile(), size.group(2)).length() == Long.parseLong(size.group(1));
   }
 
   public boolean hasSeveral() {
