@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
@@ -195,14 +196,12 @@ final class ObjectFolder implements Closeable {
   }
 
   private DiskLabel openLabel() throws IOException, InterruptedException {
-    Path file = root.resolve("disk");
-    boolean exists = Files.exists(file);
-    DiskLabel found = exists ? DiskLabel.read(file) : DiskLabel.fresh();
-    if (exists && found.version() == DiskLabel.VERSION) {
-      return found;
+    Optional<DiskLabel> found = DiskLabel.read(root.resolve("disk"));
+    DiskLabel current = found.orElseGet(DiskLabel::fresh).raised();
+    if (!found.equals(Optional.of(current))) {
+      write(current);
     }
-    write(found.raised());
-    return found.raised();
+    return current;
   }
 
   private void write(DiskLabel next) throws IOException, InterruptedException {

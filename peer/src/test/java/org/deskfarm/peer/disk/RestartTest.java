@@ -53,7 +53,29 @@ class RestartTest extends OfficeTest {
     assertThatThrownBy(() -> office.start(0, "a", 0)).hasMessageContaining("already open");
 
     peer(0).close();
-    Files.writeString(peer(0).root.resolve("disk"), "deskfarm objects 2\n");
+    Files.writeString(
+        peer(0).root.resolve("disk"), "deskfarm objects " + (DiskLabel.VERSION + 1) + "\n");
     assertThatThrownBy(() -> office.start(0, "a", 0)).hasMessageContaining("newer version");
+  }
+
+  @Test
+  void aFlippedBitInTheLabelCostsNoCopy() throws Exception {
+    open("aaa");
+    Sample stored = Sample.of(10);
+    office.put(stored);
+    peer(0).close();
+    Path label = peer(0).root.resolve("disk");
+    byte[] sound = Files.readAllBytes(label);
+
+    for (int at = 0; at < sound.length; at++) {
+      byte[] rotten = sound.clone();
+      rotten[at] ^= (byte) (1 << (at % Byte.SIZE));
+      Files.write(label, rotten);
+      try (var folder = new ObjectFolder(peer(0).root, new SystemVolume(peer(0).root))) {
+        assertThat(folder.list()).containsExactly(stored.id());
+        assertThat(DiskLabel.read(label))
+            .contains(new DiskLabel(DiskLabel.VERSION, folder.diskId()));
+      }
+    }
   }
 }
