@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.engine.process.Platform;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,31 @@ class JobPrivacyIT extends InOneOffice {
         "--output",
         "/ann/look");
     assertThat(office.ok(ANN, "cat", "/ann/look").out().strip()).isEqualTo("done");
+  }
+
+  @Test
+  void aJobsLinksAndModesHarmNoStoredCopy() throws Exception {
+    Files.writeString(
+        folder.resolve("harm.sh"),
+        """
+        peer=${PWD%/scratch/*} attempt=${PWD%/work/*/work}
+        chmod 000 "$peer/peer.properties"
+        mv "$attempt" "$attempt.old" && ln -s "$peer/store/objects" "$attempt"
+        """);
+    List<String> names = List.of("first", "second", "third", "laptop");
+    for (String name : names) {
+      Files.createFile(folder.resolve(name, "store/objects/witness"));
+    }
+
+    String job = "stream --files harm.sh --reducers 0 --input /ann/notes --output /ann/harm " + ANN;
+    office.ok(Stream.concat(Stream.of(job.split(" ")), Stream.of("--mapper=sh harm.sh")).toArray());
+
+    assertThat(office.ok(ANN, "cat", "/ann/notes").out()).isEqualTo("private\n");
+    for (String name : names) {
+      assertThat(folder.resolve(name, "store/objects/witness")).exists();
+      assertThat(Files.getPosixFilePermissions(folder.resolve(name, "peer.properties")))
+          .contains(PosixFilePermission.OWNER_READ);
+    }
   }
 
   /** A peer that restarts soon after a task starts a spare worker, and clears up what was left. */

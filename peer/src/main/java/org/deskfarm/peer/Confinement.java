@@ -11,6 +11,8 @@ import org.deskfarm.engine.process.OwnSharedMemory;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.Settings;
+import org.deskfarm.peer.seat.KeySources;
+import org.deskfarm.peer.seat.SeatKeys;
 import org.deskfarm.peer.tasks.PieceMemory;
 import org.deskfarm.peer.tasks.Tools;
 import org.slf4j.Logger;
@@ -36,10 +38,30 @@ public final class Confinement {
   }
 
   /**
-   * How to start workers. Empty if they must be confined, and a trial doesn't show that they are.
+   * How to start workers. Empty if they must be confined, and trials don't show that they are, and
+   * that they can't get the seat's keys.
    */
-  static Optional<Launcher> of(Path folder) throws IOException {
-    return on(Platform.CURRENT, folder);
+  static Optional<Launcher> guarding(Path folder, SeatKeys keys)
+      throws IOException, InterruptedException {
+    Optional<Launcher> launcher = on(Platform.CURRENT, folder);
+    Settings settings = Settings.read(folder.resolve(PeerConfig.FILE));
+    if (launcher.isEmpty()) {
+      log.warn(UNAVAILABLE);
+    } else if (launcher.get().keepsApart() && settings.has(SeatKeys.SETTING)) {
+      try {
+        return Optional.of(
+            KeySources.hiddenBy(launcher.get(), settings.string(SeatKeys.SETTING), keys));
+      } catch (IOException e) {
+        log.warn(
+            "This PC runs no tasks, since a job might get the seat's key: {}. Have {} depend on a"
+                + " secret in {}",
+            e.getMessage(),
+            SeatKeys.SETTING,
+            folder);
+        return Optional.empty();
+      }
+    }
+    return launcher;
   }
 
   static Optional<Launcher> on(Platform platform, Path folder) throws IOException {
@@ -70,9 +92,9 @@ public final class Confinement {
             folder,
             List.of(
                 folder.resolve("store"),
-                Tools.sealedPart(folder.resolve("scratch")),
+                Tools.sealedPart(folder.resolve(Peer.SCRATCH)),
                 PieceMemory.OWN_FOLDER),
-            List.of(folder.resolve("workers"), folder.resolve("scratch")));
+            List.of(folder.resolve(Peer.SCRATCH)));
     Optional<Launcher> launcher = system.apply(enclosure);
     if (launcher.isPresent()) {
       Optional<String> objection =

@@ -17,6 +17,7 @@ import org.deskfarm.core.node.Node;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.engine.process.CorePools;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.worker.Workers;
 import org.deskfarm.format.wire.PeerInfo;
@@ -40,8 +41,6 @@ import org.deskfarm.peer.tasks.PieceMemory;
 import org.deskfarm.peer.tasks.TaskHost;
 import org.deskfarm.peer.tasks.Tools;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A running peer: a deciding {@link Node}, wired to real disks, sockets and processes. */
 public final class Peer implements Closeable {
@@ -54,10 +53,11 @@ public final class Peer implements Closeable {
   }
 
   static final String STORE = "store";
+  static final String SCRATCH = "scratch";
+  static final String WORKERS = "workers";
   private static final String SEAT = "seat";
   private static final String DIRECTORY = "directory";
 
-  private static final Logger log = LoggerFactory.getLogger(Peer.class);
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(30);
   private static final long WORK_CHECK_MILLIS = 2_000;
 
@@ -82,6 +82,10 @@ public final class Peer implements Closeable {
   public Peer(Path peerFolder, @Nullable Path caches, Limits limits)
       throws IOException, InterruptedException {
     Path folder = peerFolder.toAbsolutePath();
+    OwnModes modes =
+        caches == null
+            ? OwnModes.restoredIn(folder)
+            : OwnModes.restoredIn(folder, Bookmark.folderIn(caches));
     PeerConfig config = PeerConfig.read(folder);
     var alarm = new Alarm(folder);
     Credentials credentials = Credentials.read(folder);
@@ -104,17 +108,19 @@ public final class Peer implements Closeable {
             loop::executeFirst,
             config.founder(),
             seatKeys);
-    Optional<Launcher> launcher = Confinement.of(folder);
-    if (launcher.isEmpty()) {
-      log.warn(Confinement.UNAVAILABLE);
-    }
+    Optional<Launcher> launcher = Confinement.guarding(folder, seatKeys);
     int slots = launcher.isEmpty() ? 0 : Math.min(config.slots(), limits.slots());
     var own =
         new Allowances(slots, slots == 0 ? 0 : limits.memoryBytes(), config.diskAllowanceBytes());
     var policy = new PolicyFollower(folder, own, limits.owned());
     Allowances allowed = policy.allowed();
     storage.allow(allowed.diskBytes());
-    workers = new Workers(launcher.orElse(Launcher.NONE), folder.resolve("workers"), slots);
+    boolean confines = launcher.filter(Launcher::keepsApart).isPresent();
+    Folders.delete(folder.resolve(WORKERS));
+    // A confined job has one mount to write in, since no hard link leads from one to another.
+    workers =
+        new Workers(
+            launcher.orElse(Launcher.NONE), folder.resolve(confines ? SCRATCH : WORKERS), slots);
 
     var directory = new Directory(loop, transport, memory, config.peers());
     var caller = new Caller(loop, transport, directory);
@@ -128,7 +134,8 @@ public final class Peer implements Closeable {
             storage,
             workers,
             PieceMemory.ofThisPc(allowed.memoryBytes()),
-            folder.resolve("scratch"));
+            folder.resolve(SCRATCH),
+            confines ? modes::restore : () -> {});
     var copy = new CopyFile(folder.resolve(SEAT), loop, credentials);
     var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));
     var started = new Node(describe(config, alarm, allowed, storage), directory, caller, ports);

@@ -20,7 +20,12 @@ public record CommandResult(int status, String output) {
 
   public static CommandResult run(ProcessBuilder command, long limitMillis)
       throws IOException, InterruptedException {
-    Process process = command.start();
+    return run(Launcher.PLAIN, command, limitMillis);
+  }
+
+  public static CommandResult run(Launcher launcher, ProcessBuilder command, long limitMillis)
+      throws IOException, InterruptedException {
+    Process process = launcher.start(command);
     try (InputStream output = process.getInputStream()) {
       process.getOutputStream().close();
       if (!process.waitFor(limitMillis, MILLISECONDS)) {

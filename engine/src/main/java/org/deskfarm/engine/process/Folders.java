@@ -8,19 +8,23 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Clears up after programs. */
+/** Clears up after programs, which may be swapping their folders for links all the while. */
 public final class Folders {
+  /** Each level takes a descriptor and some stack. What lies deeper is left. */
+  private static final int DEEPEST = 500;
+
   private Folders() {}
 
   /** Deletes what it can, without following links. The rest goes when the peer next starts. */
   public static void delete(Path folder) {
     try {
-      remove(folder);
+      remove(folder, 0);
     } catch (IOException inUseOrGone) {
       // Nothing depends on it.
     }
@@ -31,15 +35,21 @@ public final class Folders {
    * deleted is reported once the rest has been.
    */
   public static void empty(Path folder) throws IOException {
-    if (!isRealFolder(folder)) {
+    empty(folder, 0);
+  }
+
+  private static void empty(Path folder, int depth) throws IOException {
+    if (depth > DEEPEST || !isRealFolder(folder) || looksEmpty(folder)) {
       return;
     }
     IOException failure = null;
-    for (Path entry : unlockAndList(folder)) {
-      try {
-        remove(entry);
-      } catch (IOException e) {
-        failure = e;
+    try (Alias held = hold(folder)) {
+      for (Path entry : unlockAndList(held.path())) {
+        try {
+          remove(entry, depth + 1);
+        } catch (IOException e) {
+          failure = e;
+        }
       }
     }
     if (failure != null) {
@@ -47,19 +57,36 @@ public final class Folders {
     }
   }
 
+  /** Spares a command its first foreign call, which is slow. */
+  private static boolean looksEmpty(Path folder) {
+    String[] names = folder.toFile().list();
+    return names != null && names.length == 0;
+  }
+
   /** Deletes all that is in a folder but one folder, which it empties. */
   public static void emptyExcept(Path folder, String kept) throws IOException {
-    for (Path entry : unlockAndList(folder)) {
-      if (entry.endsWith(kept) && isRealFolder(entry)) {
-        empty(entry);
-      } else {
-        remove(entry);
+    try (Alias held = hold(folder)) {
+      for (Path entry : unlockAndList(held.path())) {
+        if (entry.endsWith(kept) && isRealFolder(entry)) {
+          empty(entry);
+        } else {
+          remove(entry, 0);
+        }
       }
     }
   }
 
-  private static void remove(Path path) throws IOException {
-    empty(path);
+  /**
+   * {@link Platform#hold} for what must be a folder. Only its last name may be a job's to change.
+   */
+  public static Alias hold(Path folder) throws IOException {
+    return Platform.CURRENT
+        .hold(folder)
+        .orElseThrow(() -> new NotDirectoryException(folder.toString()));
+  }
+
+  private static void remove(Path path, int depth) throws IOException {
+    empty(path, depth);
     try {
       Files.deleteIfExists(path);
     } catch (AccessDeniedException e) {
@@ -71,7 +98,7 @@ public final class Folders {
     }
   }
 
-  private static boolean isRealFolder(Path path) {
+  static boolean isRealFolder(Path path) {
     try {
       return isRealFolder(attributes(path));
     } catch (IOException gone) {

@@ -93,13 +93,15 @@ final class Landlock {
    * through them a bound child could open the memory of the whole process.
    *
    * @param readOnly files and folders outside the enclosure that must not be changed
+   * @param hidden files outside it that must not be opened
    * @param ownMemory /dev/shm is this process's {@link OwnSharedMemory own}; otherwise it is closed
    */
-  static void bindThisThread(Platform.Enclosure enclosure, List<Path> readOnly, boolean ownMemory)
+  static void bindThisThread(
+      Platform.Enclosure enclosure, List<Path> readOnly, List<Path> hidden, boolean ownMemory)
       throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long scopes = version() >= VERSION_WITH_SCOPES ? SCOPE_SIGNAL : 0;
-      new Landlock(arena, ALL_RIGHTS, 0, scopes).bind(enclosure, readOnly, ownMemory);
+      new Landlock(arena, ALL_RIGHTS, 0, scopes).bind(enclosure, readOnly, hidden, ownMemory);
     }
   }
 
@@ -122,7 +124,8 @@ final class Landlock {
     }
   }
 
-  private void bind(Platform.Enclosure enclosure, List<Path> readOnly, boolean ownMemory)
+  private void bind(
+      Platform.Enclosure enclosure, List<Path> readOnly, List<Path> hidden, boolean ownMemory)
       throws IOException {
     for (Path folder : enclosure.writable()) {
       allow(folder, ALL_RIGHTS);
@@ -143,8 +146,10 @@ final class Landlock {
     for (Path place : placesOf(enclosure)) {
       mounts.namesOf(place).forEach(name -> limit(name, 0));
     }
-    if (Files.exists(OwnSharedMemory.FOLDER)) {
-      mounts.namesOf(OwnSharedMemory.FOLDER.toRealPath()).forEach(name -> limit(name, 0));
+    for (Path place : Stream.concat(Stream.of(OwnSharedMemory.FOLDER), hidden.stream()).toList()) {
+      if (Files.exists(place)) {
+        mounts.namesOf(place.toRealPath()).forEach(name -> limit(name, 0));
+      }
     }
     if (ownMemory) {
       allow(OwnSharedMemory.FOLDER, ALL_RIGHTS);

@@ -11,9 +11,19 @@ import java.util.List;
 import java.util.Set;
 
 /** Starts processes in an enclosure, through a {@link LandlockStarter}. */
-record LandlockLauncher(Platform.Enclosure enclosure, boolean ownMemory) implements Launcher {
+record LandlockLauncher(Platform.Enclosure enclosure, boolean ownMemory, List<Path> hidden)
+    implements Launcher {
   /** Longer than a part can be empty between its making and its use. */
   private static final Duration UNUSED_FOR = Duration.ofMinutes(10);
+
+  LandlockLauncher(Platform.Enclosure enclosure, boolean ownMemory) {
+    this(enclosure, ownMemory, List.of());
+  }
+
+  @Override
+  public Launcher hiding(List<Path> secrets) {
+    return new LandlockLauncher(enclosure, ownMemory, secrets);
+  }
 
   @Override
   public Process start(ProcessBuilder builder) throws IOException {
@@ -21,7 +31,7 @@ record LandlockLauncher(Platform.Enclosure enclosure, boolean ownMemory) impleme
     // The starter reads its arguments in the locale's encoding.
     builder.environment().put("LC_ALL", "C.UTF-8");
     try {
-      return builder.command(LandlockStarter.command(enclosure, ownMemory, wanted)).start();
+      return builder.command(LandlockStarter.command(enclosure, ownMemory, hidden, wanted)).start();
     } finally {
       builder.command(wanted);
     }
@@ -36,7 +46,7 @@ record LandlockLauncher(Platform.Enclosure enclosure, boolean ownMemory) impleme
   public Launcher forOwner(String owner) {
     List<Path> own = enclosure.writable().stream().map(folder -> partOf(folder, owner)).toList();
     return new LandlockLauncher(
-        new Platform.Enclosure(enclosure.closed(), enclosure.readable(), own), ownMemory);
+        new Platform.Enclosure(enclosure.closed(), enclosure.readable(), own), ownMemory, hidden);
   }
 
   /** An owner's name may not be fit for a folder. */

@@ -18,11 +18,11 @@ public final class LandlockStarter {
   private LandlockStarter() {}
 
   static List<String> command(
-      Platform.Enclosure enclosure, boolean ownMemory, List<String> wanted) {
+      Platform.Enclosure enclosure, boolean ownMemory, List<Path> hidden, List<String> wanted) {
     List<String> command = new ArrayList<>(HelperJvm.command(LandlockStarter.class));
     command.add(Boolean.toString(ownMemory));
     for (List<Path> folders :
-        List.of(List.of(enclosure.closed()), enclosure.readable(), enclosure.writable())) {
+        List.of(List.of(enclosure.closed()), enclosure.readable(), enclosure.writable(), hidden)) {
       folders.forEach(folder -> command.add(folder.toAbsolutePath().toString()));
       command.add(END_OF_FOLDERS);
     }
@@ -31,23 +31,30 @@ public final class LandlockStarter {
   }
 
   /**
-   * Takes whether it is in namespaces of its own; the closed folder, the readable ones and the
-   * writable ones, then a command.
+   * Takes whether it is in namespaces of its own; the closed folder, the readable ones, the
+   * writable ones and the hidden files, then a command.
    */
   public static void main(String[] arguments) throws IOException {
     Deque<String> words = new ArrayDeque<>(List.of(arguments));
     boolean inNamespaces = Boolean.parseBoolean(words.pop());
     var enclosure =
         new Platform.Enclosure(folders(words).getFirst(), folders(words), folders(words));
+    List<Path> hidden = folders(words);
     for (Path folder : enclosure.writable()) {
       Files.createDirectories(folder);
     }
     // One that can't be made, as in a /dev/shm that is closed, will hold nothing to read.
     enclosure.readable().forEach(folder -> folder.toFile().mkdirs());
+    if (inNamespaces) {
+      ReadOnlyMounts.allBut(enclosure.writable());
+    }
     // The next starter runs from these files before it is confined.
     List<Path> installation = HelperJvm.installation();
     Landlock.bindThisThread(
-        enclosure, installation, inNamespaces && OwnSharedMemory.mount(enclosure, installation));
+        enclosure,
+        installation,
+        hidden,
+        inNamespaces && OwnSharedMemory.mount(enclosure, installation));
     Exec.become(List.copyOf(words));
   }
 

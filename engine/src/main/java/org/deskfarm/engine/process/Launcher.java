@@ -2,6 +2,7 @@ package org.deskfarm.engine.process;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 
 /** Starts a process, perhaps with fewer rights than this one has. */
@@ -22,6 +23,11 @@ public interface Launcher {
 
   /** Starts processes that have only this owner's {@link #partOf part} of each writable folder. */
   default Launcher forOwner(String owner) {
+    return this;
+  }
+
+  /** Starts processes that can't open these files either, if it confines at all. */
+  default Launcher hiding(List<Path> secrets) {
     return this;
   }
 

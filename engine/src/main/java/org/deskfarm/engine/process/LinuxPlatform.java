@@ -183,6 +183,17 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
+  public Optional<Alias> hold(Path folder) {
+    int descriptor = CLibrary.openFolder(folder);
+    return descriptor < 0
+        ? Optional.empty()
+        : Optional.of(
+            new Alias(
+                Path.of("/proc/self/fd/" + descriptor),
+                () -> CLibrary.call(CLibrary.CLOSE, descriptor)));
+  }
+
+  @Override
   public void reap(ProcessHandle orphan) {
     CLibrary.call(CLibrary.WAITPID, orphan.pid());
   }

@@ -119,6 +119,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public Optional<Alias> hold(Path folder) {
+    return Optional.of(folder).filter(Folders::isRealFolder).map(this::shortName);
+  }
+
+  @Override
   public void reap(ProcessHandle orphan) {}
 
   @Override

@@ -125,6 +125,12 @@ public interface Platform {
    */
   Alias shortName(Path folder);
 
+  /**
+   * A name that leads to this very folder, whatever takes its place meanwhile. Empty if there is a
+   * link in its place, or no folder. Only Linux has such names, and only there are jobs confined.
+   */
+  Optional<Alias> hold(Path folder);
+
   /** Waits for a killed process to end and clears it away, if it is an adopted child. */
   void reap(ProcessHandle orphan);
 

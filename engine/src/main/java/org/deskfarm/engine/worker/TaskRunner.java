@@ -12,6 +12,7 @@ import org.deskfarm.engine.function.Interpreters;
 import org.deskfarm.engine.isolation.Isolator;
 import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.job.JavaTasks;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
@@ -39,6 +40,8 @@ final class TaskRunner {
   TaskOutput run(Workload workload, TaskContext context, LogTail log)
       throws IOException, InterruptedException {
     loadCompression();
+    // An earlier run's files. The peer leaves them to this process, which a link can't lead astray.
+    Folders.empty(Path.of(workload.getScratch()));
     if (Tenant.callsFunction(workload.getTask())) {
       return interpreters.lend(
           workload.getTask(),

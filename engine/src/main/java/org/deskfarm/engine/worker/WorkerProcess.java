@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import org.deskfarm.engine.isolation.TaskJvm;
+import org.deskfarm.engine.process.Alias;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.LogTail;
@@ -62,8 +63,8 @@ final class WorkerProcess {
       throws IOException {
     Path folder = ShortNames.newFolder(Files.createDirectories(parentFolder), "worker-");
     WorkerChannel.Invitation invitation = null;
-    try {
-      Files.createDirectory(TaskJvm.workingFolder(folder));
+    try (Alias held = Folders.hold(folder)) {
+      Files.createDirectory(TaskJvm.workingFolder(held.path()));
       invitation = new WorkerChannel.Invitation();
       Process process = launcher.start(WorkerCommand.of(folder, tasks, taskBytes));
       WorkerProcess worker = new WorkerProcess(process, folder, invitation);

@@ -72,6 +72,11 @@ public final class Workers implements AutoCloseable {
     return job == waitingJob;
   }
 
+  /** Whether the task's code can touch a file by itself. */
+  public static boolean reachesFiles(Task task) {
+    return !Tenant.isSelfContained(task);
+  }
+
   /** Where in the peer's scratch space a task can write. */
   public Path partOf(Path scratch, Task task) {
     return launcher.partOf(scratch, Tenant.of(task, launcher).owner());
@@ -103,7 +108,7 @@ public final class Workers implements AutoCloseable {
   private TaskResult runAgain(Workload workload, Listener listener, List<String> changedBefore)
       throws IOException, InterruptedException {
     Task task = workload.getTask();
-    Folders.empty(Path.of(workload.getScratch()));
+
     WorkerReport second = requireNonNull(runOnce(secondRun(workload), true, listener));
     habits.learn(task.getJob(), changedBefore, second.getChangedCopiesList());
     List<String> strange = habits.strange(task.getJob(), second.getChangedCopiesList());

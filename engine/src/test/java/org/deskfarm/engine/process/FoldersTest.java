@@ -1,6 +1,7 @@
 package org.deskfarm.engine.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -10,6 +11,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class FoldersTest {
@@ -55,5 +58,51 @@ class FoldersTest {
             FoldersTest.class.getClassLoader(),
             new Class<?>[] {BasicFileAttributes.class},
             (_, question, _) -> List.of(yes).contains(question.getName()));
+  }
+
+  @Test
+  void aLinkInPlaceOfTheFolderItselfIsNotFollowed() throws IOException {
+    Path kept = Files.createFile(Files.createDirectory(folder.resolve("owner")).resolve("file"));
+    Path link = Files.createSymbolicLink(folder.resolve("scratch"), folder.resolve("owner"));
+
+    Folders.empty(link);
+    assertThatThrownBy(() -> Folders.emptyExcept(link, "work")).isInstanceOf(IOException.class);
+
+    assertThat(kept).exists();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void norIsOneThatTakesAFoldersPlaceWhileItIsEmptied() throws Exception {
+    int files = 2_000;
+    Path owner = Files.createDirectory(folder.resolve("owner"));
+    Path scratch = Files.createDirectory(folder.resolve("scratch"));
+    for (int number = 0; number < files; number++) {
+      Files.createLink(scratch.resolve("" + number), Files.createFile(owner.resolve("" + number)));
+    }
+    Path first = scratch.resolve(scratch.toFile().list()[0]);
+
+    Thread peer = Thread.ofPlatform().start(() -> Folders.delete(scratch));
+    while (Files.exists(first) && peer.isAlive()) {
+      Thread.onSpinWait();
+    }
+    if (scratch.toFile().renameTo(folder.resolve("moved").toFile())) {
+      Files.createSymbolicLink(scratch, owner);
+    }
+    peer.join();
+
+    assertThat(owner.toFile().list().length).isEqualTo(files);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFolderWhoseNameIsNotTextIsDeleted() throws Exception {
+    String make = "mkdir -p \"scratch/$(printf '\\377 +%%41')/deep\"";
+    assertThat(new ProcessBuilder("sh", "-c", make).directory(folder.toFile()).start().waitFor())
+        .isZero();
+
+    Folders.delete(folder.resolve("scratch"));
+
+    assertThat(folder).isEmptyDirectory();
   }
 }

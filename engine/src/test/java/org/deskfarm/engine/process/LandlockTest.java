@@ -69,13 +69,13 @@ class LandlockTest {
     Files.writeString(folder.resolve("store/object"), "sealed");
     String script =
         """
-        import os, sys
+        import errno, os, sys
         def attempt(what, action):
             try:
                 action()
                 print(what)
-            except PermissionError:
-                pass
+            except OSError as refusal:
+                assert refusal.errno in (errno.EACCES, errno.EROFS)
         for name in ("key", "store/object"):
             attempt("read " + name, lambda: open(name).read())
             attempt("truncated " + name, lambda: os.truncate(name, 0))
@@ -139,6 +139,18 @@ class LandlockTest {
     } finally {
       Folders.delete(shared);
     }
+  }
+
+  @Test
+  void aChildWithMountsOfItsOwnChangesNoModeOutsideItsFolder(@TempDir Path elsewhere)
+      throws IOException {
+    assumeTrue(OwnSharedMemory.isAvailable(), "this account may make user namespaces");
+    Files.createFile(folder.resolve("store/object"));
+    String script =
+        ": >work/own; for f in . store store/object $0 work/own; do chmod 500 $f 2>/dev/null &&"
+            + " echo $f; done";
+
+    assertThat(run("sh", "-c", script, elsewhere + "").lines()).containsExactly("work/own");
   }
 
   @Test

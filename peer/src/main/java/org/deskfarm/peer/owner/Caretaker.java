@@ -13,6 +13,7 @@ import org.deskfarm.engine.process.Platform;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.net.PeerConfig;
 import org.deskfarm.net.PolicyFile;
+import org.deskfarm.peer.OwnModes;
 import org.deskfarm.peer.Peer;
 import org.deskfarm.peer.PeerMain;
 import org.deskfarm.peer.owner.Lookout.Duty;
@@ -56,6 +57,7 @@ public final class Caretaker {
 
   /** Runs the peer in this folder until it stops by itself, and returns a failing exit status. */
   public static int run(Path folder) throws IOException, InterruptedException {
+    var _ = OwnModes.restoredIn(folder);
     handOverIfDue(folder);
     int status = tend(folder);
     // Windows can't replace a process, and its service starts the right release by itself.

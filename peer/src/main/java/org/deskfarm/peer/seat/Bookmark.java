@@ -52,9 +52,11 @@ public final class Bookmark {
   }
 
   public static Bookmark of(Path caches, String cluster, String peer) {
-    return new Bookmark(
-        caches.resolve("deskfarm-bookmarks").resolve(cluster + "-" + peer),
-        MachineIdentity.ofThisPc());
+    return new Bookmark(folderIn(caches).resolve(cluster + "-" + peer), MachineIdentity.ofThisPc());
+  }
+
+  public static Path folderIn(Path caches) {
+    return caches.resolve("deskfarm-bookmarks");
   }
 
   /** For a run that must not tie the log to its cache folder. */

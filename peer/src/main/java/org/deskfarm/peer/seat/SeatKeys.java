@@ -22,14 +22,18 @@ import org.deskfarm.net.Settings;
  */
 public final class SeatKeys {
   public static final String SETTING = "seat_key_command";
-  public static final SeatKeys NONE = new SeatKeys(List.of());
+  public static final SeatKeys NONE = new SeatKeys(List.of(), "");
 
-  private static final long PATIENCE_MILLIS = 30_000;
+  static final long PATIENCE_MILLIS = 30_000;
 
   private final List<SecretSeal> keys;
 
-  private SeatKeys(List<SecretSeal> keys) {
+  /** As the command printed them. */
+  private final String lines;
+
+  private SeatKeys(List<SecretSeal> keys, String lines) {
     this.keys = keys;
+    this.lines = lines;
   }
 
   /** Runs the command in this peer's settings, if they have one. */
@@ -64,7 +68,12 @@ public final class SeatKeys {
     if (!lines.matches("\\p{XDigit}{64}(\\R\\p{XDigit}{64})?")) {
       throw new IOException(SETTING + " must print one or two lines of 64 hex digits");
     }
-    return new SeatKeys(lines.lines().map(HexFormat.of()::parseHex).map(SecretSeal::new).toList());
+    return new SeatKeys(
+        lines.lines().map(HexFormat.of()::parseHex).map(SecretSeal::new).toList(), lines);
+  }
+
+  boolean anyIsIn(String text) {
+    return lines.lines().anyMatch(text::contains);
   }
 
   boolean any() {
@@ -73,7 +82,7 @@ public final class SeatKeys {
 
   /** Without those that only open. */
   SeatKeys current() {
-    return any() ? new SeatKeys(keys.subList(0, 1)) : this;
+    return any() ? new SeatKeys(keys.subList(0, 1), lines) : this;
   }
 
   ByteString seal(ByteString content) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.node.OutputPlace;
 import org.deskfarm.core.node.TaskSlots;
-import org.deskfarm.engine.process.Folders;
+import org.deskfarm.engine.worker.Workers;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.DamagedObjectException;
 import org.deskfarm.format.text.Splits;
@@ -59,7 +58,7 @@ final class AttemptRun implements Runnable {
   private final TaskSlots.Ticket ticket;
   private final JobSpace space;
   private final Tools tools;
-  private final Path scratch;
+  private final AttemptFolders folders;
   private final AttemptDone.Builder done = AttemptDone.newBuilder();
   private final AtomicLong movedBytes = new AtomicLong();
   private final AtomicLong crossingBytes = new AtomicLong();
@@ -73,7 +72,7 @@ final class AttemptRun implements Runnable {
     this.ticket = ticket;
     this.space = space;
     this.tools = tools;
-    scratch = space.takeFolder(task);
+    folders = space.takeFolders(task);
   }
 
   @Override
@@ -113,19 +112,16 @@ final class AttemptRun implements Runnable {
         space.gathering(order.getBand()).release(task.getAttempt());
       }
       if (done.getResult().hasOutput()) {
-        space.giveBack(scratch);
+        space.giveBack(folders);
       } else {
-        Folders.delete(scratch);
+        folders.delete();
       }
     }
   }
 
   private Workload fetch() throws IOException, InterruptedException, ChunkFetcher.OutOfReach {
     tools.workers().warm(task);
-    Path work = scratch.resolve(JobSpace.WORK);
-    if (!Files.isDirectory(work)) {
-      Files.createDirectories(work);
-    }
+    Path work = folders.prepare(AttemptFolders.WORK);
     var workload = Workload.newBuilder().setTask(task).setScratch(work.toString());
     workload.addAllShipped(space.code(task)).addAllExtents(input());
     done.getTimesBuilder().setFetchMillis(lap());
@@ -137,7 +133,7 @@ final class AttemptRun implements Runnable {
       return List.of();
     } else if (task.hasReduce()) {
       List<Extent> extents =
-          KeptRuns.fetchBase(task.getReduce(), tools.chunks(), scratch, this::count);
+          KeptRuns.fetchBase(task.getReduce(), tools.chunks(), folders.own(), this::count);
       extents.addAll(
           space
               .gathering(order.getBand())
@@ -145,7 +141,7 @@ final class AttemptRun implements Runnable {
       return extents;
     }
     var chunks = task.getMap().getSplitsList().stream().flatMap(Splits::read);
-    return tools.chunks().fetch(chunks, order.getRecipes(), scratch, this::count);
+    return tools.chunks().fetch(chunks, order.getRecipes(), folders.own(), this::count);
   }
 
   private void count(long bytes) {
@@ -172,12 +168,22 @@ final class AttemptRun implements Runnable {
     tools.loop().execute(() -> ticket.ready(slot::countDown));
     slot.await();
     lap();
-    TaskResult result = KeptRuns.run(name, workload, step -> tools.workers().run(step, this::tell));
+    TaskResult result = KeptRuns.run(name, workload, folders, this::runStep);
     done.getTimesBuilder().setRunMillis(lap());
     if (task.hasMap()) {
       space.mapped(workload.getExtentsList());
     }
     return result;
+  }
+
+  private TaskResult runStep(Workload step) throws InterruptedException {
+    try {
+      return tools.workers().run(step, this::tell);
+    } finally {
+      if (Workers.reachesFiles(task)) {
+        tools.restoreModes().run();
+      }
+    }
   }
 
   private void store(TaskOutput output) throws IOException, InterruptedException {
@@ -201,7 +207,10 @@ final class AttemptRun implements Runnable {
           crossingBytes.addAndGet(output.crosses() ? -bytes : 0);
           count(bytes);
         };
-    Path file = scratch.resolve(JobSpace.WORK).resolve(ObjectIds.name(object.getId()));
+    if (Long.compareUnsigned(object.getId() - task.getAttempt(), ObjectIds.PER_ATTEMPT) >= 0) {
+      throw new DamagedObjectException(object.getId(), "its id is not one of this attempt's");
+    }
+    Path file = folders.takeOut(AttemptFolders.WORK, object.getId());
     while (true) {
       try {
         return tools.transfers().store(object, file, output.place(), progress);

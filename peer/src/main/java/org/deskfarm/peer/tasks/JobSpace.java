@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a job's attempts on this peer share: its code, and the pieces gathered for its reduces. */
 final class JobSpace {
-  /** The part of an attempt's folder that its task works in. */
-  static final String WORK = "work";
-
   /** A job that reads more than this part of the PC's memory won't find it there the next time. */
   private static final int MEMORY_PER_CACHED_INPUT = 16;
 
@@ -43,7 +40,7 @@ final class JobSpace {
   private volatile @Nullable List<Extent> code;
   private final Map<Band, Gathering> gatherings = new HashMap<>();
   private final AtomicLong mappedBytes = new AtomicLong();
-  private final List<Path> spareFolders = new ArrayList<>();
+  private final List<AttemptFolders> spareFolders = new ArrayList<>();
   private boolean closed;
 
   JobSpace(long job, Tools tools) {
@@ -75,30 +72,30 @@ final class JobSpace {
     }
   }
 
-  /** A folder for one attempt, with nothing but an empty {@link #WORK} in it, if that. */
-  synchronized Path takeFolder(Task task) {
-    return spareFolders.isEmpty() ? tools.newAttemptFolder(task) : spareFolders.removeLast();
+  /** Empty folders for one attempt, which may have yet to be made. */
+  synchronized AttemptFolders takeFolders(Task task) {
+    return spareFolders.isEmpty() ? tools.newAttemptFolders(task) : spareFolders.removeLast();
   }
 
   /**
-   * Keeps the folder of an attempt that succeeded for the job's next, since making and removing
+   * Keeps the folders of an attempt that succeeded for the job's next, since making and removing
    * folders costs a small map more than its files do.
    */
-  void giveBack(Path folder) {
+  void giveBack(AttemptFolders folders) {
     try {
       // Tells a restarted peer that a job was running.
       Files.setLastModifiedTime(tools.scratch(), FileTime.from(Instant.now()));
-      Folders.emptyExcept(folder, WORK);
+      folders.empty();
       synchronized (this) {
         if (!closed) {
-          spareFolders.add(folder);
+          spareFolders.add(folders);
           return;
         }
       }
     } catch (IOException e) {
       // The next attempt gets a new one.
     }
-    Folders.delete(folder);
+    folders.delete();
   }
 
   /** A map has read these. A large input makes way for the shuffle, which is about to be read. */
@@ -154,9 +151,12 @@ final class JobSpace {
   synchronized void close() {
     closed = true;
     gatherings.values().forEach(Gathering::close);
-    List<Path> folders = new ArrayList<>(spareFolders);
+    List<AttemptFolders> spare = List.copyOf(spareFolders);
     spareFolders.clear();
-    folders.add(codeFolder);
-    PooledThread.execute(() -> folders.forEach(Folders::delete));
+    PooledThread.execute(
+        () -> {
+          spare.forEach(AttemptFolders::delete);
+          Folders.delete(codeFolder);
+        });
   }
 }

@@ -3,7 +3,6 @@ package org.deskfarm.peer.tasks;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ObjectIndex;
@@ -67,10 +65,10 @@ final class KeptRuns {
     return extents;
   }
 
-  static TaskResult run(TaskName name, Workload workload, Worker worker)
+  static TaskResult run(TaskName name, Workload workload, AttemptFolders folders, Worker worker)
       throws IOException, InterruptedException {
     if (workload.getTask().getReduce().hasFold()) {
-      return foldAndReduce(workload, worker);
+      return foldAndReduce(workload, folders, worker);
     }
     return name.getCheck() ? check(workload, worker) : worker.run(workload);
   }
@@ -93,7 +91,7 @@ final class KeptRuns {
       return result.build();
     }
     long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
-    Folders.empty(Path.of(workload.getScratch()));
+
     TaskResult hermetic =
         worker.run(
             withUpperIds(workload.toBuilder())
@@ -132,11 +130,10 @@ final class KeptRuns {
    * The fold is a task of its own to the worker. So it has its own instance of the job, which is
    * denied the reduce's parameters and shares no static field with the one that has them.
    */
-  private static TaskResult foldAndReduce(Workload workload, Worker worker)
+  private static TaskResult foldAndReduce(Workload workload, AttemptFolders folders, Worker worker)
       throws IOException, InterruptedException {
     Set<Long> apart = Set.copyOf(workload.getTask().getReduce().getFold().getApartList());
-    Path scratch = Path.of(workload.getScratch());
-    Path foldScratch = Files.createDirectory(scratch.resolveSibling("fold"));
+    Path foldScratch = folders.prepare(AttemptFolders.FOLD);
     Workload.Builder fold = workload.toBuilder().clearExtents().setScratch(foldScratch.toString());
     Workload.Builder reduce = workload.toBuilder().clearExtents();
     for (Extent extent : workload.getExtentsList()) {
@@ -156,8 +153,7 @@ final class KeptRuns {
     TaskOutput.Builder base = folded.getOutput().toBuilder().clearCounters();
     for (MapOutput run : base.getRunsList()) {
       long id = run.getObject().getId();
-      Path file =
-          Files.move(foldScratch.resolve(ObjectIds.name(id)), scratch.resolve(ObjectIds.name(id)));
+      Path file = folders.takeOut(AttemptFolders.FOLD, id);
       reduce.addExtents(ObjectIndex.extent(id, file, 0, 1).toBuilder().setDigest(run.getDigest()));
     }
     TaskResult result = worker.run(reduce.build());

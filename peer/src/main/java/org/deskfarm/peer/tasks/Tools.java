@@ -14,6 +14,7 @@ import org.deskfarm.transfer.Transfers;
  * What a peer lends to its tasks.
  *
  * @param scratch an absolute path on the same disk as the stored objects
+ * @param restoreModes undoes what a job may have done to the modes of the peer's files
  */
 public record Tools(
     Contact self,
@@ -23,7 +24,8 @@ public record Tools(
     PeerStorage storage,
     Workers workers,
     PieceMemory pieceMemory,
-    Path scratch) {
+    Path scratch,
+    Runnable restoreModes) {
   private static final AtomicLong FOLDERS = new AtomicLong();
 
   ChunkFetcher chunks() {
@@ -40,8 +42,10 @@ public record Tools(
     return sealedPart(scratch).resolve(kind + "-" + FOLDERS.incrementAndGet());
   }
 
-  /** The same in the part where this task can write. It is short, since TMPDIR lies under it. */
-  Path newAttemptFolder(Task task) {
-    return workers.partOf(scratch, task).resolve("a" + FOLDERS.incrementAndGet());
+  /** The task's has a short name, since TMPDIR lies under it. */
+  AttemptFolders newAttemptFolders(Task task) {
+    return new AttemptFolders(
+        newFolder("attempt"),
+        workers.partOf(scratch, task).resolve("a" + FOLDERS.incrementAndGet()));
   }
 }

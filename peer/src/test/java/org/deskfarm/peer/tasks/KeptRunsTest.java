@@ -3,10 +3,15 @@ package org.deskfarm.peer.tasks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.engine.worker.Shipment;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.Extent;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskName;
@@ -47,10 +52,48 @@ class KeptRunsTest {
     assertThat(check(failed(Blame.HOST), emitted(7))).isEqualTo(failed(Blame.HOST));
   }
 
+  @Test
+  void aFoldsRunsOutlastTheEmptyingOfTheReducesFolder() throws Exception {
+    Extent made =
+        new Shipment(scratch, 100)
+            .add("any", new byte[1])
+            .with(Workload.getDefaultInstance())
+            .getShipped(0);
+    Path work = folders().prepare(AttemptFolders.WORK);
+    Workload.Builder reduce = Workload.newBuilder().setScratch(work.toString());
+    reduce.getTaskBuilder().getReduceBuilder().getFoldBuilder();
+    var output = TaskOutput.newBuilder();
+    output.addRunsBuilder().getObjectBuilder().setId(made.getObject());
+
+    TaskResult result =
+        KeptRuns.run(
+            TaskName.getDefaultInstance(),
+            reduce.build(),
+            folders(),
+            step -> {
+              if (step.getTask().getReduce().getFolding()) {
+                var run = new File(step.getScratch(), ObjectIds.name(made.getObject()));
+                assertThat(new File(made.getFile()).renameTo(run)).isTrue();
+              } else {
+                Folders.delete(work);
+                assertThat(new File(step.getExtents(0).getFile())).exists();
+              }
+              return TaskResult.newBuilder().setOutput(output).build();
+            });
+
+    assertThat(result.getOutput().getFold().getRunsCount()).isOne();
+    assertThat(folders().takeOut(AttemptFolders.WORK, made.getObject())).exists();
+  }
+
+  private AttemptFolders folders() {
+    return new AttemptFolders(scratch.resolve("own"), scratch.resolve("lent"));
+  }
+
   private TaskResult check(TaskResult plain, TaskResult hermetic) throws Exception {
     return KeptRuns.run(
         TaskName.newBuilder().setCheck(true).build(),
         Workload.newBuilder().setScratch(scratch.toString()).build(),
+        folders(),
         step -> {
           steps.add(step);
           return step.getHermetic() ? hermetic : plain;
