@@ -20,6 +20,7 @@ public final class TaskContext {
   private volatile long memoryBytes;
   private final Map<String, Long> counters = new TreeMap<>();
   private final Set<String> changedCopies = ConcurrentHashMap.newKeySet();
+  private final Set<String> doubts = ConcurrentHashMap.newKeySet();
   private final CounterLimits limits = new CounterLimits();
   private final AtomicBoolean showedLife = new AtomicBoolean();
   private volatile double progress;
@@ -126,6 +127,15 @@ public final class TaskContext {
 
   public Set<String> changedCopies() {
     return Set.copyOf(changedCopies);
+  }
+
+  /** Notes a sign that the output may be short, which only other PCs can confirm or dispel. */
+  public void doubt(String sign) {
+    doubts.add(sign);
+  }
+
+  public Set<String> doubts() {
+    return Set.copyOf(doubts);
   }
 
   /** Notes that the task is failing for a cause that lies outside its worker. */

@@ -15,8 +15,8 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ShortNames;
+import org.deskfarm.engine.process.StandardEnvironment;
 import org.deskfarm.engine.stream.Executables;
-import org.deskfarm.engine.stream.ScriptEnvironment;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -81,7 +81,7 @@ public final class Interpreters {
     }
     var builder = new ProcessBuilder(wanted, script.toString()).directory(own.toFile());
     Map<String, String> environment = builder.environment();
-    ScriptEnvironment.standardise(environment, own, own);
+    StandardEnvironment.apply(environment, own, own);
     THREAD_COUNTS.forEach(name -> environment.put(name, "1"));
     try {
       return new Interpreter(builder, program.getMemoryBytes(), context);

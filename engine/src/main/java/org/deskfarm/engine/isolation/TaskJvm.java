@@ -9,6 +9,7 @@ import java.util.SimpleTimeZone;
 import java.util.TimeZone;
 import org.deskfarm.engine.process.ClassPath;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.engine.process.StandardEnvironment;
 import org.deskfarm.engine.process.WorkerCache;
 
 /** The surroundings that a job's code finds: the same on every PC, however its owner set it up. */
@@ -52,8 +53,7 @@ public final class TaskJvm {
     var builder = new ProcessBuilder(command).directory(working.toFile()).redirectErrorStream(true);
     // The path of the user's credentials is no business of a job's.
     builder.environment().remove("DESKFARM_PROFILE");
-    builder.environment().put("LC_ALL", "C.UTF-8");
-    builder.environment().put("TMPDIR", working.toString());
+    StandardEnvironment.apply(builder.environment(), working, working);
     return builder;
   }
 

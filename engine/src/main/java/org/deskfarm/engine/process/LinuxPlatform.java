@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.StringTokenizer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,6 +30,7 @@ final class LinuxPlatform implements Platform {
   private static final int PR_SET_DUMPABLE = 4;
   private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final int WNOHANG = 1;
+  private static final int CHILDRENS_FAULTS = 9;
   private static final int SHORT_PATH_BYTES = 60;
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
 
@@ -229,6 +232,26 @@ final class LinuxPlatform implements Platform {
   @Override
   public long outOfMemoryKills() {
     return OutOfMemoryKills.NEAR_THIS_PROCESS.count();
+  }
+
+  @Override
+  public BooleanSupplier watchForFreeze() {
+    return new FreezeWatch()::end;
+  }
+
+  @Override
+  public boolean isStopped(ProcessHandle process) {
+    return read(proc(process, "stat")).contains(") T ");
+  }
+
+  /** Their page faults, of which every program has some. */
+  @Override
+  public OptionalLong endedChildren() {
+    String stat = read(proc(ProcessHandle.current(), "stat"));
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 1).split(" ", -1);
+    return fields.length > CHILDRENS_FAULTS
+        ? OptionalLong.of(Long.parseLong(fields[CHILDRENS_FAULTS]))
+        : OptionalLong.empty();
   }
 
   /** The JDK reads every process on the machine to answer this, which takes milliseconds. */

@@ -11,16 +11,17 @@ public final class LogTail extends OutputStream {
   /** Twice what is kept, so that a flood of short lines moves the tail only now and then. */
   private final byte[] buffer = new byte[2 * CAPACITY];
 
+  private final Notices notices = new Notices();
   private int length;
 
   @Override
   public synchronized void write(int oneByte) {
-    makeRoom(1);
-    buffer[length++] = (byte) oneByte;
+    write(new byte[] {(byte) oneByte}, 0, 1);
   }
 
   @Override
   public synchronized void write(byte[] bytes, int offset, int count) {
+    notices.read(bytes, offset, count);
     int taken = Math.min(count, CAPACITY);
     makeRoom(taken);
     System.arraycopy(bytes, offset + count - taken, buffer, length, taken);
@@ -30,6 +31,11 @@ public final class LogTail extends OutputStream {
   public void append(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     write(bytes, 0, bytes.length);
+  }
+
+  /** In all that was written. */
+  public Notices notices() {
+    return notices;
   }
 
   public synchronized String text() {

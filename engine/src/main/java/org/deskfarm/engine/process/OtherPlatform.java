@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -144,6 +146,21 @@ final class OtherPlatform implements Platform {
   @Override
   public long outOfMemoryKills() {
     return 0;
+  }
+
+  @Override
+  public BooleanSupplier watchForFreeze() {
+    return () -> false;
+  }
+
+  @Override
+  public boolean isStopped(ProcessHandle process) {
+    return false;
+  }
+
+  @Override
+  public OptionalLong endedChildren() {
+    return OptionalLong.empty();
   }
 
   @Override

@@ -7,6 +7,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.deskfarm.engine.TaskException;
@@ -148,6 +150,18 @@ public interface Platform {
 
   /** Rises when the system kills a process that may be a task's, for lack of memory. */
   long outOfMemoryKills();
+
+  /**
+   * Starts a watch, which ends when it is asked whether this process has been frozen in a way that
+   * cuts programs' writes short. Ask it once.
+   */
+  BooleanSupplier watchForFreeze();
+
+  /** Whether a signal has stopped it; false if that can't be told. */
+  boolean isStopped(ProcessHandle process);
+
+  /** Rises whenever a child of this process is cleared away; empty if that can't be told. */
+  OptionalLong endedChildren();
 
   List<ProcessHandle> children(ProcessHandle parent);
 

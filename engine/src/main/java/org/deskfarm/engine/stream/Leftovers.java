@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
@@ -21,13 +22,20 @@ import org.deskfarm.engine.process.ProcessTree;
 final class Leftovers {
   private static final long PAUSE_NANOS = 250_000;
 
-  /** These answer "no" with status 1, and a subshell passes on its last command's answer. */
+  /** These answer "no" with status 1. */
   private static final Set<String> ANSWERING =
-      Set.of("grep", "egrep", "fgrep", "zgrep", "rg", "diff", "cmp", "sh", "bash", "dash");
+      Set.of("grep", "egrep", "fgrep", "zgrep", "rg", "diff", "cmp");
+
+  private static final Set<String> SHELLS = Set.of("sh", "bash", "dash");
 
   private record Ending(String program, ScriptExit status) {
     boolean isAnswer() {
       return status.value() == 1 && ANSWERING.contains(program);
+    }
+
+    /** A subshell passes on such an answer, but also the status of an exception in Python or R. */
+    boolean mayBeAnswer() {
+      return status.value() == 1 && SHELLS.contains(program);
     }
 
     TaskException failure(String subject) throws InterruptedException {
@@ -71,8 +79,10 @@ final class Leftovers {
    *
    * @param patience for the processes to end after it
    * @param watch throws if the task is no longer wanted
+   * @param doubts takes the endings that may be the script's doing or the PC's
    */
-  void judge(String subject, Duration patience, Runnable watch) throws InterruptedException {
+  void judge(String subject, Duration patience, Runnable watch, Consumer<String> doubts)
+      throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
     for (ProcessHandle each : all) {
       boolean filter = filters.contains(each);
@@ -82,14 +92,18 @@ final class Leftovers {
       Ending ending = await(each, deadline);
       ScriptExit status = ending.status();
       if (ProcessTree.wasTerminated(status.value())) {
-        // So a script stops a server that it started. But so, too, a PC leaves.
+        // So a script stops a server that it started. But so, too, a PC leaves or frees memory.
         ProcessTree.allowForDeparture(status.value());
         watch.run();
+        doubts.accept("a process that was writing the output was terminated");
       } else if ((filter || status.isSignal())
           && status.isFailure(settings)
           && !status.isBrokenPipe()
           && !ending.isAnswer()) {
-        throw ending.failure(subject);
+        if (!ending.mayBeAnswer()) {
+          throw ending.failure(subject);
+        }
+        doubts.accept("a filter of the output exited with status 1");
       }
     }
   }

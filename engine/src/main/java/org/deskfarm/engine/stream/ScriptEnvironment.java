@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.deskfarm.engine.process.StandardEnvironment;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Task;
 
@@ -27,9 +28,9 @@ public final class ScriptEnvironment {
       Path temporaryFolder) {
     Map<String, String> fromSettings = assignments(settings, task.hasMap());
     Map<String, String> own = task.getProgram().getStreaming().getEnvironmentMap();
-    standardise(environment, workingFolder, temporaryFolder);
-    if (own.keySet().stream().anyMatch(ScriptEnvironment::isLocale)
-        || fromSettings.keySet().stream().anyMatch(ScriptEnvironment::isLocale)) {
+    StandardEnvironment.apply(environment, workingFolder, temporaryFolder);
+    if (own.keySet().stream().anyMatch(StandardEnvironment::isLocale)
+        || fromSettings.keySet().stream().anyMatch(StandardEnvironment::isLocale)) {
       environment.remove("LC_ALL");
     }
     fromSettings.forEach((name, value) -> environment.put(name, expand(value, environment)));
@@ -39,25 +40,6 @@ public final class ScriptEnvironment {
     describe(task, exported);
     environment.putAll(asVariables(exported));
     environment.putAll(own);
-  }
-
-  /** The same on every PC, so that sort, awk and R order and print things alike everywhere. */
-  public static void standardise(
-      Map<String, String> environment, Path workingFolder, Path temporaryFolder) {
-    environment.keySet().removeIf(ScriptEnvironment::isLocale);
-    environment.put("LC_ALL", "C.UTF-8");
-    // Python on Windows ignores LC_ALL, and would read its pipes in the ANSI code page.
-    environment.put("PYTHONUTF8", "1");
-    environment.remove("PYTHONIOENCODING");
-    // Otherwise hash() of one string differs from map to map.
-    environment.put("PYTHONHASHSEED", "0");
-    // Set for a service's own logs, this would cost a script a system call for each line.
-    environment.remove("PYTHONUNBUFFERED");
-    // Shipped folders are shared, so nothing may be written beside a module.
-    environment.put("PYTHONDONTWRITEBYTECODE", "1");
-    environment.put("TZ", "UTC");
-    environment.put("PWD", workingFolder.toString());
-    environment.put("TMPDIR", temporaryFolder.toString());
   }
 
   private static void describe(Task task, Map<String, String> settings) {
@@ -160,9 +142,5 @@ public final class ScriptEnvironment {
     HadoopNames.withOlder(settings)
         .forEach((name, value) -> variables.put(PUNCTUATION.matcher(name).replaceAll("_"), value));
     return variables;
-  }
-
-  private static boolean isLocale(String name) {
-    return name.equals("LANG") || name.startsWith("LC_");
   }
 }

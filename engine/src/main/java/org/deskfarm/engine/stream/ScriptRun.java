@@ -7,11 +7,9 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.output.TextOnly;
-import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
@@ -39,7 +37,7 @@ final class ScriptRun {
   private final StreamingSettings settings;
   private final long memoryBytes;
   private final TaskContext context;
-  private final LongSupplier outOfMemoryKills;
+
   private final Pumps pumps = new Pumps();
   private final CountDownLatch outputHeld = new CountDownLatch(1);
 
@@ -54,17 +52,6 @@ final class ScriptRun {
       StreamingSettings settings,
       long memoryBytes,
       TaskContext context) {
-    this(subject, family, settings, memoryBytes, context, Platform.CURRENT::outOfMemoryKills);
-  }
-
-  ScriptRun(
-      String subject,
-      ProcessFamily family,
-      StreamingSettings settings,
-      long memoryBytes,
-      TaskContext context,
-      LongSupplier outOfMemoryKills) {
-    this.outOfMemoryKills = outOfMemoryKills;
     this.subject = subject;
     this.family = family;
     this.process = family.head();
@@ -77,7 +64,7 @@ final class ScriptRun {
   long run(ScriptInput input, Scripts.Feed feed, LineSplitter output, LineSplitter errors)
       throws IOException, InterruptedException {
     try {
-      long killsBefore = outOfMemoryKills.getAsLong();
+
       Thread reader = pumps.start(() -> drain(family.output(), output, true));
       Thread errorReader = pumps.start(() -> drain(family.errors(), errors, false));
       // A script that had all its input could exit before its output is safe from the JDK.
@@ -92,7 +79,7 @@ final class ScriptRun {
       var status = new ScriptExit(process.exitValue());
       boolean failed = status.isFailure(settings);
       if (!failed) {
-        awaitEndOfOutput(reader).judge(subject, LAST_WORDS, this::watch);
+        awaitEndOfOutput(reader).judge(subject, LAST_WORDS, this::watch, context::doubt);
         errorReader.join(LAST_WORDS);
       }
       family.kill();
@@ -106,12 +93,6 @@ final class ScriptRun {
       reader.join();
       feeder.join();
       pumps.check();
-      // A shell doesn't tell if the middle of a pipeline was the victim, and nor does the system.
-      if (outOfMemoryKills.getAsLong() != killsBefore) {
-        throw new TaskException(
-            Blame.HOST,
-            subject + " ran while this PC killed a process for lack of memory, perhaps its own.");
-      }
       if (input.wasLeftUnread() && input.mayHaveEndedAtControlZ()) {
         throw new TaskException(
             Blame.HOST,

@@ -3,7 +3,7 @@ package org.deskfarm.engine.worker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
+import org.deskfarm.engine.process.Notices;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
 
@@ -13,9 +13,6 @@ import org.deskfarm.format.wire.TaskResult;
  * must bear them out.
  */
 final class FullDisk {
-  private static final Pattern WORDS =
-      Pattern.compile("No space left on device|Disk quota exceeded|not enough space on the disk");
-
   /** Well above nothing, because a program that fails may delete what it wrote. */
   private static final long LITTLE_ROOM_BYTES = 1_000_000_000;
 
@@ -29,7 +26,7 @@ final class FullDisk {
     String message = result.getFailure().getMessage();
     if (result.hasFailure()
         && (blame == Blame.PROGRAM || blame == Blame.INPUT)
-        && WORDS.matcher(message + result.getLog()).find()
+        && Notices.NO_ROOM.matcher(message + result.getLog()).find()
         && !hasRoom(scratch)) {
       result
           .getFailureBuilder()
@@ -38,8 +35,12 @@ final class FullDisk {
     }
   }
 
-  private static boolean hasRoom(Path scratch) {
-    if (scratch.toFile().getUsableSpace() < LITTLE_ROOM_BYTES) {
+  static boolean isNear(Path scratch) {
+    return scratch.toFile().getUsableSpace() < LITTLE_ROOM_BYTES;
+  }
+
+  static boolean hasRoom(Path scratch) {
+    if (isNear(scratch)) {
       return false;
     }
     try {

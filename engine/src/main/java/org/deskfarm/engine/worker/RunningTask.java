@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.BulkOutputStream;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
@@ -28,8 +30,15 @@ final class RunningTask {
   private final LogTail log = new LogTail();
   private @Nullable Thread thread;
 
+  /** Null for code that can start no program. */
+  private final @Nullable Disturbances disturbances;
+
   RunningTask(Workload workload) {
     this.workload = workload;
+    disturbances =
+        Tenant.isSelfContained(workload.getTask()) || workload.getTask().getProgram().hasSurvey()
+            ? null
+            : new Disturbances(Platform.CURRENT, Path.of(workload.getScratch()));
     // The other half is for the job's own objects and the collector's elbow room.
     context = new TaskContext(workload.getTask().getProgram().getMemoryBytes() / 2);
   }
@@ -78,7 +87,17 @@ final class RunningTask {
       LOG.remove();
     }
     FullDisk.blame(result.setLog(log.text()), Path.of(workload.getScratch()));
+    if (disturbances != null) {
+      disturbances.judge(result.addAllDoubts(context.doubts()), log.notices());
+    }
     return result.build();
+  }
+
+  /** Takes the worker's descendants, a few times a second. */
+  void look(List<ProcessHandle> programs) {
+    if (disturbances != null) {
+      disturbances.look(programs);
+    }
   }
 
   /** Printing recurses into each cause and runs the job's code, and must not cost the result. */

@@ -208,6 +208,7 @@ public final class WorkerMain {
     double share = idleness + WEIGHT_OF_LOOK * ((idle ? 1 : 0) - idleness);
     idleness = share;
     for (RunningTask task : running.values()) {
+      task.look(descendants);
       send(task.report().addAllProcesses(processes).setWaiting(share > 0.5).build());
     }
   }

@@ -7,7 +7,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
@@ -84,7 +86,8 @@ public final class Workers implements AutoCloseable {
 
   /**
    * Runs a task to its end. Up to {@code slots} threads may call at once. The workload's paths must
-   * be absolute.
+   * be absolute. The result has neither output nor failure if the PC slept under its programs
+   * twice.
    *
    * @throws InterruptedException if the thread is interrupted, which cancels the task
    */
@@ -95,7 +98,8 @@ public final class Workers implements AutoCloseable {
       if (first == null) {
         suspectJob = task.getJob();
       } else if (first.getResult().getFailure().getBlame() == Blame.HOST
-          || habits.strange(task.getJob(), first.getChangedCopiesList()).isEmpty()) {
+          || (!isVoid(first.getResult())
+              && habits.strange(task.getJob(), first.getChangedCopiesList()).isEmpty())) {
         return first.getResult();
       }
       return runAgain(workload, listener, first == null ? List.of() : first.getChangedCopiesList());
@@ -103,6 +107,10 @@ public final class Workers implements AutoCloseable {
       Blame blame = pool.isClosed() ? Blame.NOBODY : Blame.HOST;
       return failure(blame, "A worker could not be started: " + e.getMessage(), "");
     }
+  }
+
+  private static boolean isVoid(TaskResult result) {
+    return !result.hasOutput() && !result.hasFailure();
   }
 
   private TaskResult runAgain(Workload workload, Listener listener, List<String> changedBefore)
@@ -224,7 +232,9 @@ public final class Workers implements AutoCloseable {
   private static TaskResult withOutput(TaskResult result, String output) {
     LogTail log = new LogTail();
     log.append(output + result.getLog());
-    return result.toBuilder().setLog(log.text()).build();
+    Set<String> doubts = new LinkedHashSet<>(result.getDoubtsList());
+    doubts.addAll(log.notices().missing());
+    return result.toBuilder().setLog(log.text()).clearDoubts().addAllDoubts(doubts).build();
   }
 
   private static boolean isLast(@Nullable News news) {

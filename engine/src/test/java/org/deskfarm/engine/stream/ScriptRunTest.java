@@ -12,8 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.process.InputPipe;
 import org.deskfarm.engine.process.ProcessFamily;
@@ -88,7 +86,7 @@ class ScriptRunTest {
     "echo half | { cat; sleep 3; exit 2; } | cat | sort &, status 2"
   })
   void aWriterThatFailsAfterItsScriptHasEndedFailsTheAttempt(String script, String status) {
-    assertThatThrownBy(() -> linesOf(script, () -> 0))
+    assertThatThrownBy(() -> linesOf(script))
         .hasMessageContaining("left a process writing its output, which exited with " + status);
   }
 
@@ -104,7 +102,7 @@ class ScriptRunTest {
         sleep 0.3; echo whole; kill $server
         """;
 
-    assertThat(linesOf(script, () -> 0)).containsExactly("whole");
+    assertThat(linesOf(script)).containsExactly("whole");
   }
 
   @ParameterizedTest
@@ -116,14 +114,14 @@ class ScriptRunTest {
         "seq 30000 | { sleep 2; cat; } & (sleep 1; exit 1) &"
       })
   void aHeartbeatIsNotBlamedForWhatOthersWrote(String script) throws Exception {
-    assertThat(linesOf(script, () -> 0)).hasSize(30_000);
+    assertThat(linesOf(script)).hasSize(30_000);
   }
 
   @ParameterizedTest
   @EnabledOnOs(OS.LINUX)
   @ValueSource(strings = {"sleep 1 | grep ERROR | cat &", "sleep 1 | grep ERROR &"})
   void aGrepThatFindsNothingHasNotFailed(String monitor) throws Exception {
-    assertThat(linesOf(monitor + " echo whole", () -> 0)).containsExactly("whole");
+    assertThat(linesOf(monitor + " echo whole")).containsExactly("whole");
   }
 
   @Test
@@ -140,20 +138,10 @@ class ScriptRunTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void whatIsStillOnItsWayToStandardErrorIsRead() throws Exception {
-    assertThat(linesOf("(sleep 0.1; echo counter >&2) >/dev/null &", () -> 0))
-        .containsExactly("counter");
+    assertThat(linesOf("(sleep 0.1; echo counter >&2) >/dev/null &")).containsExactly("counter");
   }
 
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void aPipelineIsNotBelievedIfThePcKilledSomethingForMemory() {
-    var kills = new AtomicLong();
-
-    assertThatThrownBy(() -> linesOf("echo half | cat", kills::incrementAndGet))
-        .hasMessageContaining("for lack of memory");
-  }
-
-  private static List<String> linesOf(String script, LongSupplier kills) throws Exception {
+  private static List<String> linesOf(String script) throws Exception {
     var context = new TaskContext(MEMORY);
     List<String> lines = new CopyOnWriteArrayList<>();
     LineSplitter.Receiver keep =
@@ -161,7 +149,7 @@ class ScriptRunTest {
     try (var family = new ProcessFamily(new ProcessBuilder("sh", "-c", script))) {
       var input = new ScriptInput(new InputPipe() {}, family.head(), Tolerance.NONE, context);
       var settings = new StreamingSettings(Program.getDefaultInstance());
-      new ScriptRun("sh", family, settings, MEMORY, context, kills)
+      new ScriptRun("sh", family, settings, MEMORY, context)
           .run(input, _ -> {}, new LineSplitter(keep, 100), new LineSplitter(keep, 100));
     }
     return lines;

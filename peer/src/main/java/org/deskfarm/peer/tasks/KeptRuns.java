@@ -98,8 +98,8 @@ final class KeptRuns {
                 .setHermetic(true)
                 .setMostMillis(SLOWDOWN * millis + SLACK_MILLIS)
                 .build());
-    if (hermetic.hasFailure()) {
-      return NO_SIGN_OF_NEED.contains(hermetic.getFailure().getBlame())
+    if (!hermetic.hasOutput()) {
+      return !hermetic.hasFailure() || NO_SIGN_OF_NEED.contains(hermetic.getFailure().getBlame())
           ? hermetic
           : result.setHermeticFailure(describe(hermetic)).build();
     }

@@ -78,6 +78,7 @@ public final class JobExecution implements Winners.Listener {
 
   private final Set<Long> rerun = new LinkedHashSet<>();
   private final Counters counters = new Counters();
+  private final SecondOpinions opinions = new SecondOpinions();
   private final long begunAt;
   private boolean awaitingLog;
   private boolean layingOut;
@@ -299,7 +300,8 @@ public final class JobExecution implements Winners.Listener {
       attempt.reported = true;
       attempts.remove(attempt);
     } else if (done.getResult().hasOutput()
-        && job.shuffle.fits(attempt.task, done.getResult().getOutput())) {
+        && job.shuffle.fits(attempt.task, done.getResult().getOutput())
+        && isBelieved(attempt, done.getResult())) {
       propose(attempt, done);
     } else if (done.getResult().hasFailure()) {
       fail(attempt, done.getResult());
@@ -307,6 +309,22 @@ public final class JobExecution implements Winners.Listener {
       planner.gaveUp(attempt);
       attempts.discard(attempt);
     }
+  }
+
+  private boolean isBelieved(Attempt attempt, TaskResult result) {
+    String peer = attempt.worker.name();
+    if (result.getDoubtsCount() == 0) {
+      opinions.sound(attempt.task, peer);
+      return true;
+    }
+    List<String> present = context.eligible.of(job).stream().map(WorkerState::name).toList();
+    List<String> working =
+        attempts.all().stream()
+            .filter(each -> each.task.hasRange() == attempt.task.hasRange())
+            .map(each -> each.worker.name())
+            .toList();
+    return opinions.confirm(attempt.task, peer, result, present, working, context.now())
+        && context.sessionManager.settled();
   }
 
   /** Of any peer, whether or not it has slots. */
@@ -324,6 +342,7 @@ public final class JobExecution implements Winners.Listener {
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */
   void left(WorkerState worker) {
     orders.left(worker);
+    opinions.left(worker.name(), context.now());
     if (planner.left(worker)) {
       losses.neededByOpenRanges(context.now());
     }

@@ -136,7 +136,9 @@ final class ModelAttempt extends AttemptSteps {
           task.hasReduce()
               ? engine.reduce(name.getRange() - order.getBand().getFirstRange(), pieces)
               : engine.map(name.getCheck());
-      done.getResultBuilder().setHermeticFailure(hermeticFailure);
+      done.getResultBuilder()
+          .setHermeticFailure(hermeticFailure)
+          .addAllDoubts(pc.doubts.apply(name));
       store(order, output);
     }
   }

@@ -1,8 +1,11 @@
 package org.deskfarm.lab.sim.trial;
 
+import java.util.List;
+import java.util.function.Function;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.lab.pc.ModelPc;
 import org.deskfarm.lab.pc.ObjectDisk;
 import org.deskfarm.lab.pc.Station;
@@ -29,6 +32,9 @@ final class Pc extends ModelPc {
 
   /** How many times longer than usual its tasks take. */
   int slowness = 1;
+
+  /** What its outputs come with. */
+  Function<TaskName, List<String>> doubts = _ -> List.of();
 
   private final Office office;
 

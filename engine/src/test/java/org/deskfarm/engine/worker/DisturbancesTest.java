@@ -1,0 +1,185 @@
+package org.deskfarm.engine.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.deskfarm.engine.TaskOutputs;
+import org.deskfarm.engine.job.LocalWorkloads;
+import org.deskfarm.engine.process.Launcher;
+import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.process.Platform;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.StreamingProgram;
+import org.deskfarm.format.wire.TaskFailure.Blame;
+import org.deskfarm.format.wire.TaskOutput;
+import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Workload;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever a PC does to a task's programs, a short output is never reported as a sound one. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(120)
+@Tag("slow")
+class DisturbancesTest {
+  @TempDir Path folder;
+  private LocalWorkloads workloads;
+  private Workers workers;
+
+  @BeforeEach
+  void start() throws IOException {
+    workloads = new LocalWorkloads(folder);
+    workers = new Workers(Launcher.PLAIN, folder.resolve("workers"), 1);
+  }
+
+  @AfterEach
+  void stop() {
+    workers.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cat <(no-such-tool); seq 9999 >&2",
+        "sh -c 'no-such-tool | sort'",
+        "echo $(/opt/no-such-tool)",
+        "env no-such-tool | cat",
+        "python3 -c 'import no_such_module' | sort",
+        "set -o pipefail; exec > >({ cat; sleep 3; false; } | sort)",
+        "exec > >(exec perl -e '<>; sleep 3; kill TERM => $$')"
+      })
+  void whatMayBeThePcsFaultIsDoubted(String script) throws Exception {
+    TaskResult result = run(script(script));
+
+    assertThat(result.hasOutput()).isTrue();
+    assertThat(result.getDoubtsList()).hasSize(1);
+  }
+
+  @Test
+  void aScriptsOwnComplaintsAreNot() throws Exception {
+    TaskResult result = run(script("echo 'P17: not found' >&2; cat absent; echo whole"));
+
+    assertThat(result.getDoubtsList()).isEmpty();
+    assertThat(output(result)).isEqualTo("whole");
+  }
+
+  @Test
+  void aScriptRunsAgainIfItsWorkerWasFrozen() throws Exception {
+    String nap =
+        "kill -STOP $PPID; while grep -qv ') T ' /proc/$PPID/task/*/stat; do :; done; kill -CONT"
+            + " $PPID; echo short";
+
+    assertThat(
+            output(
+                run(
+                    script(
+                        "if mkdir %s/napped; then %s; else echo whole; fi"
+                            .formatted(folder, nap)))))
+        .isEqualTo("whole");
+    assertThat(run(script(nap)).getResultCase()).isEqualTo(TaskResult.ResultCase.RESULT_NOT_SET);
+  }
+
+  @Test
+  void oneCategoryOfTheLocaleLeavesTheOthers() throws Exception {
+    Workload.Builder workload = script("locale charmap").toBuilder();
+    workload
+        .getTaskBuilder()
+        .getProgramBuilder()
+        .getStreamingBuilder()
+        .putEnvironment("LC_COLLATE", "C");
+
+    assertThat(output(run(workload.build()))).isEqualTo("UTF-8");
+  }
+
+  @Test
+  void aJavaTasksProgramsInheritWhatScriptsGet() {
+    assertThat(WorkerCommand.of(folder, 1, 1 << 30).environment())
+        .containsEntry("TZ", "UTC")
+        .containsEntry("PYTHONHASHSEED", "0");
+  }
+
+  @Test
+  void aKillForMemoryOrANapCountsOnlyIfAProgramRan() {
+    var counter = new AtomicLong();
+    Map<String, Supplier<Object>> pc = new HashMap<>();
+    pc.put("outOfMemoryKills", counter::incrementAndGet);
+    assertThat(judged(pc, folder, "").getFailure().getBlame()).isEqualTo(Blame.HOST);
+
+    pc.put("watchForFreeze", () -> (BooleanSupplier) () -> true);
+    pc.put("endedChildren", () -> OptionalLong.of(0));
+    assertThat(judged(pc, folder, "").hasOutput()).isTrue();
+  }
+
+  @Test
+  void aFullDiskFailsAnOutputAndANearlyFullOneOrAStopIsDoubted() {
+    Path noRoom = Path.of("/proc");
+    String words = "sort: write failed: No space left on device\n" + "more\n".repeat(9999);
+
+    assertThat(judged(Map.of(), noRoom, words).getFailure().getBlame()).isEqualTo(Blame.HOST);
+    assertThat(judged(Map.of(), noRoom, "").getDoubtsList()).hasSize(1);
+    assertThat(judged(Map.of(), folder, words).hasOutput()).isTrue();
+    assertThat(judged(Map.of("isStopped", () -> true), folder, "").getDoubtsList()).hasSize(1);
+  }
+
+  /** An output, on a PC that gives these answers and is otherwise calm. */
+  private static TaskResult judged(
+      Map<String, Supplier<Object>> answers, Path scratch, String errors) {
+    Map<String, Object> calm =
+        Map.of(
+            "watchForFreeze",
+            (BooleanSupplier) () -> false,
+            "outOfMemoryKills",
+            0L,
+            "endedChildren",
+            OptionalLong.empty(),
+            "taskProcesses",
+            List.of(),
+            "isStopped",
+            false);
+    var pc =
+        (Platform)
+            Proxy.newProxyInstance(
+                Platform.class.getClassLoader(),
+                new Class<?>[] {Platform.class},
+                (_, call, _) ->
+                    answers.getOrDefault(call.getName(), () -> calm.get(call.getName())).get());
+    var disturbances = new Disturbances(pc, scratch);
+    var log = new LogTail();
+    log.append(errors);
+    var result = TaskResult.newBuilder().setOutput(TaskOutput.getDefaultInstance());
+    disturbances.look(List.of(ProcessHandle.current()));
+    disturbances.judge(result, log.notices());
+    return result.build();
+  }
+
+  private Workload script(String script) throws IOException {
+    var mapper = StreamingProgram.newBuilder().addAllMapper(List.of("bash", "-c", script));
+    return workloads.generator(
+        Program.newBuilder().setStreaming(mapper).setMemoryBytes(100_000_000).build(), 0, 0, 100);
+  }
+
+  private TaskResult run(Workload workload) throws InterruptedException {
+    return workers.run(workload, (_, _) -> {});
+  }
+
+  private String output(TaskResult result) throws IOException {
+    return TaskOutputs.text(workloads, result).strip();
+  }
+}
