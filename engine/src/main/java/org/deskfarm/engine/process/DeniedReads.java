@@ -16,8 +16,7 @@ import org.deskfarm.engine.process.Seccomp.Match;
  * tracer leaves the file's name in a folder, where the worker finds it.
  */
 final class DeniedReads implements Platform.Denials {
-  static final List<Match> CALLS =
-      List.of(new Match(Tracee.OPEN, 0, 0), new Match(Tracee.OPEN_AT, 0, 0));
+  static final List<Match> CALLS = List.of(Match.all(Tracee.OPEN), Match.all(Tracee.OPEN_AT));
 
   /** Libraries look for the system's state, and for their own settings and caches, unasked. */
   private static final Pattern NO_TABLE = Pattern.compile("^/(var/(lib|cache|db)|run)/|/\\.[^./]");

@@ -37,12 +37,12 @@ final class DivertedSharedMemory {
   /** A filter can't read paths. By their flags it at least lets most opens pass at full speed. */
   private static final List<Match> CALLS =
       List.of(
-          new Match(OPEN, 1, O_RDWR_OR_NOFOLLOW),
-          new Match(OPEN_AT, 2, O_RDWR_OR_NOFOLLOW),
-          new Match(LINK, 0, 0),
-          new Match(LINK_AT, 0, 0),
-          new Match(UNLINK, 0, 0),
-          new Match(UNLINK_AT, 0, 0));
+          Match.anyBit(OPEN, 1, O_RDWR_OR_NOFOLLOW),
+          Match.anyBit(OPEN_AT, 2, O_RDWR_OR_NOFOLLOW),
+          Match.all(LINK),
+          Match.all(LINK_AT),
+          Match.all(UNLINK),
+          Match.all(UNLINK_AT));
 
   /** So much below its stack pointer is still a function's own. */
   private static final int RED_ZONE = 128;

@@ -6,15 +6,28 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A filter that stops chosen system calls of x86-64 for the {@link Tracer}. */
 final class Seccomp {
   /**
-   * The calls of this number in which that argument has any of these bits. With no bits, all.
+   * The calls of this number in which an argument passes a test.
    *
    * @param argument counted from 0
    */
-  record Match(int number, int argument, int bits) {}
+  record Match(int number, int argument, int test, int operand) {
+    static Match all(int number) {
+      return new Match(number, 0, IF_AT_LEAST, 0);
+    }
+
+    static Match above(int number, int argument, int limit) {
+      return new Match(number, argument, IF_AT_LEAST, limit + 1);
+    }
+
+    static Match anyBit(int number, int argument, int bits) {
+      return new Match(number, argument, IF_ANY_BIT, bits);
+    }
+  }
 
   private static final long PR_SET_SECCOMP = 22;
   private static final long MODE_FILTER = 2;
@@ -34,10 +47,16 @@ final class Seccomp {
 
   private Seccomp() {}
 
-  /** For good, for this thread and all that it starts. With no tracer those calls would fail. */
+  /**
+   * For good, for this thread and all that it starts. With no tracer those calls would fail. Large
+   * writes stop too, since tracing can cut them short.
+   */
   static void stopAt(List<Match> matches, boolean wantsResult) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      long[] filter = filter(matches, TRACE | (wantsResult ? 1 : 0));
+      long[] filter =
+          filter(
+              Stream.concat(matches.stream(), TracedWrite.CALLS.stream()).toList(),
+              TRACE | (wantsResult ? 1 : 0));
       long code = arena.allocateFrom(JAVA_LONG, filter).address();
       long program = arena.allocateFrom(JAVA_LONG, filter.length, code).address();
       if (CLibrary.call(CLibrary.PRCTL, PR_SET_SECCOMP, MODE_FILTER, program) < 0) {
@@ -55,7 +74,7 @@ final class Seccomp {
       code.add(instruction(LOAD, NUMBER_AT, 0, 0));
       code.add(instruction(IF_EQUAL, match.number(), 0, 3));
       code.add(instruction(LOAD, ARGUMENTS_AT + Long.BYTES * match.argument(), 0, 0));
-      code.add(instruction(match.bits() == 0 ? IF_AT_LEAST : IF_ANY_BIT, match.bits(), 0, 1));
+      code.add(instruction(match.test(), match.operand(), 0, 1));
       code.add(instruction(RETURN, action, 0, 0));
     }
     return code.add(instruction(RETURN, ALLOW, 0, 0)).build().toArray();

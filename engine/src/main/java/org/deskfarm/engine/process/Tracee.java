@@ -19,8 +19,9 @@ record Tracee(int thread) {
   // Places among the registers.
   static final int RESULT = 10;
   static final int NUMBER = 15;
+  static final int INSTRUCTION = 16;
   static final int STACK = 19;
-  static final List<Integer> ARGUMENTS = List.of(14, 13, 12, 7);
+  static final List<Integer> ARGUMENTS = List.of(14, 13, 12, 7, 9, 8);
   private static final int REGISTERS = 27;
 
   private static final long PTRACE = 101;
@@ -46,9 +47,9 @@ record Tracee(int thread) {
     request(CONTINUE, 0, signal);
   }
 
-  /** It stops again as it next enters or leaves a call. */
-  void resumeToCall() {
-    request(CONTINUE_TO_CALL, 0, 0);
+  /** The same, but it stops again as it next enters or leaves a call. */
+  void resumeToCall(int signal) {
+    request(CONTINUE_TO_CALL, 0, signal);
   }
 
   /** It stays stopped until it gets SIGCONT. */
@@ -77,6 +78,15 @@ record Tracee(int thread) {
   void setRegisters(long[] registers) {
     try (Arena arena = Arena.ofConfined()) {
       request(SET_REGISTERS, 0, arena.allocateFrom(JAVA_LONG, registers).address());
+    }
+  }
+
+  /** One of an array; 0 if it can't be read. */
+  long word(long array, int index) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment word = arena.allocate(JAVA_LONG);
+      request(PEEK, array + (long) Long.BYTES * index, word.address());
+      return word.get(JAVA_LONG, 0);
     }
   }
 

@@ -1,7 +1,6 @@
 package org.deskfarm.engine.process;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static org.deskfarm.engine.process.Tracee.ARGUMENTS;
 import static org.deskfarm.engine.process.Tracee.NUMBER;
 import static org.deskfarm.engine.process.Tracee.RESULT;
 
@@ -25,7 +24,6 @@ final class Tracer {
   private static final int EVENT_SECCOMP = 7;
   private static final int EVENT_STOP = 128;
 
-  private static final int WRITE = 1;
   private static final int CLOSE = 3;
   private static final int EINTR = 4;
 
@@ -35,10 +33,9 @@ final class Tracer {
   private final BiConsumer<Tracee, long[]> editor;
   private final BiConsumer<Tracee, long[]> observer;
 
-  /** The registers as they were, of threads that have yet to enter a changed call. */
-  private final Map<Tracee, long[]> beforeCall = new HashMap<>();
+  private final Map<Tracee, TracedWrite> writes = new HashMap<>();
 
-  /** The same of those that are in one. */
+  /** The registers as they were, of threads that are in a changed call. */
   private final Map<Tracee, long[]> inCall = new HashMap<>();
 
   /**
@@ -58,7 +55,7 @@ final class Tracer {
         var tracee = new Tracee(id);
         int status = word.get(JAVA_INT, 0);
         if ((status & 0xFF) != STOPPED) {
-          beforeCall.remove(tracee);
+          writes.remove(tracee);
           inCall.remove(tracee);
         } else if (status >> 8 == AT_CALL) {
           atCall(tracee);
@@ -70,25 +67,48 @@ final class Tracer {
   }
 
   private void atEvent(Tracee tracee, int event, int signal) {
-    long[] overtaken = beforeCall.remove(tracee);
-    if (overtaken != null) {
-      tracee.setRegisters(overtaken);
-    }
     if (event == EVENT_SECCOMP) {
-      edit(tracee);
+      beforeCall(tracee);
     } else if (event == EVENT_STOP && signal != SIGTRAP) {
       tracee.leaveStopped();
-    } else if (event != 0) {
-      tracee.resume(0);
-    } else if (signal == SIGCHLD) {
-      childEnded(tracee);
     } else {
-      tracee.resume(signal);
+      deliver(tracee, event == 0 ? signal : 0);
     }
   }
 
-  private void edit(Tracee tracee) {
+  /** Only a signal with a handler ends a write early, or fails a call. */
+  private void deliver(Tracee tracee, int signal) {
+    TracedWrite write = writes.remove(tracee);
+    if (write != null && write.isRewound()) {
+      if (signal == 0 || !tracee.catches(signal)) {
+        writes.put(tracee, write);
+        tracee.resumeToCall(signal);
+        return;
+      }
+      write.finish();
+    } else if (signal == SIGCHLD) {
+      long[] registers = tracee.registers();
+      if (registers[NUMBER] >= 0
+          && registers[NUMBER] != CLOSE
+          && registers[RESULT] == -EINTR
+          && !tracee.catches(signal)) {
+        registers[RESULT] = -ERESTARTNOHAND;
+        tracee.setRegisters(registers);
+      }
+    }
+    tracee.resume(signal);
+  }
+
+  private void beforeCall(Tracee tracee) {
     long[] original = tracee.registers();
+    TracedWrite begun = writes.remove(tracee);
+    if (TracedWrite.isOne(original)) {
+      writes.put(
+          tracee,
+          begun != null && begun.isAt(original) ? begun : new TracedWrite(tracee, original));
+      tracee.resumeToCall(0);
+      return;
+    }
     long[] edited = original.clone();
     editor.accept(tracee, edited);
     if (Arrays.equals(original, edited) && !tracee.filterWantsResult()) {
@@ -96,46 +116,20 @@ final class Tracer {
     } else {
       inCall.put(tracee, original);
       tracee.setRegisters(edited);
-      tracee.resumeToCall();
+      tracee.resumeToCall(0);
     }
-  }
-
-  /**
-   * Linux wakes a traced program for a SIGCHLD that it doesn't catch, and so cuts short a call that
-   * would have gone on. {@code python3 -u} would lose the rest of what it was writing.
-   */
-  private void childEnded(Tracee tracee) {
-    long[] registers = tracee.registers();
-    long number = registers[NUMBER];
-    long result = registers[RESULT];
-    boolean partly = number == WRITE && result > 0 && result < registers[ARGUMENTS.get(2)];
-    boolean failed = number >= 0 && number != CLOSE && result == -EINTR;
-    if (!(partly || failed) || tracee.catches(SIGCHLD)) {
-      tracee.resume(SIGCHLD);
-      return;
-    }
-    beforeCall.put(tracee, registers.clone());
-    if (partly) {
-      registers[ARGUMENTS.get(1)] += result;
-      registers[ARGUMENTS.get(2)] -= result;
-    }
-    registers[RESULT] = -ERESTARTNOHAND;
-    tracee.setRegisters(registers);
-    tracee.resumeToCall();
   }
 
   private void atCall(Tracee tracee) {
-    long[] entering = beforeCall.remove(tracee);
-    if (entering != null) {
-      inCall.put(tracee, entering);
-      tracee.resumeToCall();
+    TracedWrite write = writes.get(tracee);
+    if (write != null && write.advance()) {
+      tracee.resumeToCall(0);
       return;
     }
+    writes.remove(tracee);
     long[] original = inCall.remove(tracee);
     if (original != null) {
-      long written = original[RESULT];
-      long result = tracee.registers()[RESULT];
-      original[RESULT] = written > 0 ? written + Math.max(0, result) : result;
+      original[RESULT] = tracee.registers()[RESULT];
       tracee.setRegisters(original);
       observer.accept(tracee, original);
     }

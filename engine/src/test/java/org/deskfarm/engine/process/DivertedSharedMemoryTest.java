@@ -202,6 +202,57 @@ class DivertedSharedMemoryTest {
   }
 
   @Test
+  void norAnyKindOfWriteInAnyThread() throws Exception {
+    String script =
+        """
+        import os, random, socket, subprocess, threading
+        rows = random.Random(1).randbytes(3_000_000)
+        pieces = [rows[:1], rows[1:900_000], b"", rows[900_000:]]
+        def trial(ends, write):
+            got = bytearray()
+            def read():
+                while block := os.read(ends[0], 200_000):
+                    got.extend(block)
+                    if children:
+                        child = children.pop()
+                        child.kill()
+                        child.wait()
+            children = [subprocess.Popen(["sleep", "99"], stdout=subprocess.DEVNULL) for _ in range(12)]
+            reader = threading.Thread(target=read)
+            reader.start()
+            count = write(ends[1])
+            os.close(ends[1])
+            reader.join()
+            print(count == len(rows) and got == rows)
+        def pair():
+            return [end.detach() for end in socket.socketpair()]
+        for _ in range(5):
+            trial(os.pipe(), lambda end: os.write(end, rows))
+            trial(os.pipe(), lambda end: os.writev(end, pieces))
+            trial(pair(), lambda end: socket.socket(fileno=os.dup(end)).send(rows))
+            trial(pair(), lambda end: socket.socket(fileno=os.dup(end)).sendmsg(pieces))
+        """;
+
+    assertThat(python("ann", "-c", script).lines()).hasSize(20).containsOnly("True");
+  }
+
+  @Test
+  void aHandlerOrAFullPipeThatDoesNotWaitStillEndsAWrite() throws Exception {
+    String script =
+        """
+        import os, signal
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.2, 0.2)
+        for flags in (0, os.O_NONBLOCK):
+            ends = os.pipe2(flags)
+            print(os.write(ends[1], bytes(3_000_000)) == len(os.read(ends[0], 3_000_000)))
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        """;
+
+    assertThat(python("ann", "-c", script).lines()).containsExactly("True", "True");
+  }
+
+  @Test
   void aChildCanBeStoppedAndContinued() throws Exception {
     String script =
         """
