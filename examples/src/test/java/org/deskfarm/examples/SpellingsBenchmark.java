@@ -30,6 +30,7 @@ import org.deskfarm.engine.job.JavaTasks;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.shipped.Inventory;
 import org.deskfarm.engine.stream.StreamingTasks;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.Program;
@@ -143,7 +144,7 @@ public final class SpellingsBenchmark {
         TaskOutput output =
             program.hasJava()
                 ? JavaTasks.run(map, SpellingsBenchmark.class.getClassLoader(), context)
-                : StreamingTasks.run(map, folder, context, new LogTail());
+                : StreamingTasks.run(map, new Inventory(folder), context, new LogTail());
         rows += output.getInputRecords();
         sum += output.getCountersOrDefault("sum", 0);
       }

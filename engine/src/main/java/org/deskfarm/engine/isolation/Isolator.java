@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.engine.shipped.Inventory;
 import org.deskfarm.engine.shipped.OwnCopies;
 import org.deskfarm.format.wire.JavaProgram;
 import org.deskfarm.format.wire.ShippedFile;
@@ -34,10 +35,10 @@ public final class Isolator {
   }
 
   /** Calls {@code body} on this thread. A task that is not self-contained must be the only one. */
-  public <T> T run(Task task, Path shipped, TaskContext context, Function<ClassLoader, T> body)
+  public <T> T run(Task task, Inventory shipped, TaskContext context, Function<ClassLoader, T> body)
       throws IOException {
     JavaProgram program = task.getProgram().getJava();
-    Loaded job = load(task, shipped);
+    Loaded job = load(task, shipped.folder());
     if (!program.getSelfContained()) {
       return runAlone(job, shipped, context, body);
     } else if (program.getStateless()) {
@@ -57,7 +58,7 @@ public final class Isolator {
   }
 
   private <T> T runAlone(
-      Loaded job, Path shipped, TaskContext context, Function<ClassLoader, T> body)
+      Loaded job, Inventory shipped, TaskContext context, Function<ClassLoader, T> body)
       throws IOException {
     spent = true;
     if (!adoptsOrphans) {

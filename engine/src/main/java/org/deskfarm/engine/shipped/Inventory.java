@@ -13,13 +13,11 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -50,9 +48,6 @@ public final class Inventory {
   private final Map<Path, Content> written = new LinkedHashMap<>();
   private final Map<Path, Map<String, Object>> stamps = new HashMap<>();
   private final Map<Path, FileTime> complete = new LinkedHashMap<>();
-
-  /** A database's readers write beside it, so the times of these folders prove nothing. */
-  private final Set<Path> withDatabases = new HashSet<>();
 
   private long lastFullCheckNanos = System.nanoTime();
 
@@ -108,27 +103,40 @@ public final class Inventory {
     return Optional.empty();
   }
 
+  /** Gives a file a second name. */
+  synchronized void link(Path file, Path name) throws IOException {
+    Map<String, Object> before = stamp(file);
+    Files.createLink(name, file);
+    restamp(file, before);
+  }
+
+  synchronized void unlink(Path file, Path name) throws IOException {
+    Map<String, Object> before = stamp(file);
+    Files.delete(name);
+    restamp(file, before);
+  }
+
+  /** A change of names moves a file's ctime, which would have the next check read all of it. */
+  private void restamp(Path file, Map<String, Object> before) throws IOException {
+    Map<String, Object> after = stamp(file);
+    if (Stream.of(MODIFIED, "size")
+        .allMatch(key -> Objects.equals(before.get(key), after.get(key)))) {
+      stamps.replace(file, before, after);
+    }
+  }
+
   /** Makes a folder and those under it read-only, once all is written there. */
   void closeFolders(Path top) throws IOException {
     try (Stream<Path> paths = Files.walk(top)) {
       for (Path path : paths.filter(each -> Files.isDirectory(each, NOFOLLOW_LINKS)).toList()) {
         markComplete(path);
-        if (!withDatabases.contains(path)) {
-          path.toFile().setReadOnly();
-        }
+        path.toFile().setReadOnly();
       }
     }
   }
 
   /** Nothing more is to be made in this folder. Any change then shows, however coarse the clock. */
   public void markComplete(Path path) throws IOException {
-    try (Stream<Path> entries = Files.list(path)) {
-      for (Path entry : entries.toList()) {
-        if (SharedDatabases.isOne(entry)) {
-          withDatabases.add(path);
-        }
-      }
-    }
     complete.put(path, Files.getLastModifiedTime(Files.setLastModifiedTime(path, LONG_AGO)));
   }
 
@@ -153,14 +161,6 @@ public final class Inventory {
           entries
               .filter(each -> !written.containsKey(each) && !complete.containsKey(each))
               .toList();
-      if (withDatabases.contains(path)) {
-        for (Path each : added) {
-          if (!each.endsWith(PYTHON_CACHE) && !SharedDatabases.isLeftByReader(each)) {
-            return true;
-          }
-        }
-        return false;
-      }
       return added.isEmpty()
           ? !Files.getLastModifiedTime(path).equals(complete.get(path))
           : !added.equals(List.of(path.resolve(PYTHON_CACHE)));

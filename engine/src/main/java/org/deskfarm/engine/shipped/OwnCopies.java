@@ -17,36 +17,36 @@ import org.deskfarm.engine.TaskContext;
 /**
  * The shipped files as one script or Java task finds them in its working folder. It may change
  * them, and so may a virus scanner: closing this tells the context what became of them.
+ *
+ * <p>Large ones are hard links, in real folders. {@code find} and its like pass over a symbolic
+ * link.
  */
 public final class OwnCopies implements AutoCloseable {
   /** A folder with more files and folders than this takes too long to copy. */
   static final int MOST_COPIED = 200;
 
-  private record Copy(Path original, Path path, FileTime modified) {}
+  private record Copy(Path original, Path path, FileTime modified, boolean linked) {}
 
+  private final Inventory installed;
   private final Path workingFolder;
   private final TaskContext context;
   private final List<Copy> copies = new ArrayList<>();
 
-  private OwnCopies(Path workingFolder, TaskContext context) {
+  private OwnCopies(Inventory installed, Path workingFolder, TaskContext context) {
+    this.installed = installed;
     this.workingFolder = workingFolder;
     this.context = context;
   }
 
   /** Makes the installed files appear in a working folder. */
-  public static OwnCopies provide(Path installed, Path workingFolder, TaskContext context)
+  public static OwnCopies provide(Inventory installed, Path workingFolder, TaskContext context)
       throws IOException {
-    var own = new OwnCopies(workingFolder, context);
-    try (Stream<Path> entries = Files.list(installed)) {
+    var own = new OwnCopies(installed, workingFolder, context);
+    try (Stream<Path> entries = Files.list(installed.folder())) {
       for (Path entry : entries.toList()) {
         Path target = workingFolder.resolve(entry.getFileName());
-        if (Files.exists(target, NOFOLLOW_LINKS) || SharedDatabases.isLeftByReader(entry)) {
-          continue;
-        }
-        if (isSmall(entry)) {
-          own.copyAll(entry, target);
-        } else {
-          own.link(entry, target);
+        if (!Files.exists(target, NOFOLLOW_LINKS)) {
+          own.provideAll(entry, target, isSmall(entry));
         }
       }
     }
@@ -59,6 +59,17 @@ public final class OwnCopies implements AutoCloseable {
       fate(copy)
           .ifPresent(
               fate -> context.copyChanged(workingFolder.relativize(copy.path) + " was " + fate));
+      if (copy.linked) {
+        unlink(copy);
+      }
+    }
+  }
+
+  private void unlink(Copy copy) {
+    try {
+      installed.unlink(copy.original, copy.path);
+    } catch (IOException goneOrLocked) {
+      // It goes with the working folder.
     }
   }
 
@@ -74,41 +85,42 @@ public final class OwnCopies implements AutoCloseable {
     }
   }
 
-  private void copyAll(Path entry, Path target) throws IOException {
+  private void provideAll(Path entry, Path top, boolean small) throws IOException {
     try (Stream<Path> paths = Files.walk(entry)) {
-      for (Path path : paths.toList()) {
-        copy(path, target.resolve(entry.relativize(path)));
+      for (Path original : paths.toList()) {
+        context.alive();
+        Path target = top.resolve(entry.relativize(original));
+        if (Files.isDirectory(original, NOFOLLOW_LINKS)) {
+          Files.createDirectory(target);
+        } else if (Files.isSymbolicLink(original)) {
+          Files.copy(original, target, COPY_ATTRIBUTES, NOFOLLOW_LINKS);
+        } else if (small || !link(original, target)) {
+          copy(original, target);
+        }
       }
     }
   }
 
   private void copy(Path original, Path target) throws IOException {
-    if (Files.isDirectory(original, NOFOLLOW_LINKS)) {
-      Files.createDirectory(target);
-      return;
-    }
-    Files.copy(original, target, COPY_ATTRIBUTES, NOFOLLOW_LINKS);
-    if (!Files.isSymbolicLink(original)) {
-      target.toFile().setWritable(true);
-      note(original, target);
-      if (Files.mismatch(original, target) >= 0) {
-        throw ShippedFiles.changed(original.getFileName());
-      }
+    Files.copy(original, target, COPY_ATTRIBUTES).toFile().setWritable(true);
+    note(original, target, false);
+    if (Files.mismatch(original, target) >= 0) {
+      throw ShippedFiles.changed(original.getFileName());
     }
   }
 
-  private void link(Path entry, Path target) throws IOException {
+  private boolean link(Path original, Path target) throws IOException {
     try {
-      Files.createSymbolicLink(target, entry);
-    } catch (FileSystemException windowsWantsAPrivilege) {
-      copyAll(entry, target);
-      return;
+      installed.link(original, target);
+    } catch (FileSystemException noHardLinksHere) {
+      return false;
     }
-    note(entry, target);
+    note(original, target, true);
+    return true;
   }
 
-  private void note(Path original, Path path) throws IOException {
-    copies.add(new Copy(original, path, Files.getLastModifiedTime(path, NOFOLLOW_LINKS)));
+  private void note(Path original, Path path, boolean linked) throws IOException {
+    copies.add(new Copy(original, path, Files.getLastModifiedTime(path, NOFOLLOW_LINKS), linked));
   }
 
   /** Empty if it is as it was provided. */

@@ -16,6 +16,7 @@ import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessTree;
+import org.deskfarm.engine.shipped.Inventory;
 import org.deskfarm.engine.shipped.ShippedFiles;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.Cut;
@@ -44,7 +45,7 @@ public final class LocalStreaming {
 
   private final SubmitJob job;
   private final Program program;
-  private final Path installed;
+  private final Inventory installed;
   private final LocalWorkloads workloads;
   private final TaskContext context;
   private final LogTail log;
@@ -71,7 +72,7 @@ public final class LocalStreaming {
     Runtime.getRuntime().addShutdownHook(ending);
     try {
       LocalStreaming local = new LocalStreaming(job, folder, log);
-      ShippedFiles.installLocal(job.getShippedList(), local.installed);
+      ShippedFiles.installLocal(job.getShippedList(), local.installed.folder());
       result.setOutput(local.runJob(sources, sampleRecords, out));
     } catch (TaskException e) {
       if (e.getCause() instanceof InterruptedException interruption) {
@@ -98,7 +99,7 @@ public final class LocalStreaming {
     this.job = job;
     this.log = log;
     program = job.getProgram();
-    installed = Files.createDirectory(folder.resolve("shipped"));
+    installed = new Inventory(Files.createDirectory(folder.resolve("shipped")));
     workloads = new LocalWorkloads(folder);
     context =
         new TaskContext(Math.min(program.getMemoryBytes(), Runtime.getRuntime().maxMemory()) / 2);

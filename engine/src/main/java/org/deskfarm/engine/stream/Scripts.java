@@ -16,6 +16,7 @@ import org.deskfarm.engine.process.Platform;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.engine.process.ScriptStarter;
 import org.deskfarm.engine.process.ShortNames;
+import org.deskfarm.engine.shipped.Inventory;
 import org.deskfarm.engine.shipped.OwnCopies;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -37,14 +38,14 @@ final class Scripts {
   private final StreamingSettings settings;
   private final TaskContext context;
   private final LogTail log;
-  private final Path shipped;
+  private final Inventory shipped;
   private final Path scratch;
   private final boolean hermetic;
 
   Scripts(
       Workload workload,
       StreamingSettings settings,
-      Path shipped,
+      Inventory shipped,
       TaskContext context,
       LogTail log) {
     task = workload.getTask();
@@ -80,7 +81,7 @@ final class Scripts {
     }
     Path folder = ShortNames.newFolder(scratch, "");
     try (ScriptStarter starter =
-            hermetic ? new Hermetic(List.of(scratch, shipped)) : ScriptStarter.PLAIN;
+            hermetic ? new Hermetic(List.of(scratch, shipped.folder())) : ScriptStarter.PLAIN;
         Alias alias = starter.shortName(folder)) {
       Path workingFolder = Files.createDirectory(folder.resolve("work"));
       Path temporaryFolder = Files.createDirectory(alias.path().resolve("tmp"));

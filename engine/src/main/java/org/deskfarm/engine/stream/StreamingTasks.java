@@ -2,7 +2,6 @@ package org.deskfarm.engine.stream;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
@@ -10,6 +9,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.shipped.Inventory;
 import org.deskfarm.engine.shuffle.BaseWriter;
 import org.deskfarm.engine.shuffle.RecordCursor;
 import org.deskfarm.engine.shuffle.RecordSink;
@@ -31,15 +31,15 @@ public final class StreamingTasks {
   private final ShuffledLines shuffled;
   private final Scripts scripts;
   private final Readers readers;
-  private final Path shipped;
+  private final Inventory shipped;
 
   /**
-   * Runs a task whose files are in the folder {@code shipped}.
+   * Runs a task whose files are in the folder of {@code shipped}.
    *
    * @throws TaskException if it fails
    */
-  public static TaskOutput run(Workload workload, Path shipped, TaskContext context, LogTail log)
-      throws IOException {
+  public static TaskOutput run(
+      Workload workload, Inventory shipped, TaskContext context, LogTail log) throws IOException {
     StreamingTasks run = new StreamingTasks(workload, shipped, context, log);
     Task task = workload.getTask();
     TaskOutput.Builder output;
@@ -58,7 +58,7 @@ public final class StreamingTasks {
     return output.putAllCounters(context.counters()).build();
   }
 
-  StreamingTasks(Workload workload, Path shipped, TaskContext context, LogTail log) {
+  StreamingTasks(Workload workload, Inventory shipped, TaskContext context, LogTail log) {
     this.workload = workload;
     this.task = workload.getTask();
     this.context = context;
@@ -155,7 +155,7 @@ public final class StreamingTasks {
   }
 
   private MapperInput mapper(List<Portion> input) throws IOException {
-    return new MapperInput(task, settings, input, readers, shipped, context);
+    return new MapperInput(task, settings, input, readers, shipped.folder(), context);
   }
 
   /** One process for all partitions. */

@@ -16,6 +16,7 @@ import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.engine.shipped.Inventory;
 import org.deskfarm.engine.stage.StageRunner;
 import org.deskfarm.engine.stream.StreamingTasks;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -64,7 +65,7 @@ final class TaskRunner {
     }
   }
 
-  private TaskOutput run(Workload workload, Path shipped, TaskContext context, LogTail log)
+  private TaskOutput run(Workload workload, Inventory shipped, TaskContext context, LogTail log)
       throws IOException {
     if (workload.getTask().getProgram().hasSurvey()) {
       return SurveyTask.run(workload, context);

@@ -35,7 +35,7 @@ import org.deskfarm.format.wire.Workload;
 final class UnpackedCode {
   /** A task, given the folder that holds its files under their names. */
   interface User<T> {
-    T run(Path folder) throws IOException;
+    T run(Inventory files) throws IOException;
   }
 
   private static final class Copy {
@@ -62,7 +62,7 @@ final class UnpackedCode {
     try {
       T result;
       try {
-        result = task.run(copy.inventory.folder());
+        result = task.run(copy.inventory);
       } catch (IOException | RuntimeException | LinkageError failure) {
         // It may only have failed because a file was changed.
         requireUnchanged(code, copy, context);

@@ -35,9 +35,11 @@ class ShippedFilesTest {
   @Test
   void zipsAndTarsUnpackUnderTheirNames() throws IOException {
     Path work = Files.createDirectory(folder.resolve("work"));
-    OwnCopies.provide(install("zipped", zip("lib/a.txt")), work, new TaskContext(0));
+    OwnCopies.provide(new Inventory(install("zipped", zip("lib/a.txt"))), work, new TaskContext(0));
     OwnCopies.provide(
-        install("tarred", tar("alias", "lib/a.txt", "./lib/a.txt")), work, new TaskContext(0));
+        new Inventory(install("tarred", tar("alias", "lib/a.txt", "./lib/a.txt"))),
+        work,
+        new TaskContext(0));
 
     assertThat(work.resolve("zipped/lib/a.txt")).hasContent("rates");
     assertThat(work.resolve("tarred/alias")).hasContent("rates");

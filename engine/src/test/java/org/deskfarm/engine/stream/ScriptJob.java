@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.LogTail;
+import org.deskfarm.engine.shipped.Inventory;
 import org.deskfarm.engine.shipped.ShippedFiles;
 import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.Program;
@@ -97,7 +98,7 @@ final class ScriptJob {
 
   TaskOutput run(Workload workload) throws IOException {
     context = new TaskContext(sortBytes);
-    TaskOutput output = StreamingTasks.run(workload, shipped, context, log);
+    TaskOutput output = StreamingTasks.run(workload, new Inventory(shipped), context, log);
     output.getCountersMap().forEach((name, amount) -> counters.merge(name, amount, Long::sum));
     return output;
   }

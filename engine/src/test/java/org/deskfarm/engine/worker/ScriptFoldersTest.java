@@ -80,9 +80,21 @@ class ScriptFoldersTest {
       assertThat(output(run(script("echo big.*")))).isEqualTo("big.db");
     }
     for (String ending : List.of(".rows", "-wal")) {
-      String write = "f=$(readlink big.db)%s; rm -f $f; echo 1 >$f".formatted(ending);
-      assertThat(run(script(write)).getFailure().getMessage()).contains("which tasks share");
+      String write = "echo 1 >>$(realpath big.db)%s; cat big.db?*".formatted(ending);
+      for (int task = 0; task < 2; task++) {
+        assertThat(output(run(script(write)))).isEqualTo("1");
+      }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 17 << 20})
+  void whatIsShippedLooksTheSameAtAnySize(int size) throws Exception {
+    shipFolder("deep/rates", new byte[size]);
+    shipment.add("table", new byte[size]);
+
+    assertThat(output(run(script("echo $(find * -printf '%y:%p\\n' | sort) $(stat -c %s table)"))))
+        .isEqualTo("d:lib d:lib/deep f:lib/deep/rates f:table " + size);
   }
 
   @ParameterizedTest

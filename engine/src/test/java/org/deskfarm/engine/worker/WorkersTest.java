@@ -358,7 +358,10 @@ class WorkersTest {
     shipment.add(folderOfOne, zipped.toByteArray());
 
     for (String tidying : List.of("true", "rm " + file)) {
-      String write = "chmod u+w lib/ lib/deep; echo 1 >%s; %s".formatted(file, tidying);
+      assertThat(output(run(script("echo 1 >>%s; cat %<s".formatted(file))))).isEqualTo("1");
+      String write =
+          "cd %s; chmod u+w lib/ lib/deep; echo 1 >%s; %s"
+              .formatted(unpackedRates().getParent(), file, tidying);
       assertBlames(run(script(write)), Blame.PROGRAM, "which tasks share");
     }
     assertThat(output(run(script("echo $(ls lib lib/deep)"))))
