@@ -128,6 +128,25 @@ final class TablesIT extends OnOneFarm {
   }
 
   @Test
+  void aFieldsOwnSignIsKeptOrRefused() throws Exception {
+    String own = "id,note\nA,it showed \u240a\n";
+    farm.ok("put", write("own-sign", own), "/own-signs/a");
+    String copy =
+        "deskfarm stream --reducers 0 --mapper cat --csv --output-columns id,note --input"
+            + " /own-signs --replace --output /own-signs.out";
+    bash(copy).expect(0);
+    assertThat(farm.ok("cat", "--table", "/own-signs.out").out()).isEqualTo(own);
+
+    farm.ok("put", write("a-break", "id,note\nB,\"two\nlines\"\n"), "/own-signs/b");
+    bash(copy).expect(0);
+
+    assertThat(farm.refused("get", "--table", "/own-signs.out", "own.csv"))
+        .contains("its own text", "--allow breaks");
+    assertThat(bash(copy + "2 --files store:/own-signs.out").expect(1).err())
+        .contains("table:/own-signs.out");
+  }
+
+  @Test
   void aSignThatStoodForNoLineBreakStays() throws Throwable {
     assertTable("signs", "id,note", "A\t\u240a\n", "A,\u240a");
   }

@@ -46,6 +46,7 @@ final class Shipping implements AutoCloseable {
   private final Fetcher fetcher;
   private final Map<String, ShippedFile> byName = new LinkedHashMap<>();
   private final Map<Path, String> namesBySource = new HashMap<>();
+  private final Map<String, String> wordsByName = new HashMap<>();
   private final Map<String, Long> versions = new HashMap<>();
   private final Map<Path, List<Long>> copiedFrom = new HashMap<>();
   private @Nullable Scratch scratch;
@@ -94,22 +95,39 @@ final class Shipping implements AutoCloseable {
   List<String> forTask(List<String> command) throws IOException, InterruptedException {
     List<String> words = new ArrayList<>();
     for (String word : command) {
-      File file = new File(word);
-      boolean isProgram = words.isEmpty() && !file.isAbsolute();
-      if (isInTaskFolder(word)) {
-        words.add(word);
-      } else if ((isProgram || file.getParent() != null) && shippedName(file) != null) {
-        words.add(Objects.requireNonNull(shippedName(file)));
-      } else if (isProgram && !file.exists() && byName.containsKey(file.getName())) {
-        words.add(file.getName());
-      } else if (isProgram && file.isFile() && (file.getParent() != null || word.contains("."))) {
-        add(word, false);
-        words.add(file.getName());
-      } else {
-        words.add(word);
-      }
+      words.add(forTask(word, words.isEmpty()));
+      requireOneMeaning(word, words.getLast().replaceFirst("^\\./", ""));
     }
     return words;
+  }
+
+  private String forTask(String word, boolean first) throws IOException, InterruptedException {
+    File file = new File(word);
+    boolean isProgram = first && !file.isAbsolute();
+    if (isInTaskFolder(word)) {
+      return word;
+    } else if ((isProgram || file.getParent() != null) && shippedName(file) != null) {
+      return Objects.requireNonNull(shippedName(file));
+    } else if (isProgram && !file.exists() && byName.containsKey(file.getName())) {
+      return file.getName();
+    } else if (isProgram && file.isFile() && (file.getParent() != null || word.contains("."))) {
+      add(word, false);
+      return file.getName();
+    }
+    return word;
+  }
+
+  /** Two words that are different files here must not be one file in the task's folder. */
+  private void requireOneMeaning(String word, String name) throws IOException {
+    File file = new File(word);
+    if (file.isFile() || !word.replaceFirst("^\\./", "").equals(name)) {
+      String earlier = wordsByName.computeIfAbsent(name, _ -> word);
+      if (!new File(earlier).getCanonicalFile().equals(file.getCanonicalFile())) {
+        throw new IllegalArgumentException(
+            "%s and %s would both be %s in a task's folder; rename one of them"
+                .formatted(earlier, word, name));
+      }
+    }
   }
 
   private boolean isInTaskFolder(String word) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.Store;
+import org.deskfarm.engine.input.LineBreakSign;
 import org.deskfarm.format.text.OptionWords;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
@@ -55,6 +56,12 @@ enum StoredForm {
    * only describe the file's layout leave its rows and values as the script's author sees them.
    */
   private static void requireFaceValue(NamedFile file, String named) throws IOException {
+    if (LineBreakSign.stoodForAny(file.getManifest().getReading().getLineBreakSigns())) {
+      throw new IOException(
+          ("%s has signs for its fields' line breaks, which a task that opens it would take for"
+                  + " text. Ship table:%s for plain CSV, or bytes:%2$s for the bytes as they are")
+              .formatted(file.getPath(), named));
+    }
     String applied =
         OptionWords.of(
             file.getManifest().getReading().toBuilder()

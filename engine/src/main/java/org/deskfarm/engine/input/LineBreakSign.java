@@ -22,13 +22,38 @@ public final class LineBreakSign {
   /** A CR came as {@link #RETURN_TEXT}, so {@link #TEXT} stood for LF alone. */
   public static final int OWN_RETURN = 8;
 
+  /** A field of the input had {@link #TEXT} itself, or {@link #RETURN_TEXT}. */
+  private static final int OWN_SIGN = 16;
+
+  private static final int OWN_RETURN_SIGN = 32;
+  private static final int BREAKS = LF | CRLF | CR;
+
   private static final byte[] BYTES = TEXT.getBytes(UTF_8);
   private static final byte[] RETURN_BYTES = RETURN_TEXT.getBytes(UTF_8);
 
   private LineBreakSign() {}
 
+  /** Whether any sign stood for a line break. */
+  public static boolean stoodForAny(int spellings) {
+    return (spellings & (BREAKS | OWN_RETURN)) != 0;
+  }
+
   static boolean stoodForSeveral(int spellings) {
-    return Integer.bitCount(spellings & ~OWN_RETURN) > 1;
+    return Integer.bitCount(spellings & BREAKS) > 1 || stoodForItselfToo(spellings);
+  }
+
+  static boolean stoodForItselfToo(int spellings) {
+    return ((spellings & OWN_SIGN) != 0 && (spellings & BREAKS) != 0)
+        || ((spellings & OWN_RETURN_SIGN) != 0 && (spellings & OWN_RETURN) != 0);
+  }
+
+  /** The bit for a sign that begins here in a field's own text, or 0. */
+  public static int ownAt(byte[] bytes, int at, int end) {
+    if (bytes[at] != BYTES[0] || end - at < BYTES.length) {
+      return 0;
+    }
+    return (isAt(bytes, at, BYTES) ? OWN_SIGN : 0)
+        | (isAt(bytes, at, RETURN_BYTES) ? OWN_RETURN_SIGN : 0);
   }
 
   /**
@@ -42,10 +67,10 @@ public final class LineBreakSign {
     ByteArrayOutputStream restored = null;
     for (int at = start; at <= end - BYTES.length; at++) {
       boolean ownReturn = (spellings & OWN_RETURN) != 0 && isAt(bytes, at, RETURN_BYTES);
-      if (ownReturn || isAt(bytes, at, BYTES)) {
+      if (ownReturn || ((spellings & BREAKS) != 0 && isAt(bytes, at, BYTES))) {
         restored = restored == null ? new ByteArrayOutputStream(value.length()) : restored;
         restored.write(bytes, start, at - start);
-        restored.writeBytes(spelling(ownReturn ? CR : spellings & ~OWN_RETURN).getBytes(UTF_8));
+        restored.writeBytes(spelling(ownReturn ? CR : spellings & BREAKS).getBytes(UTF_8));
         start = at + BYTES.length;
       }
     }

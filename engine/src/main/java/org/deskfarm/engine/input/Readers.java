@@ -74,6 +74,11 @@ public final class Readers {
   void reportUnknownLineBreak(TextOptions options) {
     if (Allowance.BREAKS.isIn(options)) {
       return;
+    } else if (!feedsScript && LineBreakSign.stoodForItselfToo(options.getLineBreakSigns())) {
+      throw new BadRecordException(
+          "a field has a sign, U+240A or U+240D, that may be a line break or its own text: the"
+              + " script that wrote it got both. Replace the input's own signs and run that job"
+              + " again, or give --allow breaks to read them all as line breaks");
     } else if (!feedsScript) {
       throw new BadRecordException(
           "a field has a line break that may have been LF, CRLF or CR: the script that wrote it got"

@@ -81,12 +81,14 @@ final class CsvLines {
     }
   }
 
-  private static boolean isPlain(byte[] bytes, int start, int end) {
+  /** Notes the signs that it passes. */
+  private boolean isPlain(byte[] bytes, int start, int end) {
     for (int at = start; at < end; at++) {
       byte next = bytes[at];
       if (next <= ',' && (next == ',' || next == '"' || next == '\n' || next == '\r')) {
         return false;
       }
+      lineBreaks |= LineBreakSign.ownAt(bytes, at, end);
     }
     return true;
   }
@@ -107,6 +109,7 @@ final class CsvLines {
           lineBreaks |= next == '\r' ? LineBreakSign.CR : LineBreakSign.LF;
         }
       } else {
+        lineBreaks |= LineBreakSign.ownAt(bytes, at, end);
         out.write(next);
         if (next == '"') {
           out.write(next);

@@ -41,6 +41,7 @@ public final class HadoopSettings {
           StreamingSettings.PLAIN_OUTPUT,
           StreamingSettings.CSV_COLUMNS,
           StreamingSettings.CSV_RETURNS,
+          StreamingSettings.CSV_HEADERS_DIFFER,
           StreamingSettings.UNREAD_INPUT_FAILS,
           "stream.non.zero.exit.is.failure",
           "stream.map.input.field.separator",

@@ -67,7 +67,7 @@ final class MapperInput {
             settings.csvReturns,
             program.getRecords() == RecordKind.CSV_ROWS
                 && settings.csvColumns.isEmpty()
-                && HeaderVariable.isNamedIn(command, shipped));
+                && (settings.csvHeadersDiffer || HeaderVariable.isNamedIn(command, shipped)));
     this.keepsPortionsApart = settings.linesPerMap > 0;
     this.format = settings.mapInput;
     List<Source> sources = portions.stream().map(Portion::source).distinct().toList();

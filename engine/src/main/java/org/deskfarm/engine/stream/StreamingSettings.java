@@ -16,6 +16,7 @@ public final class StreamingSettings {
   public static final String PLAIN_OUTPUT = "stream.output.plain";
   static final String CSV_COLUMNS = "stream.csv.columns";
   static final String CSV_RETURNS = "stream.csv.returns";
+  static final String CSV_HEADERS_DIFFER = "stream.csv.headers.differ";
   static final String UNREAD_INPUT_FAILS = "stream.unread.input.is.failure";
 
   private static final Pattern IDENTITY =
@@ -73,6 +74,8 @@ public final class StreamingSettings {
    * whose fields have several kinds. See journal/bugs/mixed_line_breaks_became_lf.md.
    */
   final boolean csvReturns;
+
+  final boolean csvHeadersDiffer;
 
   /** Whether one mapper may read several files, and is then not told their names. */
   final boolean combinesFiles;
@@ -151,6 +154,7 @@ public final class StreamingSettings {
             .filter(name -> !name.isEmpty())
             .toList();
     csvReturns = given.flag(CSV_RETURNS, false);
+    csvHeadersDiffer = given.flag(CSV_HEADERS_DIFFER, false);
     boolean csv = program.getRecords() == RecordKind.CSV_ROWS;
     require(csv || csvColumns.isEmpty(), CSV_COLUMNS + " needs --csv.");
     require(

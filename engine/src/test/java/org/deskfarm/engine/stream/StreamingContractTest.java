@@ -268,4 +268,25 @@ class StreamingContractTest {
     assertThat(out.toString(UTF_8)).isEqualTo("a\t1\nb\t2\nc\t1\n");
     assertThat(result.getOutput().getInputRecords()).isEqualTo(4);
   }
+
+  @Test
+  void onlyTheMappersOwnScriptOrAnOptionLetsHeadersDiffer() throws IOException {
+    var job =
+        new ScriptJob(folder)
+            .input("/in/1.csv", "paid,reserve\n1,2\n", 99)
+            .input("/in/2.csv", "reserve,paid\n3,4\n", 99);
+    job.ship("other.sh", ": $stream_csv_header; cat").program.setRecords(RecordKind.CSV_ROWS);
+
+    assertThat(checksHeader(job.mapper("cut -d, -f1"))).isTrue();
+    assertThat(checksHeader(job.mapper("sh -c 'sh ./other.sh|sort'"))).isFalse();
+    assertThat(checksHeader(job.mapper("cat").set(StreamingSettings.CSV_HEADERS_DIFFER, "true")))
+        .isFalse();
+  }
+
+  private static boolean checksHeader(ScriptJob job) throws IOException {
+    return job.run(job.workloads.maps(job.program.build(), 0).getFirst())
+            .getInputTraits()
+            .getHeaderCount()
+        > 0;
+  }
 }

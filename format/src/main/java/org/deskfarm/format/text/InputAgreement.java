@@ -47,7 +47,8 @@ public final class InputAgreement {
       known.setHeaderFile(found.getHeaderFile()).addAllHeader(found.getHeaderList());
     } else if (!found.getHeaderFile().isEmpty() && !isKnownHeader(found.getHeaderList())) {
       return ("%s has the header %s, but %s has %s. Name the columns to read with --csv-columns;"
-              + " for a file that has no header, give --columns")
+              + " for a file that has no header, give --columns; for a mapper whose library"
+              + " reads each file's header, give -D stream.csv.headers.differ=true")
           .formatted(
               found.getHeaderFile(),
               shown(found.getHeaderList()),
