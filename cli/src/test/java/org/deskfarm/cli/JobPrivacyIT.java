@@ -77,8 +77,11 @@ class JobPrivacyIT extends InOneOffice {
       Files.createFile(folder.resolve(name, "store/objects/witness"));
     }
 
-    String job = "stream --files harm.sh --reducers 0 --input /ann/notes --output /ann/harm " + ANN;
-    office.ok(Stream.concat(Stream.of(job.split(" ")), Stream.of("--mapper=sh harm.sh")).toArray());
+    String job = "stream --reducers 0 --input /ann/notes --output /ann/harm " + ANN;
+    office.ok(
+        Stream.concat(
+                Stream.of(job.split(" ")), Stream.of("--mapper=sh " + folder.resolve("harm.sh")))
+            .toArray());
 
     assertThat(office.ok(ANN, "cat", "/ann/notes").out()).isEqualTo("private\n");
     for (String name : names) {

@@ -141,7 +141,7 @@ class PackageIT {
     shell(
         releases,
         """
-        set -e; ln -s '%s/releases/%s' . && cp -Rs "$PWD"/*/ 99.0.0 && cd 99.0.0
+        set -e; ln -s '%s/releases/%s' . && cp -Rs "$PWD/%2$s/" 99.0.0 && cd 99.0.0
         cp --remove-destination ../%2$s/bin/deskfarm bin && rm lib/examples.jar && : >lib/examples.jar
         rm -rf cache
         """
