@@ -8,8 +8,11 @@ import io
 import pickle
 import sys
 import types
+import zoneinfo
 from collections.abc import Sequence
 from typing import Any
+
+from . import _pandas_results
 
 _ALLOWED = {
     "builtins": "bool int float complex str bytes bytearray list tuple dict set frozenset range slice",
@@ -19,7 +22,8 @@ _ALLOWED = {
     "fractions": "Fraction",
     "types": "SimpleNamespace",
     "uuid": "UUID",
-    __name__: "_own_class _array _scalar _table _pandas_frame _pandas_series _polars_frame",
+    __name__: "_own_class _array _scalar _table _polars_frame _zone _matrix _records",
+    _pandas_results.__name__: _pandas_results.BUILDERS,
 }
 
 
@@ -43,6 +47,10 @@ class _Pickler(pickle.Pickler):
             return _own_class, (self._classes.index(value),)
         if isinstance(value, (type, types.FunctionType, types.BuiltinFunctionType)):
             _check(value.__module__, value.__qualname__)
+        elif _is(value, "numpy", "matrix"):
+            return _matrix, (value.A,)
+        elif _is(value, "numpy", "recarray"):
+            return _records, (_array_bytes(value),)
         elif _is(value, "numpy", "ndarray") and not _is(value, "numpy.ma", "MaskedArray"):
             return _array, (_array_bytes(value),)
         elif _is(value, "numpy", "generic"):
@@ -51,11 +59,10 @@ class _Pickler(pickle.Pickler):
             return _table, (_table_bytes(value),)
         elif _is(value, "polars", "DataFrame"):
             return _polars_frame, (value.to_arrow(),)
-        elif _is(value, "pandas", "DataFrame"):
-            import pyarrow as pa  # type: ignore[import]
-            return _pandas_frame, (pa.Table.from_pandas(value),)
-        elif _is(value, "pandas", "Series"):
-            return _pandas_series, (value.to_frame("values"), value.name)
+        elif isinstance(value, zoneinfo.ZoneInfo):
+            return _zone, (value.key,)
+        elif "pandas" in sys.modules:
+            return _pandas_results.reduce(value)
         return NotImplemented
 
 
@@ -108,20 +115,22 @@ def _table_bytes(table: Any) -> bytes:
 
 
 def _table(content: bytes) -> Any:
-    import pyarrow as pa
+    import pyarrow as pa  # type: ignore[import]
     table = pa.ipc.open_stream(pa.py_buffer(content)).read_all()
     table.validate(full=True)
     return table
 
 
-def _pandas_frame(table: Any) -> Any:
-    return table.to_pandas(integer_object_nulls=True)
+def _matrix(array: Any) -> Any:
+    return array.view(sys.modules["numpy"].matrix)
 
 
-def _pandas_series(frame: Any, name: object) -> Any:
-    series = frame["values"]
-    series.name = name
-    return series
+def _records(content: bytes) -> Any:
+    return _array(content).view(sys.modules["numpy"].recarray)
+
+
+def _zone(key: str) -> zoneinfo.ZoneInfo:
+    return zoneinfo.ZoneInfo(key)
 
 
 def _polars_frame(table: Any) -> Any:

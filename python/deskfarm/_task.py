@@ -1,9 +1,11 @@
 """What a task does on a PC. This module and _results are shipped with each function, and no other of ours."""
 
+import functools
 import importlib
 import io
 import pickle
 import sys
+import types
 import zipfile
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -17,15 +19,47 @@ def global_generator(module: str) -> Any:
     return importlib.import_module(module).random.__self__
 
 
+def new_module(variables: dict[str, object]) -> types.ModuleType:
+    module = types.ModuleType("")
+    set_variables(module, variables)
+    return module
+
+
+def set_variables(module: types.ModuleType, variables: dict[str, object]) -> None:
+    vars(module).update(variables)
+
+
+def same(value: object) -> object:
+    return value
+
+
+def function_in(module: types.ModuleType, make: Callable[..., object], code: object, *arguments: object) -> object:
+    return make(code, vars(module), *arguments)
+
+
+def cached(function: Callable[..., object], parameters: dict[str, Any]) -> object:
+    return functools.lru_cache(**parameters)(function)
+
+
+class _ShareUnpickler(pickle.Unpickler):
+    def __init__(self, share: bytes, common: list[object]) -> None:
+        super().__init__(io.BytesIO(share))
+        self._common = common
+
+    def persistent_load(self, number: int) -> object:
+        return self._common[number]
+
+
 class Task:
     """Is called with each batch of rows, and gives messages for the client."""
 
     def __init__(self, shipment: zipfile.ZipFile) -> None:
         self._shipment = shipment
-        self.classes: list[type] = pickle.loads(shipment.read("classes"))
         unpickler = pickle.Unpickler(io.BytesIO(shipment.read("call")))
-        self._call: Call = unpickler.load()
-        self._generators = unpickler.load()
+        self._call, self._common, variables_of_items = unpickler.load()
+        for holder, variables in variables_of_items.items():
+            set_variables(holder, variables)
+        self.classes, self._generators = unpickler.load()
         self._states = pickle.dumps(self._generators)
         # Every task is a fork of one process.
         for module in sys.modules.keys() & RANDOM_MODULES:
@@ -39,7 +73,7 @@ class Task:
             yield message
 
     def share(self, number: int) -> Any:
-        return pickle.loads(self._shipment.read(f"share/{number}"))
+        return _ShareUnpickler(self._shipment.read(f"share/{number}"), self._common).load()
 
 
 class Call:

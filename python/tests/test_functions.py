@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import functools
 import os
 import pickle
 import subprocess
@@ -30,6 +31,14 @@ class Year:
     loss: float
 
 
+LOADING = 0
+
+
+@functools.cache
+def ways(steps: int) -> int:
+    return 1 if steps < 2 else ways(steps - 1) + ways(steps - 2)
+
+
 def simulate(seed: int) -> Year:
     return Year(seed, numpy.random.default_rng(seed).lognormal(size=1000).sum())
 
@@ -48,6 +57,29 @@ class Map(unittest.TestCase):
         for sent, back in zip(frames, farm.map(lambda item: item, frames, tasks=1)):
             self.assertTrue(back.equals(sent), back)
         self.assertEqual(farm.map(numpy.eye, [2])[0].tolist(), [[1, 0], [0, 1]])
+
+    def test_pandas_values_are_taken_apart_and_built_again_unchanged(self) -> None:
+        days = pandas.to_datetime(["2024-03-31", None])
+        kinds = [[date.min, 1200], [(1, 2), (3, 4)], [{"a": 1}, {"b": {2}}], ["a", b"a"], [False, True], [2024, "n"],
+                 ["a", None], [1.5, None], [2**70, 1], [pandas.NA, days[0]], days, days.tz_localize("Europe/London"),
+                 days.to_period("M"), days - days, pandas.array([1, None]), pandas.cut([1, 9], 2), [[1], [2]],
+                 pandas.Categorical([False, "a"]), pandas.interval_range(0, 2), [pandas.NaT, "a"]]
+        frame = pandas.DataFrame({number: pandas.Series(values) for number, values in enumerate(kinds)})
+        frames = [frame, frame[:0], frame[[]], frame.set_index([4, 5]), frame.set_axis([0] * len(kinds), axis=1)]
+        frames += [frame[[7]].set_axis(pandas.Index(frame[kind])) for kind in frame]
+        for sent in frames + [each.T for each in frames]:
+            back = deskfarm._results.load(deskfarm._results.dump(sent, []), [])
+            pandas.testing.assert_frame_equal(back, sent, check_exact=True)
+
+    def test_a_task_has_one_copy_of_everything(self) -> None:
+        table = {"rate": 0}
+
+        def apply(item: Any) -> Any:
+            global LOADING
+            LOADING = table["rate"] = 5
+            return item()
+
+        self.assertEqual(farm.map(apply, [lambda: LOADING, lambda: table["rate"], lambda: ways(80)]), [5, 5, ways(80)])
 
     def test_a_result_holds_no_code(self) -> None:
         self.assertRaisesRegex(deskfarm.DatabaseError, "can't hold a builtins.print", farm.map, lambda _: print, [1])

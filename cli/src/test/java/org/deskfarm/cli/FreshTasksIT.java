@@ -6,8 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,13 +25,6 @@ final class FreshTasksIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "map_runs_old_version_of_package",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "After a package is upgraded on the PCs, `farm.map` goes on running its old version for"
-              + " as long as the analyst keeps working.",
-      failsWith = "but was: \"\\[3")
   void anUpgradedPackageIsUsedAtOnce() throws Exception {
     String program =
         """
@@ -49,13 +40,6 @@ final class FreshTasksIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "map_tasks_repeat_random_draws",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "Tasks of `farm.map` draw the same random numbers from a package that seeds itself when"
-              + " it is imported.",
-      failsWith = "but was: \"\\d+\"")
   void eachTaskImportsAPackageForItself() throws Exception {
     installOnPcs("weather", "import random\nSOURCE = random.Random()\n");
     String program =
@@ -69,13 +53,6 @@ final class FreshTasksIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "map_ignores_setting_of_own_module",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "If a function for `farm.map` sets a variable in one of the analyst's own modules, that"
-              + " module's functions still see the old value.",
-      failsWith = "but was: \"\\[200, 200\\]\"")
   void aModulesFunctionsSeeWhatIsSetOnIt() throws Exception {
     file("pricing.py", "LOADING = 0\ndef premium():\n    return 200 + LOADING\n");
     String program =
@@ -90,13 +67,6 @@ final class FreshTasksIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "map_items_get_other_globals",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "The methods of the items of `farm.map` don't see a global variable that its function"
-              + " sets.",
-      failsWith = "but was: \"\\[200, 200\\]\"")
   void itemsShareTheFunctionsGlobals() throws Exception {
     String program =
         """
@@ -119,13 +89,6 @@ final class FreshTasksIT extends InOwnFolders {
         "pandas.Series({'opened': datetime.date(2023, 3, 9), 'houses': 640})",
         "pandas.DataFrame([[4, 7]], columns=[False, True])"
       })
-  @KnownBug(
-      slug = "map_alters_returned_pandas_values",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "`farm.map` changes some pandas results: a count beside a date becomes a date, and the"
-              + " labels False and True both become True.",
-      failsWith = "came back as")
   void pandasValuesComeBackAsTheyWereMade(String value) throws Exception {
     String program =
         """
@@ -140,13 +103,6 @@ final class FreshTasksIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "map_fails_on_cached_function",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "`farm.map` fails if its function calls one of the analyst's own that has"
-              + " `@functools.cache` or `@functools.lru_cache`.",
-      failsWith = "can't run the function")
   void aFunctionMayCallACachedOne() throws Exception {
     String program =
         """

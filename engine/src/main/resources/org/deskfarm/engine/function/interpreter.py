@@ -1,20 +1,18 @@
-"""Runs a worker's Python functions, each task in a fork, so that it starts warm and leaves nothing behind.
+"""Runs a worker's Python functions, each task in a fork, so that it leaves nothing behind.
 
+It imports no package for them: each task would inherit that version of it, and the same random seeds.
 docs/formats/functions.md has what it says to the worker. It must run on any Python 3, to say that it is the wrong one.
 """
 
-import contextlib
-import importlib
 import io
 import marshal
 import os
 import struct
 import sys
-import tempfile
 import traceback
 import types
 import zipfile
-from typing import IO, Any, List, Tuple
+from typing import Any, Tuple
 
 HEADER = struct.Struct(">cI")
 BATCH, MESSAGE, NEXT, ENDED, RAISED, UNFIT = b"B", b"M", b"N", b"E", b"R", b"U"
@@ -80,15 +78,11 @@ def run_task(shipment: zipfile.ZipFile) -> None:
         send(kind, text.strip().encode(errors="backslashreplace"))
 
 
-def fork_task(shipment: zipfile.ZipFile, notes: IO[str]) -> None:
-    """Ends this process unless the task's ends well. That notes the modules which it has imported."""
-    known = set(sys.modules)
+def fork_task(shipment: zipfile.ZipFile) -> None:
+    """Ends this process unless the task's ends well."""
     child = os.fork()
     if child == 0:
         run_task(shipment)
-        notes.write(" ".join(name for name, module in list(sys.modules.items())
-                             if name not in known and getattr(module, "__spec__", None)))
-        notes.flush()
         os._exit(0)
     status = os.waitpid(child, 0)[1]
     if status:
@@ -96,19 +90,12 @@ def fork_task(shipment: zipfile.ZipFile, notes: IO[str]) -> None:
 
 
 def serve() -> None:
-    imported: List[str] = []
     while True:
         content = receive()[1]
         if content:
             shipment = zipfile.ZipFile(io.BytesIO(content))
-        for name in imported:
-            with contextlib.suppress(Exception):
-                importlib.import_module(name)
         if hasattr(os, "fork"):
-            with tempfile.TemporaryFile("w+") as notes:
-                fork_task(shipment, notes)
-                notes.seek(0)
-                imported = notes.read().split()
+            fork_task(shipment)
         else:
             run_task(shipment)
         send(ENDED)

@@ -1,0 +1,94 @@
+"""Takes pandas' objects apart into data, and builds them again.
+
+Only columns of one type go through Arrow, which would force labels and mixed values into one.
+"""
+
+import importlib
+from dataclasses import dataclass
+from typing import Any
+
+BUILDERS = "_frame _series _index _levels _categories _objects _from_arrow _only_value _missing"
+
+
+@dataclass
+class _Values:
+    """Those of a series or an index. They become a series with no labels."""
+
+    of: Any
+
+
+def reduce(value: Any) -> Any:
+    pandas = _pandas()
+    if isinstance(value, _Values):
+        return _reduce_values(value.of)
+    if isinstance(value, pandas.DataFrame):
+        return _frame, ([_Values(column) for _, column in value.items()], value.index, value.columns, value.attrs)
+    if isinstance(value, pandas.Series):
+        return _series, (_Values(value), value.index, value.name, value.attrs)
+    if isinstance(value, pandas.MultiIndex):
+        return _levels, (list(value.levels), list(value.codes), list(value.names))
+    if isinstance(value, pandas.RangeIndex):
+        return _index, (range(value.start, value.stop, value.step), value.name)
+    if isinstance(value, pandas.Index):
+        return _index, (_Values(value), value.name)
+    if value is pandas.NA or value is pandas.NaT:
+        return _missing, (value is pandas.NaT,)
+    if isinstance(value, (pandas.Timestamp, pandas.Timedelta, pandas.Period, pandas.Interval)):
+        return _only_value, (_Values(pandas.Series([value])),)
+    return NotImplemented
+
+
+def _reduce_values(values: Any) -> Any:
+    pandas = _pandas()
+    if isinstance(values.dtype, pandas.CategoricalDtype):
+        return _categories, (values.array.codes, values.dtype.categories, values.dtype.ordered)
+    if pandas.api.types.is_object_dtype(values.dtype):
+        return _objects, (list(values),)
+    import pyarrow as pa  # type: ignore[import]
+    return _from_arrow, (pa.Table.from_pandas(pandas.DataFrame({"values": values.array}, dtype=values.dtype)),)
+
+
+def _pandas() -> Any:
+    return importlib.import_module("pandas")
+
+
+def _frame(columns: list[Any], index: Any, labels: Any, attrs: dict[Any, Any]) -> Any:
+    frame = _pandas().DataFrame(dict(enumerate(columns)), index=range(len(index)))
+    frame.index, frame.columns, frame.attrs = index, labels, attrs
+    return frame
+
+
+def _series(series: Any, index: Any, name: object, attrs: dict[Any, Any]) -> Any:
+    series.index, series.name, series.attrs = index, name, attrs
+    return series
+
+
+def _index(values: Any, name: object) -> Any:
+    index = _pandas().Index(values, dtype=getattr(values, "dtype", None), tupleize_cols=False)
+    index.name = name
+    return index
+
+
+def _levels(levels: list[Any], codes: list[Any], names: list[object]) -> Any:
+    return _pandas().MultiIndex(levels, codes, names=names)
+
+
+def _categories(codes: Any, categories: Any, ordered: bool) -> Any:
+    return _pandas().Series(_pandas().Categorical.from_codes(codes, categories, ordered))
+
+
+def _objects(values: list[object]) -> Any:
+    array = importlib.import_module("numpy").fromiter(values, object, len(values))
+    return _pandas().Series(array, dtype=object)
+
+
+def _from_arrow(table: Any) -> Any:
+    return table.to_pandas()["values"]
+
+
+def _only_value(series: Any) -> Any:
+    return series.iloc[0]
+
+
+def _missing(time: bool) -> Any:
+    return _pandas().NaT if time else _pandas().NA
