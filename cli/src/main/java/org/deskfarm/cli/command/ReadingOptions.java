@@ -81,6 +81,12 @@ public final class ReadingOptions {
   private String decimalMark = "";
 
   @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "What marks a missing value, such as NA or NULL. May be repeated.")
+  private List<String> nullWords = new ArrayList<>();
+
+  @Option(
       names = "--date-columns",
       paramLabel = "A,B",
       description = "Rewrite dates for a script only in these columns.")
@@ -97,7 +103,8 @@ public final class ReadingOptions {
       paramLabel = "WHAT",
       split = ",",
       description =
-          "Read what would be refused as doubtful: totals, lookalikes, trailing, breaks or utf8.")
+          "Read what would be refused as doubtful: totals, lookalikes, trailing, blanks, breaks or"
+              + " utf8.")
   private List<String> allowed = new ArrayList<>();
 
   /** The names of the options that were given. */
@@ -136,6 +143,7 @@ public final class ReadingOptions {
             .addAllAllowed(allowed)
             .setFirstYear(firstYear)
             .setDecimalMark(decimalMark)
+            .addAllNullWords(nullWords)
             .build());
   }
 

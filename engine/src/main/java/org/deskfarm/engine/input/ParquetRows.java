@@ -41,6 +41,7 @@ final class ParquetRows implements RowInput {
   private final Numbers textNumbers;
 
   private final Dates textDates;
+  private final NullWords nullWords;
   private final Numbers typedNumbers = new Numbers(".", (byte) ',');
   private final Dates typedDates;
   private final long rowsBefore;
@@ -61,6 +62,7 @@ final class ParquetRows implements RowInput {
     TextOptions options = readers.optionsOf(source);
     textNumbers = new Numbers(options.getDecimalMark(), (byte) ',');
     textDates = readers.dates(options);
+    nullWords = new NullWords(options);
     typedDates = readers.dates(TextOptions.getDefaultInstance());
     List<String> skipPrefixes = options.getSkipPrefixesList();
     accented = () -> readers.report(path, true, false);
@@ -231,6 +233,22 @@ final class ParquetRows implements RowInput {
     }
   }
 
+  /** A batch gives a column's values as they are stored. */
+  private void refuseNullWords(int place) {
+    var column = new ParquetColumn(file, file.column(place), groups, budget, () -> {});
+    for (long each = 0; each < rows; each++) {
+      Text value = column.text(column.seek(each));
+      if (nullWords.include(value)) {
+        throw file.refusal(
+            "row %d has %s in the column %s, and --null can't change a Parquet file's values; save it with real nulls"
+                .formatted(
+                    rowsBefore + each + 1,
+                    BadRecordException.quote(value.toString()),
+                    BadRecordException.quote(names.get(place))));
+      }
+    }
+  }
+
   /** The stored number, if it has just so many decimals. Otherwise {@link Digits#NOT_PLAIN}. */
   private long exact(Column column, int decimals) {
     ParquetValues values = of(column);
@@ -249,6 +267,9 @@ final class ParquetRows implements RowInput {
   ParquetValues at(int place) {
     ParquetValues values = columns[place];
     if (values == null) {
+      if (!nullWords.areNone() && place < storedColumns) {
+        refuseNullWords(place);
+      }
       values =
           place < storedColumns
               ? new ParquetColumn(file, file.column(place), groups, budget, accented)

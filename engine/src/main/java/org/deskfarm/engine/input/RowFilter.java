@@ -34,6 +34,7 @@ final class RowFilter {
   private final TextOptions options;
   private final RepeatedHeaders headers;
   private final boolean namesHaveFigures;
+  private final boolean keepsBlanks;
   private final List<byte[]> prefixes;
   private final Text value = new Text();
 
@@ -47,6 +48,7 @@ final class RowFilter {
     this.splitter = splitter;
     this.options = options;
     ruled = header.ruled();
+    keepsBlanks = Allowance.BLANKS.isIn(options);
     headers = new RepeatedHeaders(header.names(), header.sample(), options);
     namesHaveFigures = headers.haveFigures();
     prefixes = options.getSkipPrefixesList().stream().map(text -> text.getBytes(UTF_8)).toList();
@@ -143,7 +145,9 @@ final class RowFilter {
   /** In a file of one column, a pair of quotes is how a missing value is written. */
   private boolean isBlank() {
     return splitter.isBlank()
-        && !(header.names().size() == 1 && splitter.fields() == 1 && splitter.quotes(0) == 1);
+        && !(header.names().size() == 1
+            ? splitter.fields() == 1 && (splitter.quotes(0) == 1 || keepsBlanks)
+            : splitter.fields() == header.width() && keepsBlanks);
   }
 
   /** Whether it has one of the prefixes to skip, as written or behind a quote or spaces. */

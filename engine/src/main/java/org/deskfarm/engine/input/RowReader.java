@@ -34,6 +34,7 @@ public final class RowReader extends RecordReader implements RowInput {
   final TotalCheck totals;
 
   private final RowFilter filter;
+  private final NullWords nullWords;
   private final Readers readers;
   private final Guesses guesses;
 
@@ -83,6 +84,7 @@ public final class RowReader extends RecordReader implements RowInput {
     }
     splitter = new RowSplitter(window, first.dialect());
     filter = new RowFilter(header, splitter, options);
+    nullWords = new NullWords(options);
     guesses = new Guesses(first, splitter, options);
     totals = TotalCheck.of(verdict, source.isBeingJudged(), header, splitter, options);
     window.dropsFiller = !options.hasOutput();
@@ -191,7 +193,7 @@ public final class RowReader extends RecordReader implements RowInput {
     if (index >= splitter.fields()) {
       return value.wrap(window.bytes, 0, 0);
     }
-    splitter.value(index, value);
+    nullWords.apply(splitter.value(index, value));
     if (!window.ascii) {
       noteEncoding(value);
       int signs = options.getLineBreakSigns();
@@ -207,7 +209,7 @@ public final class RowReader extends RecordReader implements RowInput {
   /** As {@link #field}, for a caller that passes no text on, and so needs no one encoding. */
   Text rawField(int index) {
     return index < splitter.fields()
-        ? splitter.value(index, values[index])
+        ? nullWords.apply(splitter.value(index, values[index]))
         : values[index].wrap(window.bytes, 0, 0);
   }
 
@@ -244,7 +246,7 @@ public final class RowReader extends RecordReader implements RowInput {
   public long getLong(Column column) {
     int field = places.of(column);
     long value = Digits.NOT_PLAIN;
-    if (field < splitter.fields()) {
+    if (field < splitter.fields() && nullWords.areNone()) {
       int quotes = splitter.quotes(field);
       value =
           Digits.number(window.bytes, splitter.start(field) + quotes, splitter.end(field) - quotes);
@@ -347,7 +349,7 @@ public final class RowReader extends RecordReader implements RowInput {
   private long date(Column column) {
     int field = places.of(column);
     long date = Digits.NOT_PLAIN;
-    if (field < splitter.fields()) {
+    if (field < splitter.fields() && nullWords.areNone()) {
       int quotes = splitter.quotes(field);
       date =
           dates.plain(window.bytes, splitter.start(field) + quotes, splitter.end(field) - quotes);
@@ -366,6 +368,7 @@ public final class RowReader extends RecordReader implements RowInput {
         && (header.width() == fieldCount || isEmptyPastNames(table))
         && !header.padded()
         && options.getLineBreakSigns() == 0
+        && nullWords.areNone()
         && quotedAlike
         && guesses.holdFor(table)
         && unproven == null

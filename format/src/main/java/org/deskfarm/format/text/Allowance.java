@@ -11,6 +11,8 @@ public enum Allowance {
   LOOKALIKES,
   /** A delimiter at the end of each row, though the rows may start with R's row names. */
   TRAILING,
+  /** Rows of nothing but delimiters, which are otherwise left out as a sheet's padding. */
+  BLANKS,
   /** Line breaks in a script's output, where its input's fields had several kinds. */
   BREAKS,
 

@@ -34,6 +34,7 @@ public final class OptionWords {
       words.add("--short-rows");
     }
     options.getSkipPrefixesList().forEach(prefix -> add.accept("--skip-prefix", prefix));
+    options.getNullWordsList().forEach(word -> add.accept("--null", word));
     add.accept("--date-format", options.getDateFormat());
     add.accept("--date-columns", String.join(",", options.getDateColumnsList()));
     add.accept("--first-year", number(options.getFirstYear()));

@@ -45,6 +45,9 @@ public final class OptionsInForce {
     if (own.getNumberColumnsCount() == 0) {
       options.addAllNumberColumns(reader.getNumberColumnsList());
     }
+    if (own.getNullWordsCount() == 0) {
+      options.addAllNullWords(reader.getNullWordsList());
+    }
     if (own.getFirstYear() == 0) {
       options.setFirstYear(reader.getFirstYear());
     }
@@ -145,6 +148,7 @@ public final class OptionsInForce {
     holds.put(
         "--skip-prefix",
         file -> file.getSkipPrefixesList().containsAll(asked.getSkipPrefixesList()));
+    holds.put("--null", file -> file.getNullWordsList().containsAll(asked.getNullWordsList()));
     holds.put("--decimal-mark", file -> agree(asked.getDecimalMark(), file.getDecimalMark()));
     holds.put("--date-format", file -> agree(asked.getDateFormat(), file.getDateFormat()));
     holds.put(

@@ -48,11 +48,16 @@ public final class TextOptionsCheck {
         "--columns is for files that have no header, so it can't go with --has-header.");
     require(!options.getSkipPrefixesList().contains(""), "--skip-prefix can't be empty.");
     require(
+        options.getNullWordsList().stream()
+            .allMatch(word -> !word.isEmpty() && word.equals(word.strip())),
+        "--null takes a word such as NA, with no spaces around it. An empty field is always"
+            + " missing.");
+    require(
         Arrays.stream(Allowance.values())
             .map(Allowance::word)
             .toList()
             .containsAll(options.getAllowedList()),
-        "--allow takes totals, lookalikes, trailing, breaks or utf8.");
+        "--allow takes totals, lookalikes, trailing, blanks, breaks or utf8.");
     return options.toBuilder().setDelimiter(delimiter).build();
   }
 
