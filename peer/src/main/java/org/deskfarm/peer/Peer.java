@@ -110,8 +110,10 @@ public final class Peer implements Closeable {
             seatKeys);
     Optional<Launcher> launcher = Confinement.guarding(folder, seatKeys);
     int slots = launcher.isEmpty() ? 0 : Math.min(config.slots(), limits.slots());
+    // A PC that only serves while its owner is there still has its memory, and jobs wait for it.
+    boolean everWorks = launcher.isPresent() && config.slots() > 0;
     var own =
-        new Allowances(slots, slots == 0 ? 0 : limits.memoryBytes(), config.diskAllowanceBytes());
+        new Allowances(slots, everWorks ? limits.memoryBytes() : 0, config.diskAllowanceBytes());
     var policy = new PolicyFollower(folder, own, limits.owned());
     Allowances allowed = policy.allowed();
     storage.allow(allowed.diskBytes());

@@ -2,9 +2,7 @@ package org.deskfarm.core.jobs.cluster;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.quorum.log.Replica;
@@ -41,7 +39,7 @@ public final class SchedulerContext {
   public int splitsPassed;
 
   private final Map<Session, WorkerState> workers = new LinkedHashMap<>();
-  private final Set<WorkerState> working = new LinkedHashSet<>();
+
   private int slots;
   private long changedAt;
 
@@ -51,7 +49,7 @@ public final class SchedulerContext {
     this.sessionManager = sessionManager;
     this.store = store;
     this.log = log;
-    eligible = new EligibleWorkers(working, store);
+    eligible = new EligibleWorkers(store);
     sharing = new CoreSharing(this::ready, store::storming);
     records = new JobRecordBatcher(loop, log);
     attemptTimeline = new AttemptTimeline(loop);
@@ -93,7 +91,7 @@ public final class SchedulerContext {
 
   /** Those that may be given work. */
   public Collection<WorkerState> workers() {
-    return working;
+    return eligible.ofAnyJob();
   }
 
   /** With those that are spared, which may still have work from an earlier leader. */
@@ -108,7 +106,7 @@ public final class SchedulerContext {
   /** Whether a present peer can be given a task just now. */
   public boolean ready(WorkerState worker) {
     worker.reconciled = worker.reconciled || store.reconciled(worker.session);
-    return worker.reconciled && !worker.spared && !worker.session.quiet(now());
+    return worker.reconciled && !eligible.isSpared(worker) && !worker.session.quiet(now());
   }
 
   /** Whether only one peer can work for the job, and no other has left lately. */
@@ -120,10 +118,7 @@ public final class SchedulerContext {
     if (session.info().getSlots() > 0) {
       var worker = new WorkerState(session, store.spared(session), now());
       workers.put(session, worker);
-      if (!worker.spared) {
-        working.add(worker);
-      }
-      eligible.invalidate();
+      eligible.joined(worker);
       sharing.joined(worker);
       slots += session.info().getSlots();
     }
@@ -131,10 +126,10 @@ public final class SchedulerContext {
 
   public @Nullable WorkerState leave(Session session) {
     WorkerState worker = workers.remove(session);
-    working.remove(worker);
     eligible.invalidate();
     if (worker != null) {
       changedAt = now();
+      eligible.left(worker);
       sharing.left(worker);
       slots -= worker.slots();
     }

@@ -13,6 +13,8 @@ import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.GroupSummary;
 import org.deskfarm.format.wire.Ousting;
@@ -76,8 +78,11 @@ final class FailureClassifier {
         failure.getBlame() == Blame.CORRUPTION && failure.getDamagedObject() != 0
             ? writerOf(failure)
             : null;
+    if (context.eligible.of(job).stream().noneMatch(any -> isUntried(any, task, peer))) {
+      context.eligible.callOnSpared(job);
+    }
     boolean excused = true;
-    if (foundDamage(task, failure, writer)) {
+    if (foundDamage(attempt, failure, writer)) {
       blocklist.gaveUp(task, peer);
     } else if (failure.getBlame() == Blame.HOST
         && !blocklist.able(task, peer)
@@ -134,9 +139,22 @@ final class FailureClassifier {
             && (blocklist.unableCount() < MOST_HOSTS_TRIED || hosts(worker, task.hasRange(), 0)));
   }
 
-  /** Runs that this job sealed wrongly count, since it might do so for ever. */
-  private boolean foundDamage(int task, TaskFailure failure, @Nullable Winner writer) {
+  private boolean isUntried(WorkerState worker, int task, String justFailed) {
+    return !worker.name().equals(justFailed)
+        && !blocklist.unable(task, worker.name())
+        && blocklist.doubt(task, worker.name(), context.now()) == 0;
+  }
+
+  /**
+   * Runs that this job sealed wrongly count, since it might do so for ever. So do the attempt's own
+   * objects, which have new ids each time.
+   */
+  private boolean foundDamage(Attempt attempt, TaskFailure failure, @Nullable Winner writer) {
+    int task = Tasks.key(attempt.task);
+    boolean own =
+        Long.compareUnsigned(failure.getDamagedObject() - attempt.id, ObjectIds.PER_ATTEMPT) < 0;
     return failure.getDamagedObject() != 0
+        && !own
         && (failure.getBlame() == Blame.NOBODY || (writer != null && writer.getKeptFrom() != 0))
         && damage.merge(new Damage(task, failure.getDamagedObject()), 1, Integer::sum)
             <= EXCUSES_PER_OBJECT;

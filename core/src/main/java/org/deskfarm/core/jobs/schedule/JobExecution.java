@@ -66,7 +66,7 @@ public final class JobExecution implements Winners.Listener {
   private final Runnable roomMade;
   private final MapDisagreements disputes;
   private final LiveCopies liveCopies;
-  private final BaseReach base;
+  final BaseReach base;
   private final AttemptLease lease;
   private final JobLogWriter records;
   private final RunningAttempts attempts;
@@ -107,7 +107,7 @@ public final class JobExecution implements Winners.Listener {
     stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
     stallDetector = new JobStallDetector(context.now());
     disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
-    base = new BaseReach(job, context);
+    base = new BaseReach(job, context, losses);
     lease = new AttemptLease(job, context);
     commit = new JobCommit(job, context, losses, records::append);
     orders = new AttemptOrders(job, context, planner);
@@ -273,6 +273,7 @@ public final class JobExecution implements Winners.Listener {
     if (attempt != null) {
       attempt.update(progress, context.now());
       worker.waiting = progress.getWaiting();
+      base.advanced(attempt);
       if (attempt.stage == Stage.STORING) {
         attempts.computed(attempt);
       }
@@ -307,6 +308,7 @@ public final class JobExecution implements Winners.Listener {
       fail(attempt, done.getResult());
     } else {
       planner.gaveUp(attempt);
+      base.gaveUp(attempt);
       attempts.discard(attempt);
     }
   }
@@ -359,6 +361,9 @@ public final class JobExecution implements Winners.Listener {
   void tick() {
     long now = context.now();
     commit.advance();
+    if (context.eligible.of(job).isEmpty() && context.sessionManager.settled()) {
+      context.eligible.callOnSpared(job);
+    }
     stallDetector.review(job.winners.maps().size() + job.winners.reduces().size(), attempts(), now);
     stallDetector.idle(
         attempts.all().isEmpty() && !awaitsWokenPcs() && JobStatusView.couldStart(this, context),
@@ -455,6 +460,7 @@ public final class JobExecution implements Winners.Listener {
   /** The job is over. */
   void close() {
     job.winners.watch(null);
+    context.eligible.spareAgain(job);
     commit.close();
     liveCopies.close();
     attempts.clear();
@@ -525,6 +531,7 @@ public final class JobExecution implements Winners.Listener {
     attempts.proposed(attempt);
     attempt.worker.attempts.remove(attempt);
     planner.succeeded(attempt, done);
+    base.advanced(attempt);
     losses.stored(done.getStoredList());
     doWithout(stalledFetches.failingFloors(attempt, attempts.all()));
     // Nearly every rival is a backup, and those are far quicker to find.

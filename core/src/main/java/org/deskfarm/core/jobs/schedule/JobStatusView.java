@@ -63,11 +63,19 @@ public final class JobStatusView {
   }
 
   private static String obstacleToWork(JobExecution run, SchedulerContext context) {
-    List<String> holders = run.losses.awaitedHolders(context.now());
-    if (!holders.isEmpty()
-        && run.attempts().stream().allMatch(each -> each.stage == Stage.FETCHING)) {
-      return "finished work is on PCs that are away, and is done again if none is back soon: "
-          + String.join(", ", holders.stream().limit(NAMED).toList());
+    if (run.attempts().stream().allMatch(each -> each.stage == Stage.FETCHING)) {
+      List<String> holders = run.losses.awaitedHolders(context.now());
+      holders = holders.isEmpty() ? run.base.awaitedHolders() : holders;
+      if (!holders.isEmpty()) {
+        return "finished work is on PCs that are away, and is done again if none is back soon: "
+            + named(holders);
+      }
+      List<String> untried = run.planner.awaitedForLastTries();
+      if (!untried.isEmpty()) {
+        return "a task keeps failing, and its last try waits up to 2 minutes for a PC that is busy:"
+            + " "
+            + named(untried);
+      }
     }
     if (!run.commit.obstacle().isEmpty()) {
       return run.commit.obstacle();
@@ -83,6 +91,10 @@ public final class JobStatusView {
     return refused
         ? "its output can't be stored: " + refusal
         : run.stallDetector.obstacle(context.now());
+  }
+
+  private static String named(List<String> peers) {
+    return String.join(", ", peers.stream().limit(NAMED).toList());
   }
 
   /** Known as soon as a sample, or else the first map, has shown how large the shuffle is. */

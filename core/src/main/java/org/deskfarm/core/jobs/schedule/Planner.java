@@ -439,6 +439,9 @@ final class Planner {
       }
     }
     blocklist.succeeded(Tasks.key(attempt.task), attempt.worker.name());
+    if (claims.retries.isEmpty()) {
+      context.eligible.succeeded(job, attempt.worker);
+    }
     sizer.finishedOn(attempt.worker.session);
     costs.finished(attempt.worker, attempt.task);
     speculator.finished(attempt, done.getTimes());
@@ -464,6 +467,19 @@ final class Planner {
       blocklist.gaveUp(Tasks.key(attempt.task), attempt.worker.name());
       claims.retry(attempt);
     }
+  }
+
+  /** The busy PCs that some task waits for, because a failure on any other would end the job. */
+  List<String> awaitedForLastTries() {
+    return claims.retries.stream()
+        .filter(costs::hasWaitedAWhile)
+        .limit(1)
+        .flatMap(
+            task ->
+                context.eligible.of(job).stream()
+                    .flatMap(worker -> costs.awaitedForLastTry(worker, task).stream()))
+        .distinct()
+        .toList();
   }
 
   /** It stood still, so other peers are offered its task first. */

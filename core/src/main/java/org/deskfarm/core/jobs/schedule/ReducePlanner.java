@@ -1,6 +1,8 @@
 package org.deskfarm.core.jobs.schedule;
 
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
@@ -32,6 +34,9 @@ final class ReducePlanner {
   /** What reduces are fetching from other floors. */
   private long importingBytes;
 
+  /** By band: when it last had maps to wait for, or a reduce on its own floor. */
+  private final Map<Integer, Long> busyAt = new HashMap<>();
+
   ReducePlanner(
       LoggedJob job,
       SchedulerContext context,
@@ -57,6 +62,15 @@ final class ReducePlanner {
 
   void review(Collection<Attempt> attempts) {
     importingBytes = attempts.stream().mapToLong(this::importedBytes).sum();
+    long now = context.now();
+    Tasks.bands(job.shuffle.allBands())
+        .filter(band -> !job.winners.mapsComplete(band) || !busyAt.containsKey(band))
+        .forEach(band -> busyAt.put(band, now));
+    for (Attempt attempt : attempts) {
+      if (attempt.task.hasRange() && costs.near(attempt.worker, attempt.task)) {
+        busyAt.put(bandOf(attempt.task.getRange()), now);
+      }
+    }
   }
 
   /** {@code lullMillis} is how long ago the last task succeeded. */
@@ -103,10 +117,19 @@ final class ReducePlanner {
         .orElse(0);
   }
 
-  private boolean worthImporting(long bytes, double waves) {
-    // It is reduced only once it is here, while its home would have begun by then.
-    return 2000 * crossings.seconds((double) (importingBytes + bytes))
-        <= waves * speculator.reduces.meanMillis();
+  private boolean worthImporting(int range, double waves) {
+    double crossingMillis =
+        1000 * crossings.seconds((double) (importingBytes + sizes.bytes(range)));
+    // Other jobs may fill its own floor for any time. Waiting as long as the crossing would take
+    // costs at most twice the best choice.
+    long idleMillis = context.now() - busyAt.getOrDefault(bandOf(range), context.now());
+    // Otherwise it is reduced only once it is here, while its home would have begun by then.
+    return idleMillis > Math.max(SLOW_TASK_MILLIS, crossingMillis)
+        || 2 * crossingMillis <= waves * speculator.reduces.meanMillis();
+  }
+
+  private int bandOf(int range) {
+    return job.shuffle.bandOf(range).getNumber();
   }
 
   private long importedBytes(Attempt attempt) {

@@ -3,9 +3,11 @@ package org.deskfarm.core.jobs.schedule;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.Bands;
@@ -27,6 +29,8 @@ final class TaskCosts {
 
   /** Each failure brings the job's end nearer, so it makes a better peer worth a longer wait. */
   private static final int WAIT_GROWTH_PER_FAILURE = 3;
+
+  private static final long LONGEST_WAIT_MILLIS = Timing.NAP_MILLIS;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -90,7 +94,7 @@ final class TaskCosts {
 
   /** Whether no peer that is worth waiting for is cheaper. */
   boolean cheapest(WorkerState worker, TaskName task) {
-    if (waitsForWarmer(worker, task)) {
+    if (waitsForWarmer(worker, task) || !awaitedForLastTry(worker, task).isEmpty()) {
       return false;
     }
     int cost = cost(worker, task);
@@ -98,14 +102,41 @@ final class TaskCosts {
       return true;
     }
     long now = context.now();
+    double grown =
+        WARM_WAIT_MILLIS
+            * StrictMath.pow(WAIT_GROWTH_PER_FAILURE, blocklist.strikes(Tasks.key(task)));
     boolean patient =
         blocklist.banned(worker.name(), now)
-            || now - urgentSince.getOrDefault(task, now)
-                < WARM_WAIT_MILLIS
-                    * StrictMath.pow(WAIT_GROWTH_PER_FAILURE, blocklist.failures(Tasks.key(task)));
+            || waitedMillis(task) < Math.min(grown, LONGEST_WAIT_MILLIS);
     return context.eligible.of(job).stream()
         .filter(hasFailed(task) ? _ -> true : onDuty)
         .allMatch(any -> cost(any, task) >= cost || (!patient && occupied(any, now)));
+  }
+
+  /**
+   * The PCs that have yet to try a task, if a second failure on this one would end the job. One of
+   * them may have what the others lack.
+   */
+  List<String> awaitedForLastTry(WorkerState worker, TaskName task) {
+    if (!job.endsIfFailsAgainOn(task, worker.name()) || waitedMillis(task) >= LONGEST_WAIT_MILLIS) {
+      return List.of();
+    }
+    return context.eligible.of(job).stream()
+        .map(WorkerState::name)
+        .filter(
+            peer ->
+                !job.failedOn(task, peer)
+                    && blocklist.doubt(Tasks.key(task), peer, context.now()) == 0)
+        .toList();
+  }
+
+  /** Whether no idle PC is about to take it. */
+  boolean hasWaitedAWhile(TaskName task) {
+    return waitedMillis(task) > UNTRIED_WAIT_MILLIS;
+  }
+
+  private long waitedMillis(TaskName task) {
+    return context.now() - urgentSince.getOrDefault(task, context.now());
   }
 
   boolean hasFailed(TaskName task) {

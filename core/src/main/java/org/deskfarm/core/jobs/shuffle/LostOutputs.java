@@ -184,6 +184,12 @@ public final class LostOutputs {
     return all;
   }
 
+  /** Whether the task has a winner whose output was out of reach at the last review. */
+  boolean include(TaskName task) {
+    Winner winner = job.winners.of(task);
+    return winner != null && losses.containsKey(winner.getAttempt());
+  }
+
   public boolean any() {
     return !losses.isEmpty();
   }

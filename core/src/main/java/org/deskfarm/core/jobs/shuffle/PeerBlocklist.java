@@ -17,6 +17,9 @@ public final class PeerBlocklist {
   private final Map<String, Long> bannedUntil = new HashMap<>();
   private final Map<Integer, Map<String, Integer>> failedAt = new HashMap<>();
 
+  /** By task, the failures that count against the job. */
+  private final Map<Integer, Integer> strikes = new HashMap<>();
+
   /** A peer as the host of maps, or of reduces, which may need other programs. */
   private record Host(String peer, boolean ofReduces) {
     static Host of(int task, String peer) {
@@ -46,6 +49,7 @@ public final class PeerBlocklist {
   }
 
   public void failed(int task, String peer, Blame blame, long now) {
+    strikes.merge(task, 1, Integer::sum);
     gaveUp(task, peer);
     unsuited.remove(peer);
     if (able(task, peer)
@@ -81,6 +85,10 @@ public final class PeerBlocklist {
 
   public int failures(int task) {
     return failedAt.getOrDefault(task, Map.of()).values().stream().mapToInt(each -> each).sum();
+  }
+
+  public int strikes(int task) {
+    return strikes.getOrDefault(task, 0);
   }
 
   /** Whether the task has failed so often on able peers that no peer's own lack explains it. */

@@ -398,7 +398,7 @@ public final class ReducerAssignment {
                 && !fetching(worker);
         if ((worker.session.quiet(now) || bytes < TINY_BYTES || behind)
             && (bands.reads(idle, queue.getLast())
-                || crossing.worthIt(bytes, (double) queue.size() / worker.slots()))) {
+                || crossing.worthIt(queue.getLast(), (double) queue.size() / worker.slots()))) {
           longest = queue;
           longestDelay = delay;
         }
@@ -412,7 +412,7 @@ public final class ReducerAssignment {
 
   /** Whether fetching a range across the trunk beats waiting so many waves at its home. */
   public interface Crossing {
-    boolean worthIt(long bytes, double waves);
+    boolean worthIt(int range, double waves);
   }
 
   /** With fewer ranges than peers, floors take turns, and so do the machines of a floor. */

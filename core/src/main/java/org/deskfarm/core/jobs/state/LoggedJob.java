@@ -137,7 +137,7 @@ public final class LoggedJob {
   }
 
   /** The chunks of code that the job keeps alive. */
-  Stream<Chunk> code() {
+  public Stream<Chunk> code() {
     return code(spec);
   }
 
@@ -293,6 +293,16 @@ public final class LoggedJob {
         end(JobState.FAILED, why, time);
       }
     }
+  }
+
+  /** Whether a failure there counts against the job. */
+  public boolean failedOn(TaskName task, String peer) {
+    return retryBudget.failedOn(Tasks.key(task), peer);
+  }
+
+  /** Whether the task has failed on this PC, and the job would end if it did so again. */
+  public boolean endsIfFailsAgainOn(TaskName task, String peer) {
+    return failedOn(task, peer) && retryBudget.isLastTry(Tasks.key(task), peer);
   }
 
   /** Whether every task has a winner, and every object of the output still has three copies. */

@@ -44,7 +44,22 @@ final class RetryBudget {
     TaskFailure.Blame blame = setback.getResult().getFailure().getBlame();
     Map<String, Integer> peers = of(Tasks.key(setback.getTask()));
     peers.merge(setback.getPeer(), weight(blame), Integer::sum);
-    int most = setback.getAlone() ? LIMIT : LIMIT / 2;
+    return isSpent(peers, setback.getAlone());
+  }
+
+  boolean failedOn(int task, String peer) {
+    return byTask.getOrDefault(task, Map.of()).containsKey(peer);
+  }
+
+  /** Whether the job would fail if the task's code now failed on this PC, among several. */
+  boolean isLastTry(int task, String peer) {
+    Map<String, Integer> peers = new TreeMap<>(byTask.getOrDefault(task, Map.of()));
+    peers.merge(peer, weight(TaskFailure.Blame.PROGRAM), Integer::sum);
+    return isSpent(peers, false);
+  }
+
+  private static boolean isSpent(Map<String, Integer> peers, boolean alone) {
+    int most = alone ? LIMIT : LIMIT / 2;
     return peers.values().stream().mapToInt(weight -> Math.min(weight, most)).sum() >= LIMIT;
   }
 

@@ -239,7 +239,7 @@ final class StoreForJobs implements ObjectLocations {
     long most = 0;
     for (PeerRecord peer : catalogue.peers.all()) {
       Session session = sessionManager.session(peer.name());
-      if (peer.stays() && (session == null ? !peer.lost : !spared(session))) {
+      if (peer.stays() && (session != null || !peer.lost)) {
         most = Math.max(most, TaskMemory.allowance(session == null ? peer.info : session.info()));
       }
     }

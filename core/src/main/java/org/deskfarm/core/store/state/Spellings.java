@@ -60,6 +60,7 @@ public final class Spellings {
 
   /** Whether a path has no other spelling. */
   public static boolean isPlain(String path) {
+    WorkBudget.spend(1 + path.length() / 16);
     return path.chars().allMatch(character -> character < 128);
   }
 

@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.transfer.FetchPlanner;
+import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.StartAttempt;
@@ -104,6 +105,10 @@ final class ModelAttempt extends AttemptSteps {
 
   @Override
   protected void compute() {
+    if (code.taskMillis() > pc.longestTaskMillis) {
+      after(1, () -> fail(TaskFailure.Blame.HOST, "this PC has no interpreter"));
+      return;
+    }
     int factor = slowness * (pc.defect == Pc.Defect.CRAWLS ? 50 : pc.slowness);
     long millis =
         factor
@@ -120,6 +125,11 @@ final class ModelAttempt extends AttemptSteps {
       fail(TaskFailure.Blame.HOST, "this PC has no interpreter");
     } else if (pc.defect == Pc.Defect.CRASHES_TASKS) {
       fail(TaskFailure.Blame.PROGRAM, "this PC is broken");
+    } else if (pc.losesOwnObjects) {
+      done.getResultBuilder()
+          .getFailureBuilder()
+          .setDamagedObject(task.getAttempt() + ObjectIds.PER_ATTEMPT / 2);
+      fail(TaskFailure.Blame.NOBODY, "its own run is damaged");
     } else if (Code.fails(task.getProgram())
         && (code.kind() == Code.Kind.BROKEN || step == STEPS)
         && flip == BitFlip.NONE

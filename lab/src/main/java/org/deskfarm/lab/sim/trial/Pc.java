@@ -36,6 +36,12 @@ final class Pc extends ModelPc {
   /** What its outputs come with. */
   Function<TaskName, List<String>> doubts = _ -> List.of();
 
+  /** It lacks the interpreter of the code whose tasks take longer. */
+  long longestTaskMillis = Long.MAX_VALUE;
+
+  /** Every task finds an object of its own making damaged. */
+  boolean losesOwnObjects;
+
   private final Office office;
 
   Pc(Office office, PeerInfo info, VirtualSeatDisk seatDisk, ObjectDisk disk) {
