@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.deskfarm.core.access.leader.Authorizer;
 import org.deskfarm.core.access.state.Changes;
@@ -36,6 +37,7 @@ import org.deskfarm.format.wire.QuarantineImage;
 import org.deskfarm.format.wire.RecordedReads;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.SnapshotHead;
+import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.Submission;
 import org.deskfarm.format.wire.VersionRead;
 
@@ -217,12 +219,19 @@ public final class Coordinator implements Replica {
     return Answers.orRefusal(
         () ->
             switch (record.getKindCase()) {
-              case STORE -> catalogue.apply(record.getStore(), user, time);
+              case STORE -> changeStore(record.getStore(), user);
               case JOB -> changeJob(record.getJob(), user);
               case ACCESS -> changeAccess(record);
               case READS -> noteReads(record.getReads());
               case INSTALMENT, KIND_NOT_SET -> Reply.newBuilder();
             });
+  }
+
+  private Reply.Builder changeStore(StoreRecord change, Identity user) {
+    Supplier<Reply.Builder> apply = () -> catalogue.apply(change, user, time);
+    return change.hasRemove() || change.hasEmptyTrash()
+        ? jobs.namingReadersOfPurged(apply)
+        : apply.get();
   }
 
   private Reply.Builder noteReads(RecordedReads given) {

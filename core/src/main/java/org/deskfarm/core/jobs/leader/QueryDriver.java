@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.DamagedState;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.StepGuard;
@@ -55,6 +56,7 @@ final class QueryDriver {
   private final Intermediates intermediates;
   private final Map<Long, CutAt> lastCuts = new HashMap<>();
   private final Set<Long> awaitingLog = new HashSet<>();
+  private List<Long> orphans;
 
   /** {@code changed} is called whenever a record that this logged has been applied. */
   QueryDriver(
@@ -72,6 +74,7 @@ final class QueryDriver {
     this.context = context;
     this.changed = changed;
     queries = jobs.queries();
+    orphans = jobs.orphanedAnswers();
     release = context.log.release().getVersion();
     intermediates = new Intermediates(jobs, scheduler, context);
   }
@@ -106,10 +109,9 @@ final class QueryDriver {
     for (long stage : intermediates.lost()) {
       append(StageIds.shown(stage), JobRecord.newBuilder().setRedoStage(stage));
     }
-    queries
-        .answers
-        .overdue()
+    Stream.concat(orphans.stream(), queries.answers.overdue().stream())
         .forEach(id -> append(id, JobRecord.newBuilder().setAbandon("unread")));
+    orphans = List.of();
     follow();
   }
 

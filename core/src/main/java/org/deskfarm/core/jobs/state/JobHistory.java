@@ -169,24 +169,23 @@ public final class JobHistory {
     filesRead = filesRead == null ? null : filesRead.with(FileMarks.of(input));
   }
 
-  /**
-   * Returns whether these are the first of the files that it read to be purged. A running job has
-   * an input.
-   */
+  /** Returns whether it read any of these files. A running job has an input. */
   boolean notePurged(FileMarks files, long oldestMillis, @Nullable FileList input) {
-    boolean first =
-        !inputPurged
-            && ((filesRead == null ? oldestMillis <= endedAt() : filesRead.overlaps(files))
-                || (input != null && files.hasAnyOf(input)));
-    inputPurged |= first;
-    return first;
+    // Before 0.5.0, a job that a recovery ended noted none of its input.
+    boolean recovered = inputBytes() > 0 && status.getFailure().equals(JobTable.RECOVERED);
+    boolean noted = filesRead != null && !(recovered && filesRead.isEmpty());
+    boolean read =
+        (!noted && oldestMillis <= endedAt())
+            || (filesRead != null && filesRead.overlaps(files))
+            || (input != null && files.hasAnyOf(input));
+    inputPurged |= read;
+    return read;
   }
 
   /** Forgets what the tasks said, since they may have quoted their records. */
   void eraseMessages(String why) {
     logs.clear();
     status.clearReuseNote();
-    filesRead = FileMarks.NONE;
     if (state() == JobState.FAILED) {
       status.setFailure("its messages were erased, because " + why);
     }
@@ -195,8 +194,13 @@ public final class JobHistory {
   void archive() {
     logs.clear();
     if (state() != JobState.FAILED) {
-      filesRead = FileMarks.NONE;
+      forgetFilesRead();
     }
+  }
+
+  /** For a job that has nothing more of them. */
+  void forgetFilesRead() {
+    filesRead = FileMarks.NONE;
   }
 
   void started(Admitted admitted, FileList input, long time) {

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -38,7 +39,7 @@ public final class JobTable {
 
   private static final int MOST_RECOVERY_BLOCKS = 100_000;
 
-  private static final String PURGED = "a file that it read has been purged";
+  static final String RECOVERED = "the cluster was recovered";
 
   private final JobStorage storage;
   private final JobHistories histories = new JobHistories();
@@ -49,13 +50,13 @@ public final class JobTable {
   private final NavigableMap<Long, LoggedJob> suspended = new TreeMap<>();
 
   private final LoggedQueries queries;
+  private final Purges purges = new Purges(this, suspended);
   long lastJob;
-  private long erasures;
 
   public JobTable(JobStorage storage, CoordinatorImage image) {
     this.storage = storage;
-    queries = new LoggedQueries(storage, running, this::queryEnded);
-    storage.onPurged(this::purged);
+    queries = new LoggedQueries(storage, running, this::ended);
+    storage.onPurged(purges::purged);
     storage.includeInBackups(new JobReports(this));
     lastJob = image.getLastJob();
     image.getJobsList().forEach(this::enter);
@@ -83,12 +84,16 @@ public final class JobTable {
    */
   public void recovered(long time, RandomGenerator random) {
     lastJob += RECOVERY_BLOCK * (1 + random.nextInt(MOST_RECOVERY_BLOCKS));
-    queries.failAll("the cluster was recovered", time);
-    running.values().forEach(job -> job.end(JobState.FAILED, "the cluster was recovered", time));
-    running.clear();
+    // A job waits only for lower numbers, so none of these fails as another's follower.
     List.copyOf(waiting.values())
-        .forEach(job -> end(job, JobState.FAILED, "the cluster was recovered", time));
-    suspended.values().forEach(job -> job.abandon("the cluster was recovered"));
+        .reversed()
+        .forEach(job -> end(job, JobState.FAILED, RECOVERED, time));
+    queries.failAll(RECOVERED, time);
+    for (LoggedJob job : List.copyOf(running.values())) {
+      job.end(JobState.FAILED, RECOVERED, time);
+      ended(job, time);
+    }
+    suspended.values().forEach(job -> job.abandon(RECOVERED));
     suspended.clear();
   }
 
@@ -100,11 +105,19 @@ public final class JobTable {
       record.getForgetList().stream().filter(job -> !inUse(job)).forEach(histories::forget);
       return Reply.newBuilder();
     }
+    if (record.hasAbandon() && histories.get(record.getJob()) == null) {
+      storage
+          .frozenInputs()
+          .filter(id -> StageIds.shown(id) == record.getJob())
+          .toList()
+          .forEach(storage::releaseInput);
+      return Reply.newBuilder();
+    }
     long id = record.hasSubmit() ? submit(record.getSubmit(), user, time) : record.getJob();
     JobHistory history = record.hasCancel() ? ownHistory(id, user) : history(StageIds.shown(id));
     if (record.hasResume() && !suspended.containsKey(id)) {
       throw JobStates.notRetryable(history.status());
-    } else if (record.hasPriority() && !inUse(id)) {
+    } else if (record.hasPriority() && !unfinished(id) && !suspended.containsKey(id)) {
       throw new Refused(Reason.INVALID, "job " + id + " has already ended");
     } else if ((record.hasCancel() || record.hasAbandon()) && queries.answers.has(id)) {
       queries.answers.giveUp(id);
@@ -136,7 +149,22 @@ public final class JobTable {
 
   /** Rises whenever a job forgets what it had of a purged file. It is not saved. */
   public long erasures() {
-    return erasures;
+    return purges.erasures();
+  }
+
+  /** Applies a user's change of the store, and tells of the jobs that still read what it purges. */
+  public Reply.Builder namingReadersOfPurged(Supplier<Reply.Builder> change) {
+    return purges.namingReaders(change);
+  }
+
+  /** The queries that 0.4.0 forgot while it kept their answers. */
+  public List<Long> orphanedAnswers() {
+    return storage
+        .frozenInputs()
+        .filter(StageIds::isStage)
+        .map(StageIds::shown)
+        .filter(id -> histories.get(id) == null)
+        .toList();
   }
 
   /** About how much of a seat's memory the jobs take, but for their inputs and their work. */
@@ -287,51 +315,28 @@ public final class JobTable {
     if (job.history.state() == JobState.RUNNING && record.hasCommit() && job.ready()) {
       job.commit(record.getCommit(), time);
     }
-    if (job.history.state() != JobState.RUNNING && StageIds.isStage(job.id())) {
-      running.remove(job.id());
+    if (job.history.state() != JobState.RUNNING) {
+      ended(job, time);
+    }
+  }
+
+  private void ended(LoggedJob job, long time) {
+    running.remove(job.id());
+    if (StageIds.isStage(job.id())) {
       queries.stageEnded(job, time);
-    } else if (job.history.state() != JobState.RUNNING) {
-      running.remove(job.id());
-      if (job.suspended()) {
-        suspended.put(job.id(), job);
-      }
-      if (job.history.inputPurged()) {
-        erase(job.history);
-      } else {
-        job.history.remember(job.splits.files());
-      }
-      failFollowers(job.history, time);
-    }
-  }
-
-  private void queryEnded(JobHistory query, long time) {
-    if (query.inputPurged()) {
-      erase(query);
-    }
-    failFollowers(query, time);
-  }
-
-  /** A running job keeps what it has until it ends. */
-  private void purged(FileMarks files, long oldestMillis) {
-    if (files.isEmpty()) {
       return;
     }
-    for (JobHistory job : histories.all().toList()) {
-      LoggedJob reader = running.get(job.id());
-      if (job.notePurged(files, oldestMillis, reader == null ? null : reader.splits.files())
-          && !unfinished(job.id())) {
-        erase(job);
-      }
+    if (job.suspended()) {
+      suspended.put(job.id(), job);
     }
+    job.history.remember(job.splits.files());
+    ended(job.history, time);
   }
 
-  private void erase(JobHistory ended) {
-    LoggedJob failed = suspended.remove(ended.id());
-    if (failed != null) {
-      failed.abandon(PURGED);
-    }
-    ended.eraseMessages(PURGED);
-    erasures++;
+  /** Every job and query that has begun comes here, however it has ended. */
+  private void ended(JobHistory job, long time) {
+    purges.ended(job);
+    failFollowers(job, time);
   }
 
   private void advanceWaiting(WaitingJob job, JobRecord record, Identity user, long time) {
@@ -373,6 +378,7 @@ public final class JobTable {
       storage.unreserve(job.spec().getOutput());
       LoggedJob.code(job.spec()).forEach(chunk -> storage.unpin(chunk.getObject().getId()));
       job.history().ended(state, failure, time);
+      // It has run no task, so it has nothing to erase.
       failFollowers(job.history(), time);
     }
   }
@@ -386,8 +392,9 @@ public final class JobTable {
     }
   }
 
+  /** Whether anything still needs the job's history. */
   public boolean inUse(long id) {
-    return unfinished(id) || suspended.containsKey(id);
+    return unfinished(id) || suspended.containsKey(id) || queries.answers.has(id);
   }
 
   private long submit(Submission submission, Identity user, long time) {

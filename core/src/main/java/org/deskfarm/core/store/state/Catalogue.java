@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
@@ -258,6 +259,11 @@ public final class Catalogue implements JobStorage {
   @Override
   public FileList input(long job) {
     return inputs.of(job);
+  }
+
+  @Override
+  public Stream<Long> frozenInputs() {
+    return inputs.unreleased();
   }
 
   @Override

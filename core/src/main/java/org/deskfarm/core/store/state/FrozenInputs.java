@@ -3,9 +3,11 @@ package org.deskfarm.core.store.state;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.InputFact;
 import org.deskfarm.format.wire.JobInputFact;
 import org.deskfarm.format.wire.StoreFact;
@@ -55,6 +57,10 @@ final class FrozenInputs {
 
   FileList of(long job) {
     return requireNonNull(byJob.get(job)).files;
+  }
+
+  Stream<Long> unreleased() {
+    return byJob.entrySet().stream().filter(each -> !each.getValue().ended).map(Map.Entry::getKey);
   }
 
   long footprint() {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ChosenFiles;
@@ -52,6 +53,9 @@ public interface JobStorage {
   void freezeInput(long job, FileList files);
 
   FileList input(long job);
+
+  /** The numbers under which files are frozen, and have not been released. */
+  Stream<Long> frozenInputs();
 
   /** An idle job's input is kept, but repair and the PCs' habits don't count it as being read. */
   void setInputIdle(long job, boolean idle);

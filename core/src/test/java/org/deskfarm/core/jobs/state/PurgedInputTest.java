@@ -2,6 +2,8 @@ package org.deskfarm.core.jobs.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
@@ -9,6 +11,8 @@ import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TaskFailed;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PurgedInputTest extends OnAJobLog {
   private static final String RECORD = "P1234567";
@@ -48,6 +52,19 @@ class PurgedInputTest extends OnAJobLog {
 
     assertThat(jobs.history(job).state()).isEqualTo(JobState.RUNNING);
     assertErased(fail(job));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatARecoveryEndsIsErasedAsAnyOther(boolean purgedFirst) {
+    put(ANN, "/in/a", 1);
+    long job = submit(ANN, job("/in", "/out"));
+    failOnce(job, 0);
+    List<Runnable> steps = List.of(() -> remove("/in"), () -> jobs.recovered(1, new Random(1)));
+
+    (purgedFirst ? steps : steps.reversed()).forEach(Runnable::run);
+
+    assertThat(image().toString()).doesNotContain(RECORD);
   }
 
   @Test
@@ -96,12 +113,16 @@ class PurgedInputTest extends OnAJobLog {
 
   private long fail(long job) {
     for (int peer = 0; jobs.running(job) != null; peer++) {
-      var failed = TaskFailed.newBuilder().setPeer("" + peer).setKeepMillis(1_000_000);
-      failed.getTaskBuilder().addSplits(0);
-      failed.getResultBuilder().setLog(RECORD).getFailureBuilder().setMessage(RECORD);
-      jobs.apply(JobRecord.newBuilder().setJob(job).setFailed(failed).build(), ANN, 1);
+      failOnce(job, peer);
     }
     return job;
+  }
+
+  private void failOnce(long job, int peer) {
+    var failed = TaskFailed.newBuilder().setPeer("" + peer).setKeepMillis(1_000_000);
+    failed.getTaskBuilder().addSplits(0);
+    failed.getResultBuilder().setLog(RECORD).getFailureBuilder().setMessage(RECORD);
+    jobs.apply(JobRecord.newBuilder().setJob(job).setFailed(failed).build(), ANN, 1);
   }
 
   private void assertErased(long job) {

@@ -1,0 +1,90 @@
+package org.deskfarm.core.jobs.state;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.deskfarm.core.store.state.FileMarks;
+import org.deskfarm.format.wire.Reply;
+
+/** What becomes of all that jobs have of a file, when it goes for good. */
+final class Purges {
+  private static final String WHY = "a file that it read has been purged";
+  private static final int NAMED = 10;
+
+  private final JobTable jobs;
+  private final Map<Long, LoggedJob> suspended;
+
+  /** The unfinished jobs that read what the current change has purged. */
+  private final Set<Long> readers = new TreeSet<>();
+
+  private long erasures;
+
+  /** Shares the table's suspended jobs. */
+  Purges(JobTable jobs, Map<Long, LoggedJob> suspended) {
+    this.jobs = jobs;
+    this.suspended = suspended;
+  }
+
+  long erasures() {
+    return erasures;
+  }
+
+  /** An unfinished job keeps what it has until it ends, and a query then gives its answer. */
+  void purged(FileMarks files, long oldestMillis) {
+    if (files.isEmpty()) {
+      return;
+    }
+    KeptAnswers answers = jobs.queries().answers;
+    for (JobHistory job : jobs.histories().all().toList()) {
+      LoggedJob reader = jobs.running(job.id());
+      if (!job.notePurged(files, oldestMillis, reader == null ? null : reader.splits.files())) {
+        continue;
+      } else if (answers.has(job.id())) {
+        answers.giveUp(job.id());
+      }
+      if (jobs.unfinished(job.id())) {
+        readers.add(job.id());
+      } else {
+        ended(job);
+      }
+    }
+  }
+
+  void ended(JobHistory job) {
+    if (!job.inputPurged()) {
+      return;
+    }
+    LoggedJob failed = suspended.remove(job.id());
+    if (failed != null) {
+      failed.abandon(WHY);
+    }
+    job.eraseMessages(WHY);
+    // An answer that is kept must still go with any other of its files.
+    if (!jobs.queries().answers.has(job.id())) {
+      job.forgetFilesRead();
+    }
+    erasures++;
+  }
+
+  /** Makes a change, and adds to its notice which jobs still have what it has purged. */
+  Reply.Builder namingReaders(Supplier<Reply.Builder> change) {
+    readers.clear();
+    Reply.Builder reply = change.get();
+    if (!readers.isEmpty()) {
+      String named =
+          readers.stream().limit(NAMED).map(job -> "job " + job).collect(Collectors.joining(", "));
+      String before = reply.getStore().getNotice();
+      reply
+          .getStoreBuilder()
+          .setNotice(
+              "%sthe data is still read by %s%s, and may reach an output or an answer; `deskfarm job cancel` stops a job"
+                  .formatted(
+                      before.isEmpty() ? "" : before + "; ",
+                      named,
+                      readers.size() > NAMED ? " and others" : ""));
+    }
+    return reply;
+  }
+}
