@@ -107,6 +107,9 @@ class PolicyIT {
         () -> PolicyFile.read(office.folder.resolve("desk")).servesWhileBusy(false));
     Files.delete(away);
     awaitSlots(1, 1, 1, 0);
+    assertThat(present(peer -> peer.getInfo().getTaskMemoryBytes()).get("desk"))
+        .as("the memory that jobs may wait for")
+        .isPositive();
     office.ok("admin", "policy", "serve_while_busy=seats");
     Farm.eventually("it stands aside", () -> !present(peer -> peer).containsKey("desk"));
     Files.createFile(away);

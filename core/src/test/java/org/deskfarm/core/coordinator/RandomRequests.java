@@ -23,7 +23,6 @@ import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
-import org.deskfarm.format.wire.Restore;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.testing.RandomMessages;
@@ -34,7 +33,7 @@ import org.deskfarm.testing.RandomMessages;
  */
 final class RandomRequests {
   static final int HEAP_MEGABYTES = 300;
-  private static final int REQUESTS = 600;
+  private static final int REQUESTS = 200;
   private static final int ENLARGED_BYTES = 400_000;
 
   /** Both spellings of accents, names that look like patterns, and names like snapshots'. */
@@ -94,11 +93,6 @@ final class RandomRequests {
       seat.loop.run(random.nextInt(60));
       if (random.nextBoolean()) {
         carryOn();
-      }
-      if (step % 100 == 0 && !seat.coordinator.catalogue().exists("/many")) {
-        seat.send(
-            ADMIN,
-            store(StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath("/many"))));
       }
     }
     seat.loop.run(15_000);
@@ -183,10 +177,19 @@ final class RandomRequests {
         SubmitJob.Builder job = job("/out/" + random.nextInt(1_000)).setReplace(true);
         request
             .getJobBuilder()
-            .setSubmit(random.nextBoolean() ? job : job.addInputs(name()).addAfter(lastJob));
+            .setSubmit(
+                random.nextBoolean() ? job : job.addInputs(name()).addAllAfter(someUnfinished()));
       }
     }
     return request;
+  }
+
+  private List<Long> someUnfinished() {
+    return seat.coordinator.jobs().running().stream()
+        .filter(job -> job.splits.generators() == 1)
+        .map(LoggedJob::id)
+        .limit(random.nextInt(2))
+        .toList();
   }
 
   /** Ends the generators, so that the jobs which wait for them start. */

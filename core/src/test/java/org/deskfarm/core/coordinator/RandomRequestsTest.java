@@ -21,7 +21,7 @@ class RandomRequestsTest {
                 System.getProperty("java.class.path"),
                 RandomRequests.class.getName(),
                 "1",
-                System.getProperty("seeds", "8"))
+                System.getProperty("seeds", "24"))
             .redirectErrorStream(true)
             .start();
 
