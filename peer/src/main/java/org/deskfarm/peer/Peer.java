@@ -296,6 +296,7 @@ public final class Peer implements Closeable {
         .setSwitchName(config.switchName())
         .setMachine(config.machine())
         .setSlots(allowed.slots())
+        .setUsualSlots(allowed.memoryBytes() > 0 ? config.slots() : 0)
         .addAllCorePools(
             CorePools.ofThisProcess(List.of(config.machine(), config.contact().getHost())))
         .setTaskMemoryBytes(allowed.memoryBytes())

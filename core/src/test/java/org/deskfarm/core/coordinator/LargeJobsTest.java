@@ -15,6 +15,7 @@ import static org.deskfarm.core.coordinator.LoneSeat.ANN;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.deskfarm.core.jobs.schedule.Sizing;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
@@ -58,6 +59,28 @@ class LargeJobsTest {
     seat.loop.run(15_000);
     assertThat(status(seat, follower).getWaiting()).isFalse();
     assertThat(status(seat, follower).getState()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void aJobIsSizedForThePcsThatAreResting() {
+    Asks.putChunks(seat, "/in", 320);
+    seat.usualSlots = 4;
+    seat.join("7", 0);
+
+    long job = submitted(seat, job("/out").addInputs("/in").clearMaps().clearReducers());
+
+    assertThat(status(seat, job).getReducers()).isEqualTo(12);
+  }
+
+  @Test
+  void aVastInputGetsManyReducersHoweverFewPcsAreOn() {
+    assertThat(new Sizing(true, 60_000_000_000_000L, 0, 3).reducers()).isEqualTo(10_000);
+  }
+
+  /** No more PCs are woken than a job has tasks. */
+  @Test
+  void aRunningJobTellsItsSplits() {
+    assertThat(status(seat, submitted(seat, job("/out").setMaps(600))).getSplits()).isEqualTo(600);
   }
 
   @Test

@@ -43,6 +43,9 @@ final class LoneSeat extends FakeLog {
 
   long tailBytes;
 
+  /** Those of the PCs that join from now on, which are resting. */
+  int usualSlots;
+
   private Replica.Leadership leader;
   private long serial;
   private final List<Runnable> reporters = new ArrayList<>();
@@ -165,6 +168,7 @@ final class LoneSeat extends FakeLog {
             .setContact(seat)
             .setDisk(1 + Long.parseLong(seat.getName()))
             .setRelease(Releases.own())
+            .setUsualSlots(usualSlots)
             .setMemoryBytes(memoryBytes);
     Message hello = Message.newBuilder().setHello(Hello.newBuilder().setInfo(info)).build();
     leader.receive(line, hello);

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.deskfarm.format.topology.Topology;
+import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.PolicyChange;
 import org.deskfarm.format.wire.PolicySetting;
@@ -164,5 +165,12 @@ public record OfficePolicy(Policy policy) {
         throw new IllegalArgumentException("a whole number from 0 to " + most);
       }
     };
+  }
+
+  /** The slots that a PC has, or will have when it has stopped resting. */
+  public int slotsAtWork(PeerInfo peer) {
+    return peer.getSlots() > 0 || peer.getQuarantined() || peer.getDraining()
+        ? peer.getSlots()
+        : (int) limit(PolicyKey.SLOTS, peer.getUsualSlots());
   }
 }

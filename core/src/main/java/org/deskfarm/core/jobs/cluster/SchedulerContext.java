@@ -9,6 +9,7 @@ import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.ObjectLocations;
+import org.deskfarm.format.policy.OfficePolicy;
 import org.jspecify.annotations.Nullable;
 
 /** What all jobs share under one leader: the peers that can work, the store, the log, the clock. */
@@ -67,10 +68,20 @@ public final class SchedulerContext {
     return slots - sharing.reserveSlots();
   }
 
-  /** While the peers are still finding this leader, the log knows better. */
+  /**
+   * With those of resting PCs, which a job waits for. While the peers are still finding this
+   * leader, the log knows better.
+   */
   public int slotsToSizeBy() {
     sharing.review(true, now());
-    return slots() + (sessionManager.settled() ? 0 : Math.max(0, store.loggedSlots() - slots));
+    var policy = new OfficePolicy(sessionManager.policy());
+    int resting =
+        sessionManager.present().stream()
+            .mapToInt(peer -> policy.slotsAtWork(peer.info()) - peer.info().getSlots())
+            .sum();
+    return slots()
+        + resting
+        + (sessionManager.settled() ? 0 : Math.max(0, store.loggedSlots() - slots));
   }
 
   /** Shares the trunk out afresh. */

@@ -127,6 +127,7 @@ public final class Waker {
 
     private final Set<String> rising = new HashSet<>();
     private final List<PeerInfo> chosen = new ArrayList<>();
+    private final OfficePolicy policy = new OfficePolicy(sessionManager.policy());
     private int risingSlots;
     private int risingDisks;
 
@@ -145,7 +146,7 @@ public final class Waker {
       long disks =
           sessionManager.present().stream().filter(peer -> !peer.info().getStoresNothing()).count();
       for (PeerInfo sleeper : List.copyOf(sleepers.values())) {
-        if ((sleeper.getSlots() > 0 && slots + risingSlots < wanted)
+        if ((policy.slotsAtWork(sleeper) > 0 && slots + risingSlots < wanted)
             || (!sleeper.getStoresNothing() && disks + risingDisks < COPIES)) {
           choose(sleeper.getContact().getName());
         }
@@ -235,7 +236,7 @@ public final class Waker {
 
     private void expect(PeerInfo peer) {
       rising.add(peer.getContact().getName());
-      risingSlots += peer.getSlots();
+      risingSlots += policy.slotsAtWork(peer);
       risingDisks += peer.getStoresNothing() ? 0 : 1;
     }
 

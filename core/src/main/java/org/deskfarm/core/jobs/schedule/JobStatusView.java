@@ -30,7 +30,7 @@ public final class JobStatusView {
   public static JobStatus.Builder of(JobExecution run, SchedulerContext context) {
     JobStatus.Builder status = run.job.history.status().toBuilder();
     status.setRunningAttempts(run.attempts().size()).setTaskStatus(run.taskStatus());
-    status.setWarning(roomWarning(run, context));
+    status.setSplits(run.job.splits.count()).setWarning(roomWarning(run, context));
     Stall stall = stall(run, context.store).toBuilder().setObstacle(obstacle(run, context)).build();
     if ((stall.getChunks() > 0 || !stall.getObstacle().isEmpty())
         && context.sessionManager.settled()) {

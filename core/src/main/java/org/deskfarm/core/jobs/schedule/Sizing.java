@@ -25,6 +25,9 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
 
   private static final long USUAL_INPUT_PER_REDUCE = 500_000_000;
 
+  /** A range must fit on one PC's disk, however few PCs are on at the submit. */
+  private static final long MOST_INPUT_PER_REDUCE = 4_000_000_000L;
+
   /** Each reduce reads a piece of each map, and a smaller piece costs more to fetch than to use. */
   private static final long LEAST_INPUT_PER_PIECE = 64_000;
 
@@ -77,6 +80,8 @@ public record Sizing(boolean hasInput, long inputBytes, int askedMaps, int slots
         Math.clamp(
             inputBytes / USUAL_INPUT_PER_REDUCE,
             REDUCES_PER_SLOT * slots,
-            MOST_REDUCES_PER_SLOT * slots));
+            (int)
+                Math.max(
+                    MOST_REDUCES_PER_SLOT * (long) slots, inputBytes / MOST_INPUT_PER_REDUCE)));
   }
 }

@@ -93,6 +93,21 @@ class WakerTest {
   }
 
   @Test
+  void aPcThatWasSwitchedOffWhileItRestedIsCalledForItsSlots() {
+    for (int usual = 0; usual < 2; usual++) {
+      FakePeer peer = office.peers.get(usual);
+      peer.info = peer.info.toBuilder().setSlots(0).setUsualSlots(usual).build();
+      peer.join();
+      office.run(1_000);
+      peer.leave();
+    }
+    awaitsAll = true;
+    office.run(10_000);
+
+    assertThat(called()).containsExactly("1");
+  }
+
+  @Test
   void nobodyIsWokenUnlessThePolicySaysSo() {
     wake(false);
     holdersOfTwoChunksLeave();
