@@ -34,6 +34,7 @@ import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.ChosenFiles;
 import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.ReusePlan;
@@ -154,12 +155,12 @@ public final class Admission {
   }
 
   /** The rest of the decision on a job whose wait is over. */
-  Admitted.Builder start(WaitingJob waiting, int slots) {
+  Admitted.Builder start(WaitingJob waiting, List<PrincipalSet> readers, int slots) {
     SubmitJob job = waiting.spec();
     Selection.Input input =
         select(job, waiting.history().submitter(), waiting.history().view().getSubmittedMillis());
-    storage.checkOutputKeepsOwner(job.getOutput(), waiting.history().submitter(), input.readers());
-    return size(job, waiting.history().submitter(), choose(job, input), input.files(), slots);
+    Admitted.Builder admitted = choose(job, input).clearInputReaders().addAllInputReaders(readers);
+    return size(job, waiting.history().submitter(), admitted, input.files(), slots);
   }
 
   /**

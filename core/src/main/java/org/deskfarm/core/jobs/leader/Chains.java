@@ -3,7 +3,6 @@ package org.deskfarm.core.jobs.leader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.StepGuard;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -23,7 +22,7 @@ final class Chains {
 
   private final JobTable jobs;
   private final Admission admission;
-  private final PrincipalRegistry principals;
+  private final LateStarts lateStarts;
   private final Retries retries;
   private final SchedulerContext context;
   private final Runnable changed;
@@ -39,7 +38,7 @@ final class Chains {
   Chains(
       JobTable jobs,
       Admission admission,
-      PrincipalRegistry principals,
+      LateStarts lateStarts,
       Retries retries,
       SchedulerContext context,
       StepGuard guard,
@@ -48,7 +47,7 @@ final class Chains {
     postponed = new Postponements(context.loop);
     this.jobs = jobs;
     this.admission = admission;
-    this.principals = principals;
+    this.lateStarts = lateStarts;
     this.retries = retries;
     this.context = context;
     this.changed = changed;
@@ -94,12 +93,12 @@ final class Chains {
     try {
       if (refusals.containsKey(id)) {
         throw new Refused(Reason.INVALID, refusals.remove(id));
-      } else if (principals.isRevoked(job.history().submitter())) {
-        throw new Refused(Reason.FORBIDDEN, job.history().user() + " has been revoked");
       }
       record.setStart(
           JobStart.newBuilder()
-              .setAdmitted(guard.get(() -> admission.start(job, context.slotsToSizeBy())))
+              .setAdmitted(
+                  guard.get(
+                      () -> admission.start(job, lateStarts.check(job), context.slotsToSizeBy())))
               .setLeader(context.mark));
     } catch (Refused refused) {
       if (admission.takeMemoryWanted()) {

@@ -83,8 +83,9 @@ public final class JobLeader implements SessionManager.Listener {
     context = new SchedulerContext(loop, sessionManager, store, log);
     scheduler = new Scheduler(context, jobs, log.release().getVersion(), this::follow);
     this.principals = principals;
-    retries = new Retries(jobs, principals, context, this::follow);
-    chains = new Chains(jobs, admission, principals, retries, context, guard, this::follow);
+    var lateStarts = new LateStarts(jobs.storage(), principals);
+    retries = new Retries(jobs, principals, lateStarts, context, this::follow);
+    chains = new Chains(jobs, admission, lateStarts, retries, context, guard, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
     quotas = new JobQuotas(jobs, context, this::follow);
     queries = new JobQueries(jobs, this::status);

@@ -17,6 +17,7 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobResumption;
+import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Refusal.Reason;
 import org.deskfarm.format.wire.RetryJob;
 
@@ -34,16 +35,23 @@ final class Retries {
 
   private final JobTable jobs;
   private final PrincipalRegistry principals;
+  private final LateStarts lateStarts;
   private final SchedulerContext context;
   private final Runnable changed;
   private boolean awaitingLog;
   private long roomReviewAt;
 
   /** {@code changed} is called when a job has given way. */
-  Retries(JobTable jobs, PrincipalRegistry principals, SchedulerContext context, Runnable changed) {
+  Retries(
+      JobTable jobs,
+      PrincipalRegistry principals,
+      LateStarts lateStarts,
+      SchedulerContext context,
+      Runnable changed) {
     this.changed = changed;
     this.jobs = jobs;
     this.principals = principals;
+    this.lateStarts = lateStarts;
     this.context = context;
     roomReviewAt = context.now();
   }
@@ -62,17 +70,15 @@ final class Retries {
           "job %d can't be retried: a name in %s has been made with its accents written another way; submit it again"
               .formatted(job.id(), output));
     }
+    List<PrincipalSet> readers = lateStarts.check(job);
     Identity owner = history.submitter();
-    if (principals.isRevoked(owner)) {
-      throw new Refused(Reason.FORBIDDEN, owner.name() + ", whose job it is, has been revoked");
-    }
-    job.spec.getInputsList().forEach(jobs.storage().selection(owner)::requireReadable);
     if (caller.role() != Identity.Role.ADMIN) {
       principals.checkPriority(owner, job.spec.getPriority());
     }
     return JobResumption.newBuilder()
         .setOutput(jobs.storage().planOutput(output, owner, job.spec.getReplace()))
         .setMemoryBytes(Math.max(0, request.getMemoryBytes()))
+        .addAllInputReaders(readers)
         .setLeader(context.mark);
   }
 

@@ -14,7 +14,6 @@ import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.ObjectIds;
-import org.deskfarm.format.text.Splits;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.GroupSummary;
 import org.deskfarm.format.wire.Ousting;

@@ -518,16 +518,13 @@ public final class JobTable {
     history.started(admitted, input.asReadBy(spec.getProgram()), time);
     var image =
         JobImage.newBuilder()
-            .setSpec(
-                spec.toBuilder()
-                    .setReducers(admitted.getReducers())
-                    .addAllInputReaders(admitted.getInputReadersList()))
+            .setSpec(spec.toBuilder().setReducers(admitted.getReducers()))
             .setSliceBytes(admitted.getSliceBytes())
             .setRelease(admitted.getRelease())
             .setShuffle(ShuffleImage.newBuilder().setWantedRanges(admitted.getWantedRanges()));
     var job = new LoggedJob(image.build(), history, storage);
     running.put(job.id(), job);
-    job.limitOutput();
+    job.limitOutput(admitted.getInputReadersList());
     job.openLease(leader);
     job.reuse(admitted.getReuse());
   }

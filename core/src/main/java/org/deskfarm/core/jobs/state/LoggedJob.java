@@ -31,6 +31,7 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.PathVersion;
 import org.deskfarm.format.wire.Preparation;
+import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.PurityVerdict;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Refusal.Reason;
@@ -188,8 +189,12 @@ public final class LoggedJob {
     history.tasksChanged(winners);
   }
 
-  void limitOutput() {
-    storage.limitOutput(spec.getOutput(), history.submitter(), spec.getInputReadersList());
+  /** Adds the readers of one start to those of the submit and of earlier starts. */
+  void limitOutput(List<PrincipalSet> readers) {
+    List<PrincipalSet> all =
+        Stream.concat(spec.getInputReadersList().stream(), readers.stream()).distinct().toList();
+    spec = spec.toBuilder().clearInputReaders().addAllInputReaders(all).build();
+    storage.limitOutput(spec.getOutput(), history.submitter(), all);
   }
 
   void judge(PurityVerdict verdict) {
@@ -435,7 +440,7 @@ public final class LoggedJob {
       storage.states().check(kept.plan().getPath(), history.submitter());
     }
     storage.reserve(resumption.getOutput().toBuilder().setJob(id()).build(), history.submitter());
-    limitOutput();
+    limitOutput(resumption.getInputReadersList());
     kept.reserve();
     suspension = null;
     if (resumption.getMemoryBytes() > 0) {

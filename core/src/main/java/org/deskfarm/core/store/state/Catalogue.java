@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -264,6 +265,16 @@ public final class Catalogue implements JobStorage {
   @Override
   public Stream<Long> frozenInputs() {
     return inputs.unreleased();
+  }
+
+  @Override
+  public void checkMayWrite(String path, Identity user) {
+    names.checkMayReplace(path, user);
+  }
+
+  @Override
+  public List<PrincipalSet> readersOf(LongStream starts, Identity user) {
+    return HeldFiles.readers(starts, user, names);
   }
 
   @Override

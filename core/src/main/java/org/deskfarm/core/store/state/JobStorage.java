@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
@@ -81,6 +82,17 @@ public interface JobStorage {
    * output would be. Only a job's output may be replaced. Changes nothing.
    */
   Reservation planOutput(String path, Identity user, boolean replace);
+
+  /**
+   * For the leader: the rights that {@link #planOutput} asks for, of a name that may be reserved.
+   */
+  void checkMayWrite(String path, Identity user);
+
+  /**
+   * For the leader: who may read the files with these {@linkplain PackedManifest#start starts},
+   * wherever they are now. Refuses if one is gone, or if the user may not.
+   */
+  List<PrincipalSet> readersOf(LongStream starts, Identity user);
 
   /** Keeps everyone else from creating this name, or any above or below it. */
   void reserve(Reservation reservation, Identity user);

@@ -145,6 +145,12 @@ public final class Namespace {
 
   /** Refuses unless this user could give this name to something now, in place of what has it. */
   void checkReplaceable(String path, Identity user) {
+    checkMayReplace(path, user);
+    reservations.checkFree(path, clearance(user));
+  }
+
+  /** The same, but for any job's reservation of it. */
+  void checkMayReplace(String path, Identity user) {
     clearance(user).requireSight(path);
     if (find(path) != null) {
       changeable(path, user);
@@ -173,6 +179,7 @@ public final class Namespace {
       throw new Refused(EXISTS, path + " exists already");
     }
     checkUsable(path, user, parentOwner);
+    reservations.checkFree(path, clearance(user));
   }
 
   /**
@@ -433,7 +440,7 @@ public final class Namespace {
     return ownerAt(path, owner);
   }
 
-  /** Checks all that could stand in a name's way, except for what is at the name itself. */
+  /** Checks all that could stand in a name's way, except for what has or has reserved it. */
   private void checkUsable(String path, Identity user, String parentOwner) {
     if (Paths.within(path, CodeShelf.FOLDER)) {
       throw new Refused(INVALID, CodeShelf.FOLDER + " is kept for job code");
@@ -466,7 +473,6 @@ public final class Namespace {
           "%s is an output that belongs to %s, who alone may add to it"
               .formatted(above.path(), above.audience().owner()));
     }
-    reservations.checkFree(path, clearance);
   }
 
   /** A job's commit checks nothing again, so the folders that it will make are its owner's now. */
