@@ -134,7 +134,13 @@ final class BackupIT {
       }
       assertThat(last.ok("admin", "backup", backup, "--prune").err()).contains(" 0 B copied");
       last.recoverFromTags();
-      assertThat(last.ok("cat", "/recovered/noted").out()).contains("P2,300");
+      assertThat(last.refused("admin", "backup", backup, "--prune")).contains("was recovered");
+    }
+    try (Farm unlucky = Farm.start(Files.createDirectory(folder.resolve("unlucky")), 3)) {
+      unlucky.ok("admin", "restore", backup, "--authority=../last/cluster/authority.pem");
+      unlucky.recoverFromTags();
+      assertThat(unlucky.ok("cat", "/recovered/noted").out()).contains("P2,300");
+      assertThat(unlucky.ok("cat", "/recovered-trash/gone*").out()).contains("P2,300");
     }
   }
 

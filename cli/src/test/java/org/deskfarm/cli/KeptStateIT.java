@@ -46,7 +46,7 @@ final class KeptStateIT {
         requireTable(farm);
         requireQueries(farm);
         requireRightsAndQuota(farm);
-        requireBackup();
+        requireBackup(farm);
       }
 
       Deskfarm.Result resumed = farm.ok("job", "wait", expected("unfinished-job"), "--json");
@@ -171,11 +171,18 @@ final class KeptStateIT {
     assertThat(farm.refused(member, "put", "expected/table", "/copy")).contains("quota");
   }
 
-  private void requireBackup() throws Exception {
+  private void requireBackup(Farm farm) throws Exception {
     try (Farm fresh = Farm.start(Files.createDirectory(folder.resolve("restored")), 3)) {
       fresh.ok("admin", "restore", "../expected/backup", "--authority", "../cluster/authority.pem");
       requireTable(fresh);
+      tool("cp", "-R", "expected/backup", "inherited");
+      assertThat(fresh.ok("admin", "backup", "../inherited").err()).contains(" 0 B copied");
     }
+    assertThat(farm.ok("admin", "backup", "expected/backup", "--verify").err())
+        .doesNotContain("damaged");
+    assertThat(farm.ok("admin", "backup", "expected/backup", "--prune").err())
+        .contains(" 0 B copied");
+    assertThat(folder.resolve("expected/backup/catalogues").toFile().list()).hasSize(1);
   }
 
   private void recoverWithout(Farm farm, String destroyed) throws Exception {

@@ -46,8 +46,14 @@ public final class Cluster implements AutoCloseable {
     return new Store(requests, transfers);
   }
 
-  public BackupRun backup(Path folder) {
-    return new BackupRun(requests, transfers, connection.profile.credentials(), folder);
+  /** The folders that it has used are remembered beside {@code profile}. */
+  public BackupRun backup(Path folder, Path profile) {
+    return new BackupRun(
+        requests,
+        transfers,
+        connection.profile.credentials(),
+        folder,
+        Connection.beside(profile, ".backups"));
   }
 
   public RestoreRun restore(Path folder) {

@@ -110,7 +110,7 @@ public final class Connection implements AutoCloseable {
     return beside(profileFile, ".revocations");
   }
 
-  private static Path beside(Path profileFile, String ending) {
+  static Path beside(Path profileFile, String ending) {
     return profileFile.resolveSibling(profileFile.getFileName() + ending);
   }
 

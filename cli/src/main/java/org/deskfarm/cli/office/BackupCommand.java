@@ -2,13 +2,17 @@ package org.deskfarm.cli.office;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.files.TransferProgress;
 import org.deskfarm.cli.text.Units;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.backup.BackupRun;
+import org.deskfarm.client.backup.BackupRun.Extra;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,23 +30,42 @@ public final class BackupCommand extends Subcommand implements Callable<Integer>
 
   @Option(
       names = "--verify",
-      description = "Also read what earlier backups wrote, and replace what is damaged.")
+      description =
+          "Read all that earlier backups wrote, not only a thirtieth, and replace what is damaged.")
   private boolean verify;
 
   @Option(names = "--prune", description = "Then delete all earlier backups from the folder.")
   private boolean prune;
 
+  @Option(
+      names = "--new",
+      description =
+          "Accept FOLDER although earlier backups to that path went to another folder or disk.")
+  private boolean isNew;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Set<Extra> extras = EnumSet.noneOf(Extra.class);
+    if (verify) {
+      extras.add(Extra.VERIFY);
+    }
+    if (prune) {
+      extras.add(Extra.PRUNE);
+    }
+    if (isNew) {
+      extras.add(Extra.NEW_FOLDER);
+    }
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "backup")) {
-      BackupRun.Done done = cluster.backup(folder).run(verify, prune, progress);
+      BackupRun.Done done = cluster.backup(folder, profile()).run(extras, progress);
+      Stream.concat(done.notices().stream(), done.damage().stream())
+          .forEach(line -> terminal().message("deskfarm: " + line));
       terminal()
           .message(
               "backup %s: %s in all, %s copied"
                   .formatted(
                       done.moment(), Units.bytes(done.bytes()), Units.bytes(done.copiedBytes())));
+      return verify && !done.damage().isEmpty() ? ExitStatus.FAILED : ExitStatus.DONE;
     }
-    return ExitStatus.DONE;
   }
 }

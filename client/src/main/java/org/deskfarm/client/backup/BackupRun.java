@@ -2,150 +2,178 @@ package org.deskfarm.client.backup;
 
 import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Progress;
-import org.deskfarm.client.RetryPacer;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
-import org.deskfarm.format.wire.Request;
-import org.deskfarm.format.wire.StoreReply;
-import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.net.CatalogueSeal;
 import org.deskfarm.net.Credentials;
 import org.deskfarm.transfer.Transfers;
 
 /**
  * One backup: the objects that a folder lacks, and then the moment of the catalogue that needs
- * them.
+ * them. If it returns, that moment restores.
  */
 public final class BackupRun {
   private static final int MOST_MOMENTS = 20;
 
-  /** {@code copiedBytes} are those of its objects that the folder lacked. */
-  public record Done(String moment, long bytes, long copiedBytes) {}
-
-  private final Requests requests;
-  private final Transfers transfers;
-  private final Credentials admin;
-  private final BackupFolder folder;
-  private final AtomicLong copied = new AtomicLong();
-
-  public BackupRun(Requests requests, Transfers transfers, Credentials admin, Path folder) {
-    this.requests = requests;
-    this.transfers = transfers;
-    this.admin = admin;
-    this.folder = new BackupFolder(folder);
+  /** What a backup may be asked to do besides. */
+  public enum Extra {
+    /** Read all that earlier backups wrote, and not only a share of it. */
+    VERIFY,
+    /** Then delete the earlier backups. */
+    PRUNE,
+    /** Accept another folder than those that this path has led to before. */
+    NEW_FOLDER
   }
 
   /**
-   * Takes a later moment if one's files are purged meanwhile.
-   *
-   * @param verify also reads what earlier backups wrote, and replaces what is damaged
-   * @param prune then deletes the earlier backups
+   * {@code copiedBytes} are those that the folder lacked, and {@code damage} is earlier moments'.
    */
-  public Done run(boolean verify, boolean prune, Progress progress)
+  public record Done(
+      String moment, long bytes, long copiedBytes, List<String> notices, List<String> damage) {}
+
+  private final BackupSource source;
+  private final CatalogueSeal seal;
+  private final Share share;
+  private final Path folder;
+  private final int budget;
+  private final KnownFolders known;
+  private final MomentFiles moments;
+  private final ChunkFiles chunks;
+
+  /** {@code memory} is the file in which this PC notes the folders that it has used. */
+  public BackupRun(
+      Requests requests, Transfers transfers, Credentials admin, Path folder, Path memory) {
+    this(
+        new ClusterSource(requests, transfers),
+        new CatalogueSeal(admin),
+        Share.REAL,
+        folder,
+        memory,
+        Crew.transferBudget());
+  }
+
+  BackupRun(
+      BackupSource source, CatalogueSeal seal, Share share, Path folder, Path memory, int budget) {
+    this.source = source;
+    this.seal = seal;
+    this.share = share;
+    this.folder = folder;
+    this.budget = budget;
+    known = new KnownFolders(share, folder, memory);
+    moments = new MomentFiles(share, folder);
+    chunks = new ChunkFiles(share, folder);
+  }
+
+  /** Takes a later moment if one's files are purged meanwhile. */
+  public Done run(Set<Extra> extras, Progress progress) throws IOException, InterruptedException {
+    if (!extras.contains(Extra.NEW_FOLDER)) {
+      known.requireKnown();
+    }
+    share.makeFolders(folder);
+    try (FolderTurn turn = FolderTurn.take(share, folder);
+        var crew = new Crew(budget)) {
+      try {
+        return run(extras, progress, turn, crew);
+      } catch (IOException e) {
+        // A lost turn shows as a missing file, and is the better explanation.
+        turn.requireHeld();
+        throw e;
+      }
+    }
+  }
+
+  private Done run(Set<Extra> extras, Progress progress, FolderTurn turn, Crew crew)
       throws IOException, InterruptedException {
+    // Only now, so that a later number means a later moment.
+    BackupSource.Taken taken = source.take();
+    List<Moment.Needed> objects = taken.moment().objects();
+    moments.makeFolder();
+    var earlier = new EarlierMoments(moments, seal, taken.history());
+    requireWelcome(earlier, objects, extras.contains(Extra.PRUNE));
+    List<String> notices = new ArrayList<>();
+    known.adopt(extras.contains(Extra.NEW_FOLDER), turn, notices::add);
+    chunks.makeFolders();
+    share.syncFolder(folder);
+
+    var copier =
+        new ChunkCopier(source, chunks, earlier, turn, crew, extras.contains(Extra.VERIFY));
     for (int tries = 1; ; tries++) {
       try {
-        return keep(take(), verify, prune, progress);
+        copier.supply(objects, progress);
+        break;
       } catch (Refused refused) {
         if (refused.reason() != CHANGED || tries == MOST_MOMENTS) {
           throw refused;
         }
+        taken = source.take();
+        objects = taken.moment().objects();
+        // The catalogue may have been recovered since.
+        requireWelcome(
+            new EarlierMoments(moments, seal, taken.history()),
+            objects,
+            extras.contains(Extra.PRUNE));
       }
+    }
+    requireNoMomentBut(earlier.names);
+    LongSet ids = LongOpenHashSet.toSet(objects.stream().mapToLong(Moment.Needed::id));
+    String name =
+        moments.write(
+            earlier.nextNumber(), taken.moment(), taken.history().eras().now(), ids, seal, turn);
+
+    List<String> damage = List.of();
+    if (extras.contains(Extra.PRUNE)) {
+      moments.delete(earlier.names, turn);
+      requireNoMomentBut(List.of(name));
+      chunks.deleteAllBut(ids, turn);
+    } else {
+      damage = EarlierDamage.find(earlier.names, moments, copier, ids);
+    }
+    turn.requireHeld();
+    if (copier.replaced() > 0) {
+      notices.add(
+          "replaced %d damaged chunks in %s; check its disk".formatted(copier.replaced(), folder));
+    }
+    return new Done(name, Moment.bytesOf(objects), copier.copiedBytes(), notices, damage);
+  }
+
+  /**
+   * A cluster that was restored from here has some of these objects, and may add to them. It may be
+   * only a drill, so it never prunes the other's moments.
+   */
+  private void requireWelcome(EarlierMoments earlier, List<Moment.Needed> objects, boolean prune)
+      throws IOException {
+    if (earlier.areAllOthers() && !opensAny(objects)) {
+      throw earlier.refusal("Restore that into a new cluster first, or back up to another folder");
+    } else if (prune && !earlier.areAllOwn()) {
+      throw earlier.refusal("Leave out --prune, or delete such moments if nobody needs them");
     }
   }
 
-  private Moment take() throws IOException, InterruptedException {
-    StoreReply page = ask(StoreRequest.newBuilder().setBackup(true));
-    var moment =
-        new Moment(
-            page.getBackup().getHead(), new ArrayList<>(List.of(page.getBackup().getPart())));
-    while (page.hasMore()) {
-      page = ask(StoreRequest.newBuilder().setNextPage(page.getMore()));
-      moment.parts().add(page.getBackup().getPart());
-    }
-    return moment;
-  }
-
-  private Done keep(Moment moment, boolean verify, boolean prune, Progress progress)
-      throws IOException, InterruptedException {
-    List<Moment.Needed> objects = moment.objects();
-    long total = Moment.bytesOf(objects);
-    var done = new AtomicLong();
-    Queue<Moment.Needed> outOfReach = new ConcurrentLinkedQueue<>();
-    try (FileChannel _ = folder.lock();
-        var crew = new Crew(Crew.transferBudget())) {
-      var seal = new CatalogueSeal(admin);
-      folder.requireOwn(seal, objects, prune);
-      FileTime trusted = verify ? FileTime.fromMillis(Long.MIN_VALUE) : folder.lastFinished();
-      for (Moment.Needed needed : objects) {
-        crew.start(
-            2 * needed.object().getSize(),
-            () -> {
-              if (!folder.has(needed, trusted) && !copy(needed, outOfReach.isEmpty())) {
-                outOfReach.add(needed);
-              }
-              progress.update(done.addAndGet(needed.object().getSize()), total);
-            });
-      }
-      crew.finish();
-      requireNone(outOfReach);
-      String name = folder.write(moment, seal);
-      if (prune) {
-        folder.prune(objects);
-      }
-      return new Done(name, total, copied.get());
-    }
-  }
-
-  private boolean copy(Moment.Needed needed, boolean patiently)
-      throws IOException, InterruptedException {
-    var patience = new RetryPacer();
-    do {
-      ByteBuffer object =
-          transfers.fetchWhole(
-              needed.object(),
-              bytes -> {
-                ByteBuffer whole = ByteBuffer.allocate(Math.toIntExact(needed.object().getSize()));
-                bytes.writeTo(whole::put);
-                return needed.verified(whole.flip());
-              });
-      if (object != null) {
-        folder.write(needed.id(), object);
-        copied.addAndGet(needed.object().getSize());
+  /** A name proves nothing: before 0.3.0, every cluster numbered its objects alike. */
+  private boolean opensAny(List<Moment.Needed> objects) throws IOException {
+    for (Moment.Needed needed : objects) {
+      if (needed.passes(chunks.read(needed.id()))) {
         return true;
       }
-    } while (patiently && patience.pause());
+    }
     return false;
   }
 
-  /** Nothing keeps a moment's objects, so if one has been purged, a later moment must do. */
-  private void requireNone(Queue<Moment.Needed> outOfReach)
-      throws IOException, InterruptedException {
-    if (outOfReach.isEmpty()) {
-      return;
+  /** Release 0.4.0 takes no turns, and people copy files. */
+  private void requireNoMomentBut(List<String> expected) throws IOException {
+    if (!Set.copyOf(expected).containsAll(moments.list())) {
+      throw new IOException(
+          "the backup is unfinished: something else has written a moment to %s. Run it again"
+              .formatted(folder));
     }
-    if (transfers.locate(outOfReach.stream().map(Moment.Needed::id).toList()).getLocationsCount()
-        < outOfReach.size()) {
-      throw new Refused(CHANGED, "files kept being purged during the backup; run it again");
-    }
-    throw new IOException(
-        "the backup is unfinished: %d chunks can't be read now, one of them in %s. The rest is copied; see `deskfarm fsck`, and run it again"
-            .formatted(outOfReach.size(), outOfReach.element().path()));
-  }
-
-  private StoreReply ask(StoreRequest.Builder request) throws IOException, InterruptedException {
-    return requests.ask(Request.newBuilder().setStore(request)).getStore();
   }
 }

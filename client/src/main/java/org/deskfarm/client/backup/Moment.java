@@ -9,10 +9,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.object.ByteSource;
-import org.deskfarm.format.object.ObjectVerifier;
 import org.deskfarm.format.object.Seals;
 import org.deskfarm.format.wire.BackupHead;
 import org.deskfarm.format.wire.Chunk;
@@ -29,18 +32,16 @@ import org.deskfarm.format.wire.StorePart;
  */
 record Moment(BackupHead head, List<ByteString> parts) {
   /** An object, and the first file that has it. */
-  record Needed(ObjectRef object, ByteString key, String path) {
+  record Needed(ObjectRef object, ByteString key, String path) implements ChunkCheck {
     long id() {
       return object.getId();
     }
 
     /** Tries every checksum and every seal. */
-    ByteBuffer verified(ByteBuffer bytes) throws IOException {
-      ObjectVerifier verifier = ObjectVerifier.ofObject(id());
-      verifier.update(bytes);
-      verifier.finish();
+    @Override
+    public void verify(ByteBuffer bytes) throws IOException {
+      ChunkCheck.checksums(id()).verify(bytes);
       Seals.verify(Seals.checkOf(object, key), ByteSource.of(bytes), () -> {});
-      return bytes;
     }
   }
 
@@ -52,6 +53,28 @@ record Moment(BackupHead head, List<ByteString> parts) {
   List<Needed> objects() throws IOException {
     List<Needed> objects = new ArrayList<>();
     var seen = new LongOpenHashSet();
+    forEachUse(
+        needed -> {
+          if (seen.add(needed.id())) {
+            objects.add(needed);
+          }
+        });
+    return objects;
+  }
+
+  /** Small files share an object. A file that snapshots have too is named once. */
+  SortedSet<String> filesWith(Set<Long> objects) throws IOException {
+    SortedSet<String> paths = new TreeSet<>();
+    forEachUse(
+        needed -> {
+          if (objects.contains(needed.id())) {
+            paths.add(needed.path());
+          }
+        });
+    return paths;
+  }
+
+  private void forEachUse(Consumer<Needed> action) throws IOException {
     // A tree is its nodes in preorder, so this has a folder once for each child that is to come.
     Deque<String> parents = new ArrayDeque<>(List.of(Paths.ROOT));
     for (ByteString part : parts) {
@@ -65,11 +88,9 @@ record Moment(BackupHead head, List<ByteString> parts) {
           Manifest file = Manifest.parseFrom(fact.getNode().getManifest());
           Stream.concat(file.getChunksList().stream(), file.getUnpacked().getChunksList().stream())
               .map(Chunk::getObject)
-              .filter(object -> seen.add(object.getId()))
-              .forEachOrdered(object -> objects.add(new Needed(object, file.getKey(), path)));
+              .forEachOrdered(object -> action.accept(new Needed(object, file.getKey(), path)));
         }
       }
     }
-    return objects;
   }
 }

@@ -1,18 +1,20 @@
 package org.deskfarm.client.backup;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
 import org.deskfarm.client.Crew;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.RetryPacer;
@@ -22,6 +24,7 @@ import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.Replication;
+import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Request;
@@ -42,26 +45,23 @@ import org.jspecify.annotations.Nullable;
 public final class RestoreRun {
   private static final int OBJECTS_PER_RECORD = 100;
 
-  /**
-   * {@code damaged} are the files that lack a chunk; for small ones, the first of those that shared
-   * it.
-   */
+  private static final int MOST_ROUNDS = 5;
+
+  /** {@code damaged} are the files that lack a chunk. */
   public record Done(String moment, long bytes, long sentBytes, SortedSet<String> damaged) {}
 
   private final Requests requests;
   private final Transfers transfers;
   private final Path path;
-  private final BackupFolder folder;
   private final long run = new SecureRandom().nextLong() | 1;
   private final BlockingQueue<StoredObject> unlogged = new LinkedBlockingQueue<>();
-  private final SortedSet<String> damaged = new ConcurrentSkipListSet<>();
+  private final Set<Long> lost = ConcurrentHashMap.newKeySet();
   private final AtomicLong sent = new AtomicLong();
 
   public RestoreRun(Requests requests, Transfers transfers, Path path) {
     this.requests = requests;
     this.transfers = transfers;
     this.path = path;
-    folder = new BackupFolder(path);
   }
 
   /**
@@ -73,15 +73,8 @@ public final class RestoreRun {
    */
   public Done run(Authority old, @Nullable String wanted, boolean allowDamaged, Progress progress)
       throws IOException, InterruptedException {
-    List<String> moments = folder.moments();
-    if (moments.isEmpty()) {
-      throw new IOException(path + " holds no finished backup");
-    } else if (wanted != null && !moments.contains(wanted)) {
-      throw new IOException(
-          path + " has no moment " + wanted + "; its latest is " + moments.getLast());
-    }
-    String name = wanted == null ? moments.getLast() : wanted;
-    Moment moment = folder.open(name, SealOpener.ofBackups(old));
+    var backup = new OpenBackup(Share.REAL, path, SealOpener.ofBackups(old), wanted);
+    Moment moment = backup.moment;
     List<Moment.Needed> objects = moment.objects();
     long partBytes = moment.parts().stream().mapToLong(ByteString::size).sum();
     log(
@@ -97,7 +90,17 @@ public final class RestoreRun {
                     .setFootprint(
                         Footprint.ofRestore(
                             moment.head().getFootprint(), objects.size(), partBytes))));
-    send(lacking(objects), progress);
+    send(lacking(objects, Location::getPresentCount), backup, progress);
+    // Nothing repairs an object that has no name, and disks fail meanwhile. What seemed lost is
+    // also tried again.
+    for (int round = 1; round < MOST_ROUNDS; round++) {
+      long before = sent.get();
+      send(lacking(objects, at -> at.getPresentCount() + at.getAwayCount()), backup, progress);
+      if (sent.get() == before) {
+        break;
+      }
+    }
+    SortedSet<String> damaged = moment.filesWith(lost);
     if (!damaged.isEmpty() && !allowDamaged) {
       throw new IOException(
           "nothing has its name yet, since the backup's copy of %s is missing or damaged%s. With --allow-damaged, all else is restored"
@@ -110,7 +113,7 @@ public final class RestoreRun {
     }
     log(RestoreStep.newBuilder().setFinish(!damaged.isEmpty()));
     awaitTags();
-    return new Done(name, Moment.bytesOf(objects), sent.get(), damaged);
+    return new Done(backup.name, Moment.bytesOf(objects), sent.get(), damaged);
   }
 
   /** The answer's first page comes only then, as a put's last answer does. */
@@ -125,28 +128,36 @@ public final class RestoreRun {
     }
   }
 
-  private List<Moment.Needed> lacking(List<Moment.Needed> objects)
+  private List<Moment.Needed> lacking(List<Moment.Needed> objects, ToIntFunction<Location> copies)
       throws IOException, InterruptedException {
-    var arrived =
-        LongOpenHashSet.toSet(
-            transfers
-                .locate(objects.stream().map(Moment.Needed::id).toList())
-                .getLocationsList()
-                .stream()
-                .filter(location -> location.getPresentCount() >= Replication.COPIES)
-                .mapToLong(location -> location.getObject().getId()));
-    return objects.stream().filter(needed -> !arrived.contains(needed.id())).toList();
+    var arrived = new Long2ObjectOpenHashMap<Location>();
+    transfers
+        .locate(objects.stream().map(Moment.Needed::id).toList())
+        .getLocationsList()
+        .forEach(location -> arrived.put(location.getObject().getId(), location));
+    List<Moment.Needed> lacking = new ArrayList<>();
+    for (Moment.Needed needed : objects) {
+      Location location = arrived.get(needed.id());
+      if (location != null && location.getObject().getSize() != needed.object().getSize()) {
+        throw new IOException(
+            "a restore of another cluster's backup has begun here; found a new cluster for this"
+                + " one");
+      } else if (location == null || copies.applyAsInt(location) < Replication.COPIES) {
+        lacking.add(needed);
+      }
+    }
+    return lacking;
   }
 
-  private void send(List<Moment.Needed> objects, Progress progress)
+  private void send(List<Moment.Needed> objects, OpenBackup backup, Progress progress)
       throws IOException, InterruptedException {
-    long total = Moment.bytesOf(objects);
+    long total = sent.get() + Moment.bytesOf(objects);
     try (var crew = new Crew(Crew.transferBudget())) {
       for (Moment.Needed needed : objects) {
         crew.start(
             needed.object().getSize(),
             () -> {
-              unlogged.add(send(needed));
+              unlogged.add(send(needed, backup));
               progress.update(sent.get(), total);
             });
         if (unlogged.size() >= OBJECTS_PER_RECORD) {
@@ -158,15 +169,22 @@ public final class RestoreRun {
     logArrived();
   }
 
-  private StoredObject send(Moment.Needed needed) throws IOException, InterruptedException {
-    ByteBuffer bytes = folder.read(needed);
+  private StoredObject send(Moment.Needed needed, OpenBackup backup)
+      throws IOException, InterruptedException {
+    ByteBuffer kept = backup.read(needed);
+    // It may have arrived before the backup's copy was damaged.
+    ByteBuffer bytes =
+        kept != null
+            ? kept
+            : new ClusterSource(requests, transfers).fetch(needed.object(), needed, false);
     if (bytes == null) {
-      damaged.add(needed.path());
+      lost.add(needed.id());
       return StoredObject.newBuilder().setObject(needed.object()).build();
     }
     StoredObject stored =
         RetryPacer.whileUnavailable(
             () -> transfers.store(needed.object(), bytes.duplicate(), Purpose.FILE));
+    lost.remove(needed.id());
     sent.addAndGet(needed.object().getSize());
     return stored;
   }

@@ -41,7 +41,11 @@ record JobReports(JobTable table) implements EndedJobs {
 
   @Override
   public void enter(List<ByteString> images) {
-    images.stream().map(JobReports::parse).toList().forEach(table.histories()::add);
+    images.stream()
+        .map(JobReports::parse)
+        .filter(job -> table.histories().get(job.getStatus().getJob()) == null)
+        .toList()
+        .forEach(table.histories()::add);
   }
 
   private static JobImage parse(ByteString image) {

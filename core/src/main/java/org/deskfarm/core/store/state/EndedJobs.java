@@ -12,6 +12,6 @@ public interface EndedJobs {
   /** New jobs are to be numbered after a backup's. */
   void goOnFrom(long lastJob);
 
-  /** Refuses, and enters none, unless all can be read. */
+  /** Refuses, and enters none, unless all can be read. None takes the place of another. */
   void enter(List<ByteString> images);
 }

@@ -22,6 +22,12 @@ public final class Eras {
   private long commits;
   private long edition;
 
+  public static Eras of(ErasFact fact) {
+    var eras = new Eras();
+    eras.load(fact);
+    return eras;
+  }
+
   void begin(long mark) {
     begun.add(Era.newBuilder().setMark(mark).setCommits(commits).build());
     if (begun.size() > MOST) {
@@ -56,7 +62,7 @@ public final class Eras {
     edition = begun.isEmpty() ? 0 : chance;
   }
 
-  Era now() {
+  public Era now() {
     long mark = begun.isEmpty() ? 0 : begun.getLast().getMark();
     return Era.newBuilder().setMark(mark).setCommits(commits).build();
   }
@@ -94,19 +100,25 @@ public final class Eras {
     return true;
   }
 
+  ErasFact toFact() {
+    return ErasFact.newBuilder().addAllBegun(begun).setCommits(commits).setEdition(edition).build();
+  }
+
   void save(Snapshot.Writer out) {
     if (!begun.isEmpty()) {
-      var fact = ErasFact.newBuilder().addAllBegun(begun).setCommits(commits).setEdition(edition);
-      out.add(StoreFact.newBuilder().setEras(fact));
+      out.add(StoreFact.newBuilder().setEras(toFact()));
     }
   }
 
   void load(Snapshot.Reader in) {
     if (in.at(StoreFact.KindCase.ERAS)) {
-      ErasFact fact = in.next().getEras();
-      begun.addAll(fact.getBegunList());
-      commits = fact.getCommits();
-      edition = fact.getEdition();
+      load(in.next().getEras());
     }
+  }
+
+  private void load(ErasFact fact) {
+    begun.addAll(fact.getBegunList());
+    commits = fact.getCommits();
+    edition = fact.getEdition();
   }
 }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.BackupPage;
 import org.deskfarm.format.wire.CopiesChanged;
 import org.deskfarm.format.wire.RestoreBegin;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * enter as they arrive, each with one hold, and its last step gives all the names at once.
  */
 public final class Restoration {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** The files of one put or output. */
   private record Origin(long birth, long createdMillis) {}
@@ -46,6 +47,12 @@ public final class Restoration {
 
   /** 0 unless a restore is unfinished. */
   private long run;
+
+  /**
+   * Jobs' numbers up to this are set aside for the backup's. A snapshot of release 0.4.0 doesn't
+   * say, and then it is the greatest number.
+   */
+  private long reservedJobs;
 
   Restoration(Catalogue catalogue, Outputs outputs) {
     this.catalogue = catalogue;
@@ -67,7 +74,7 @@ public final class Restoration {
     catalogue.names.backUp(out);
     List<ByteString> reports = requireNonNull(jobs).images();
     reports.forEach(job -> out.add(StoreFact.newBuilder().setEndedJob(job)));
-    var page = BackupPage.newBuilder();
+    var page = BackupPage.newBuilder().setEras(catalogue.holdings.eras.toFact().toByteString());
     page.getHeadBuilder()
         .setVersion(VERSION)
         .setTimeMillis(catalogue.clock.date)
@@ -115,7 +122,10 @@ public final class Restoration {
 
   void save(Snapshot.Writer out) {
     if (run != 0) {
-      out.add(StoreFact.newBuilder().setRestoring(RestoreStep.newBuilder().setRun(run)));
+      var reserved = RestoreBegin.newBuilder().setLastJob(reservedJobs);
+      out.add(
+          StoreFact.newBuilder()
+              .setRestoring(RestoreStep.newBuilder().setRun(run).setBegin(reserved)));
       parts.forEach(
           part ->
               out.add(StoreFact.newBuilder().setRestoring(RestoreStep.newBuilder().setPart(part))));
@@ -123,7 +133,11 @@ public final class Restoration {
   }
 
   void load(Snapshot.Reader in) {
-    run = in.at(StoreFact.KindCase.RESTORING) ? in.next().getRestoring().getRun() : 0;
+    if (in.at(StoreFact.KindCase.RESTORING)) {
+      RestoreStep first = in.next().getRestoring();
+      run = first.getRun();
+      reservedJobs = first.hasBegin() ? first.getBegin().getLastJob() : Long.MAX_VALUE;
+    }
     while (in.at(StoreFact.KindCase.RESTORING)) {
       parts.add(in.next().getRestoring().getPart());
     }
@@ -131,27 +145,34 @@ public final class Restoration {
 
   private void begin(RestoreBegin begin, long newRun) {
     Namespace names = catalogue.names;
+    long lastJob = requireNonNull(jobs).lastJob();
+    boolean noJobs = lastJob <= reservedJobs;
     boolean empty =
         names.get(Paths.ROOT).children().isEmpty()
             && names.trash.items().isEmpty()
             && names.snapshots.isEmpty()
             && catalogue.puts.footprint() == 0
-            && requireNonNull(jobs).lastJob() == 0;
+            && noJobs;
     // Once others have used the cluster, their leases and jobs follow those of the backup that
     // began.
     boolean resumes =
         run != 0
             && begin.getLastLease() <= catalogue.leases.lastRestoring()
-            && begin.getLastJob() <= requireNonNull(jobs).lastJob();
+            && (noJobs || begin.getLastJob() <= reservedJobs);
     if (!resumes && !empty) {
       throw new Refused(
           EXISTS,
           "a restore needs a new, empty cluster, and this one has files, trash, snapshots, puts or"
-              + " jobs");
+              + " jobs"
+              + (run == 0
+                  ? ""
+                  : ". Only the moment that was begun here can still be finished; --moment names"
+                      + " it"));
     } else if (newRun == 0 || begin.getLastLease() >= ObjectIds.LAST_LEASE) {
       throw new Refused(INVALID, "that is no restore's beginning");
     }
     run = newRun;
+    reservedJobs = Math.max(Math.min(reservedJobs, lastJob), begin.getLastJob());
     parts.clear();
     catalogue.leases.beginRestore(begin.getLastLease());
     requireNonNull(jobs).goOnFrom(begin.getLastJob());
@@ -226,6 +247,7 @@ public final class Restoration {
     catalogue.leases.endRestore();
     parts.clear();
     run = 0;
+    reservedJobs = 0;
   }
 
   private boolean hasArrived(long id) {
@@ -235,10 +257,10 @@ public final class Restoration {
   }
 
   private void requireArrived(long id, boolean mayLack) {
-    if (!hasArrived(id) || (catalogue.objects.copies(id) == 0 && !mayLack)) {
+    if (!hasArrived(id) || (catalogue.objects.copies(id) < Replication.COPIES && !mayLack)) {
       throw new Refused(
           UNAVAILABLE,
-          "object " + ObjectIds.name(id) + " was lost during the restore; run it again");
+          "object " + ObjectIds.name(id) + " lost a copy during the restore; run it again");
     }
   }
 

@@ -25,6 +25,7 @@ import org.deskfarm.core.store.repair.TagCourier;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.Inode;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Preparation;
@@ -127,10 +128,14 @@ public final class Confirmations {
 
   /**
    * For restored files, and those that a put found unchanged, whose tagged holders may have been
-   * replaced.
+   * replaced. The top folder stands for what only snapshots have, too.
    */
   public Wait confirm(String path, Consumer<Wait> then) {
-    List<Inode> files = catalogue.names.get(path).files().toList();
+    List<Inode> files = new ArrayList<>(catalogue.names.get(path).files().toList());
+    if (path.equals(Paths.ROOT)) {
+      NamedFiles.all(catalogue.names, file -> file.onlyInSnapshots)
+          .forEach(named -> files.add(named.file()));
+    }
     var objects = new LongOpenHashSet();
     files.forEach(file -> file.packed().forEachObject(objects::add));
     // A restore may name a file that has lost a chunk.

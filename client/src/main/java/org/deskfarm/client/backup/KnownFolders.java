@@ -1,0 +1,101 @@
+package org.deskfarm.client.backup;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * Which folders a profile has backed up to, at which paths. A share that isn't mounted looks just
+ * like a place for a first backup, and only this PC can know better.
+ */
+final class KnownFolders {
+  private static final int VERSION = 1;
+
+  private final Share share;
+  private final Path folder;
+  private final Path identityFile;
+  private final Path memory;
+  private final String lineStart;
+
+  KnownFolders(Share share, Path folder, Path memory) {
+    this.share = share;
+    this.folder = folder;
+    this.memory = memory;
+    identityFile = folder.resolve("identity");
+    lineStart =
+        "%d %s "
+            .formatted(
+                VERSION, URLEncoder.encode(folder.toAbsolutePath().normalize().toString(), UTF_8));
+  }
+
+  /** Any folder will do for a path that has had no backup. */
+  void requireKnown() throws IOException {
+    requireKnown(identity());
+  }
+
+  /** Gives the folder an identity if it has none, and remembers that. */
+  void adopt(boolean mayBeNew, FolderTurn turn, Consumer<String> notices) throws IOException {
+    String identity = identity();
+    if (!mayBeNew) {
+      requireKnown(identity);
+    }
+    if (identity.isEmpty()) {
+      identity = UUID.randomUUID().toString();
+      turn.write(identityFile, ByteString.copyFromUtf8(identity + "\n"));
+    }
+    if (!remembered().contains(identity)) {
+      try {
+        Files.writeString(
+            memory,
+            lineStart + identity + "\n",
+            StandardOpenOption.CREATE,
+            StandardOpenOption.APPEND,
+            StandardOpenOption.SYNC);
+      } catch (IOException _) {
+        notices.accept(
+            memory
+                + " can't be written, so a later backup won't notice if the share isn't mounted");
+      }
+    }
+  }
+
+  private void requireKnown(String identity) throws IOException {
+    List<String> known = remembered();
+    if (!known.isEmpty() && !known.contains(identity)) {
+      throw new IOException(
+          folder
+              + " is not the folder that earlier backups went to, so nothing was copied. Is the"
+              + " share mounted? To use this one from now on, add --new once");
+    }
+  }
+
+  /** Empty if it has none. */
+  private String identity() throws IOException {
+    try {
+      return URLEncoder.encode(new String(share.read(identityFile), UTF_8).strip(), UTF_8);
+    } catch (NoSuchFileException _) {
+      return "";
+    }
+  }
+
+  private List<String> remembered() throws IOException {
+    try {
+      return Files.readAllLines(memory, ISO_8859_1).stream()
+          .filter(line -> line.startsWith(lineStart))
+          .map(line -> line.substring(lineStart.length()))
+          .toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+}
