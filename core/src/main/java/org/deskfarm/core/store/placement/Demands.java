@@ -52,7 +52,7 @@ public final class Demands {
   public Demands(Catalogue catalogue) {
     this.catalogue = catalogue;
     table = catalogue.objects;
-    trashed = new TrashedData(catalogue.names.trash, table);
+    trashed = new TrashedData(catalogue);
   }
 
   public Demand of(long id) {

@@ -68,6 +68,7 @@ public final class FolderSnapshots {
   private final NavigableMap<String, Kept> kept = new TreeMap<>();
 
   private long footprint;
+  private long removals;
 
   FolderSnapshots(StoreClock clock, Namespace names) {
     this.clock = clock;
@@ -252,6 +253,11 @@ public final class FolderSnapshots {
     put(fact, snapshot.node);
   }
 
+  /** Rises whenever one is removed. It is not saved. */
+  public long removals() {
+    return removals;
+  }
+
   boolean isEmpty() {
     return kept.isEmpty();
   }
@@ -349,6 +355,7 @@ public final class FolderSnapshots {
     }
     kept.remove(composed(gone.readAs()));
     footprint -= weigh(gone.node);
+    removals++;
     List<Inode> unkept = new ArrayList<>();
     gone.node.forEachNode(
         node -> {

@@ -139,6 +139,10 @@ public final class Inode {
     return keptState != null;
   }
 
+  public boolean isInSnapshot() {
+    return snapshots > 0;
+  }
+
   /** Serialised. */
   ByteString keptState() {
     return requireNonNull(keptState);

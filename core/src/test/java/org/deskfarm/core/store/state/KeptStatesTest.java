@@ -82,7 +82,7 @@ class KeptStatesTest {
   @Test
   void aStateMayLoseItsRunsWhileTheLeaderIsReadingItInTheTrash() {
     long first = keepState(TrashedData.CHUNKS_PER_TICK + 10);
-    var trashed = new TrashedData(office.catalogue.names.trash, office.catalogue.objects);
+    var trashed = new TrashedData(office.catalogue);
 
     office.catalogue.names.remove(Remove.newBuilder().setPath("/state").build(), ANN);
     trashed.tick();
