@@ -8,14 +8,15 @@ import org.deskfarm.format.wire.StoreRequest;
 public enum DurabilityLevel {
   /** The catalogue as it is. With fewer than three PCs at work, all of them will do. */
   CATALOGUE,
-  /** That a put is stored. Its name must be on three PCs, as its bytes are. */
+  /** That a put or a snapshot is stored. Its name must be on three PCs, as its bytes are. */
   PUT,
   /** That a job has committed. Likewise, but it may be asked long after that was so. */
   OUTPUT;
 
   public static DurabilityLevel of(Request request, ReplyOrBuilder reply) {
     StoreRequest store = request.getStore();
-    if ((store.hasCommitPut() || store.getOpen().getForPut()) && !reply.hasRefusal()) {
+    boolean snapshot = store.hasChangeSnapshot() && !store.getChangeSnapshot().getRemove();
+    if ((store.hasCommitPut() || store.getOpen().getForPut() || snapshot) && !reply.hasRefusal()) {
       return PUT;
     }
     return ClientChanges.showsCommit(reply) ? OUTPUT : CATALOGUE;
