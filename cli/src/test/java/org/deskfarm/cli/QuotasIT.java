@@ -6,6 +6,8 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +100,35 @@ class QuotasIT {
     as("bob", 0, "sql", "SELECT sum(n) FROM '/bob/in'");
     farm.ok("user", "quota", "bob", "default");
     as("bob", 0, "stream --input /bob/in --output /bob/out --mapper", NOISE);
+  }
+
+  @Test
+  void aFailedJobsWorkGivesWayToTheMendedJob() throws Exception {
+    addUser("cy", "10MB");
+    as("cy", 0, "put small.csv /cy/in");
+    String job = "stream --input /cy/in --output /cy/out --mapper";
+    assertThat(as("cy", 1, job, NOISE, "--reducer", "false")).contains("job retry");
+    assertThat(used("cy")).isGreaterThan(3_000_000);
+    as("cy", 0, job, NOISE, "--reducer", "cat");
+    assertThat(used("cy")).isLessThan(4_200_000);
+  }
+
+  @Test
+  void aTableWhoseTypesTakeAJobCanBeReadOverAQuota() throws Exception {
+    Samples.text(
+        folder.resolve("keys"),
+        IntStream.range(0, 5_000).mapToObj(key -> key + "\t1\n").collect(Collectors.joining()));
+    addUser("di", "1MB");
+    as("di", 0, "put keys /di/in");
+    as(
+        "di",
+        0,
+        "stream --input /di/in --output /di/out --mapper cat --reducers 210 --output-columns a,b");
+    farm.ok("user", "quota", "di", "1");
+    assertThat(farm.ok("--profile=di.profile", "sql", "SELECT sum(b) FROM '/di/out'").out())
+        .contains("5000");
+    assertThat(farm.ok("--profile=di.profile", "job", "list").out())
+        .contains("find columns' types");
   }
 
   @Test

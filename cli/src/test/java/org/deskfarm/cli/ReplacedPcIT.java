@@ -1,6 +1,7 @@
 package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -41,8 +42,11 @@ final class ReplacedPcIT {
   void aDrainThatIsCalledOffGivesThePcDataAndTasksAgain() throws Exception {
     try (Farm farm = Farm.start(folder, 4);
         Cluster cluster = farm.connect()) {
-      cluster.access(farm.profile().resolveSibling(Authority.FILE)).drain("3");
+      var waiting = cluster.access(farm.profile().resolveSibling(Authority.FILE));
+      waiting.drain("3");
       farm.ok("peer", "drain", "3", "--cancel");
+      assertThatThrownBy(() -> waiting.stillNeeded("3")).hasMessageContaining("called off");
+      assertThatThrownBy(() -> waiting.endDrain("3")).hasMessageContaining("called off");
       assertThat(farm.refused("peer", "drain", "3", "--cancel")).contains("is being drained");
 
       Farm.eventually(

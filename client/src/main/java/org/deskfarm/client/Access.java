@@ -6,6 +6,7 @@ import java.security.KeyPair;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Identity.Role;
 import org.deskfarm.core.env.Requests;
@@ -117,8 +118,11 @@ public final class Access {
     ask(AccessRequest.newBuilder().setSetQuota(quota));
   }
 
-  public void revokePeer(String name, boolean force) throws IOException, InterruptedException {
-    revokePeers(List.of(name), force, false);
+  /** Revokes the peer, unless its drain has been called off. */
+  public void endDrain(String peer) throws IOException, InterruptedException {
+    ask(
+        AccessRequest.newBuilder()
+            .setRevokePeers(RevokePeers.newBuilder().addNames(peer).setDrained(true)));
   }
 
   /**
@@ -143,7 +147,7 @@ public final class Access {
   /** Starts to copy the peer's data elsewhere. */
   public void drain(String peer) throws IOException, InterruptedException {
     // That is refused if the drain could not end.
-    stillNeeded(peer);
+    ask(AccessRequest.newBuilder().setRelianceOn(peer));
     ask(AccessRequest.newBuilder().setDrain(peer));
   }
 
@@ -162,9 +166,16 @@ public final class Access {
     ask(AccessRequest.newBuilder().setQuarantine(change));
   }
 
-  /** How many of the peer's objects don't yet have three sound copies on peers that stay. */
+  /**
+   * How many of the peer's objects don't yet have three sound copies on peers that stay. Refused
+   * unless it is being drained.
+   */
   public long stillNeeded(String peer) throws IOException, InterruptedException {
-    return ask(AccessRequest.newBuilder().setRelianceOn(peer)).getReliance().getShortOfCopies();
+    Reliance reliance = ask(AccessRequest.newBuilder().setRelianceOn(peer)).getReliance();
+    if (!reliance.getDraining()) {
+      throw PrincipalRegistry.notDraining(peer);
+    }
+    return reliance.getShortOfCopies();
   }
 
   /** Has other copies of these peers' objects read, and says how far that has come. */

@@ -178,7 +178,7 @@ public final class PeerCommand extends AccessCommand {
               told = left;
             }
           }
-          access.revokePeer(name, false);
+          access.endDrain(name);
         });
     terminal().result(name + " is safe to wipe.");
   }

@@ -300,6 +300,9 @@ public final class PrincipalRegistry {
 
   private void revokePeers(RevokePeers revoke, Occasion when, Reply.Builder reply) {
     List<String> names = revoke.getNamesList();
+    if (revoke.getDrained() && !names.stream().allMatch(catalogue.departures()::isDraining)) {
+      throw notDraining(String.join(", ", names));
+    }
     List<String> forgotten =
         names.stream()
             .filter(_ -> revoke.getEvenIfUnlisted())
@@ -327,6 +330,14 @@ public final class PrincipalRegistry {
     }
     catalogue.departures().dismiss(names.stream().distinct().toList(), force);
     names.forEach(name -> bar(new Identity(Role.PEER, name), when));
+  }
+
+  public static Refused notDraining(String name) {
+    return new Refused(
+        NOT_FOUND,
+        "the drain of "
+            + name
+            + " has been called off, or it has been revoked; see `deskfarm peer list`");
   }
 
   private Refused unlisted(String kind, String name) {

@@ -29,7 +29,6 @@ import org.deskfarm.core.roster.Call;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.ObjectLocations;
-import org.deskfarm.core.store.state.Usage;
 import org.deskfarm.format.wire.Cancellation;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.JobLogs;
@@ -217,10 +216,7 @@ public final class JobLeader implements SessionManager.Listener {
   private Submission.Builder decide(SubmitJob job, Identity user) {
     try {
       principals.checkPriority(user, job.getPriority());
-      String overQuota =
-          job.getOutput().isEmpty()
-              ? null
-              : context.store.quotas().objection(user.name(), Usage.NONE);
+      String overQuota = quotas.objection(job, user.name());
       if (overQuota != null) {
         throw new Refused(Reason.FORBIDDEN, overQuota);
       }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.leader.ObjectLocations;
+import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.PeerInfo;
@@ -144,10 +145,13 @@ public final class Waker {
               .max()
               .orElse(0);
       long disks =
-          sessionManager.present().stream().filter(peer -> !peer.info().getStoresNothing()).count();
+          sessionManager.present().stream()
+              .filter(peer -> PeerRecord.takesCopies(peer.info()))
+              .count();
+      long disksWanted = Math.max(COPIES - disks, store.sleepersWanted());
       for (PeerInfo sleeper : List.copyOf(sleepers.values())) {
         if ((policy.slotsAtWork(sleeper) > 0 && slots + risingSlots < wanted)
-            || (!sleeper.getStoresNothing() && disks + risingDisks < COPIES)) {
+            || (PeerRecord.takesCopies(sleeper) && risingDisks < disksWanted)) {
           choose(sleeper.getContact().getName());
         }
       }
@@ -237,7 +241,7 @@ public final class Waker {
     private void expect(PeerInfo peer) {
       rising.add(peer.getContact().getName());
       risingSlots += policy.slotsAtWork(peer);
-      risingDisks += peer.getStoresNothing() ? 0 : 1;
+      risingDisks += PeerRecord.takesCopies(peer) ? 1 : 0;
     }
 
     private void choose(String name) {

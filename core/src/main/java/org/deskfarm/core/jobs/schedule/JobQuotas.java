@@ -1,14 +1,19 @@
 package org.deskfarm.core.jobs.schedule;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.store.state.Usage;
 import org.deskfarm.format.wire.JobRecord;
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.SubmitJob;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the jobs of users who are over their quotas, and so frees what those have written. */
@@ -21,7 +26,10 @@ public final class JobQuotas {
   private final JobTable jobs;
   private final SchedulerContext context;
   private final Runnable changed;
-  private boolean awaitingLog;
+
+  /** The jobs whose end is on its way through the log. */
+  private final Set<Long> ending = new HashSet<>();
+
   private long reviewAt = Long.MIN_VALUE;
 
   /** {@code changed} is called when a job has given way. */
@@ -29,43 +37,62 @@ public final class JobQuotas {
     this.jobs = jobs;
     this.context = context;
     this.changed = changed;
+    context.store.quotas().mayAbandon(jobs, this::end);
+  }
+
+  /** Why the job may not be submitted, or null. */
+  public @Nullable String objection(SubmitJob job, String user) {
+    return job.getOutput().isEmpty() || isPartOfARead(job.getProgram())
+        ? null
+        : context.store.quotas().objection(user, Usage.NONE);
   }
 
   /** Why the job may not go on or commit, or null. */
   static @Nullable String objection(LoggedJob job, SchedulerContext context) {
-    return job.winners.usage().size() <= (job.publishes() ? 0 : SMALL_STAGE_BYTES)
-        ? null
-        : context.store.quotas().objectionToJobs(job.history.user());
+    return isJudged(job) ? context.store.quotas().objectionToJobs(job.history.user()) : null;
   }
 
-  /** The largest goes first, since that may be enough. */
+  /** Each user's largest running job goes first, since that may be enough. */
   public void review() {
-    if (awaitingLog || context.now() < reviewAt || !context.sessionManager.settled()) {
+    if (!ending.isEmpty() || context.now() < reviewAt || !context.sessionManager.settled()) {
       return;
     }
     reviewAt = context.now() + REVIEW_MILLIS;
-    Map<String, LoggedJob> largest = new TreeMap<>();
+    Comparator<LoggedJob> sooner =
+        Comparator.comparing((LoggedJob job) -> jobs.suspended(job.id()) == null)
+            .thenComparingLong(job -> job.winners.usage().size());
+    Map<String, LoggedJob> first = new TreeMap<>();
     Stream.concat(jobs.suspended().stream(), jobs.running().stream())
-        .forEach(
-            job ->
-                largest.merge(
-                    job.history.user(),
-                    job,
-                    BinaryOperator.maxBy(
-                        Comparator.comparingLong(each -> each.winners.usage().size()))));
-    for (LoggedJob job : largest.values()) {
+        .filter(JobQuotas::isJudged)
+        .forEach(job -> first.merge(job.history.user(), job, BinaryOperator.maxBy(sooner)));
+    for (LoggedJob job : first.values()) {
       String why = objection(job, context);
       if (why != null) {
-        var record = JobRecord.newBuilder().setJob(job.id());
-        awaitingLog = true;
-        context.records.append(
-            jobs.suspended(job.id()) != null ? record.setAbandon(why) : record.setStop(why),
-            false,
-            _ -> {
-              awaitingLog = false;
-              changed.run();
-            });
+        end(job, why);
       }
+    }
+  }
+
+  private static boolean isJudged(LoggedJob job) {
+    return !isPartOfARead(job.spec.getProgram())
+        && job.winners.usage().size() > (job.publishes() ? 0 : SMALL_STAGE_BYTES);
+  }
+
+  /** A survey writes only a table's types, which its client removes at once. */
+  private static boolean isPartOfARead(Program program) {
+    return program.getSurvey();
+  }
+
+  private void end(LoggedJob job, String why) {
+    if (ending.add(job.id())) {
+      var record = JobRecord.newBuilder().setJob(job.id());
+      context.records.append(
+          jobs.suspended(job.id()) != null ? record.setAbandon(why) : record.setStop(why),
+          false,
+          _ -> {
+            ending.remove(job.id());
+            changed.run();
+          });
     }
   }
 }

@@ -112,6 +112,9 @@ public interface ObjectLocations {
   /** Why writes are being refused; empty if none has been lately. */
   String writeRefusal();
 
+  /** How many PCs that take copies should be woken for the writes that are being refused. */
+  int sleepersWanted();
+
   /** Whether a write was lately refused for want of room, or most disks stay nearly full. */
   boolean outOfRoom();
 

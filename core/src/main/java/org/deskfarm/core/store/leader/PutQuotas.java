@@ -1,11 +1,7 @@
 package org.deskfarm.core.store.leader;
 
-import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.IntConsumer;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Put;
@@ -22,12 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class PutQuotas {
   private final Puts puts;
   private final QuotaKeeper keeper;
-  private final IntConsumer abort;
 
-  PutQuotas(Puts puts, QuotaKeeper keeper, IntConsumer abort) {
+  PutQuotas(Puts puts, QuotaKeeper keeper) {
     this.puts = puts;
     this.keeper = keeper;
-    this.abort = abort;
   }
 
   /** Job code may be stored already, which shows only when its put begins. */
@@ -56,24 +50,10 @@ final class PutQuotas {
     }
   }
 
-  /** The user can't remove an interrupted put, so those give way. */
   private void check(String user, Usage more, @Nullable Put own) {
-    String objection = keeper.objection(user, more);
-    if (objection == null) {
-      return;
-    }
-    List<Integer> interrupted = new ArrayList<>();
-    Usage without = more;
-    for (int lease : puts.silentFor(StoreLeader.SILENT_PUT_MILLIS)) {
-      Put put = requireNonNull(puts.find(lease));
-      if (put.owner.equals(user) && !put.equals(own)) {
-        interrupted.add(lease);
-        without = without.minus(put.usage());
-      }
-    }
-    if (keeper.objection(user, without) != null) {
+    String objection = keeper.objectionToPut(user, more, own);
+    if (objection != null) {
       throw new Refused(FORBIDDEN, objection);
     }
-    interrupted.forEach(abort::accept);
   }
 }

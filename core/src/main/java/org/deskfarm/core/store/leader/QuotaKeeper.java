@@ -1,9 +1,13 @@
 package org.deskfarm.core.store.leader;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -12,8 +16,10 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.JobUsage;
+import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.Put;
 import org.deskfarm.core.store.state.Quotas;
 import org.deskfarm.core.store.state.Usage;
 import org.deskfarm.core.store.state.UserAccount;
@@ -31,13 +37,19 @@ public final class QuotaKeeper {
   /** However full the store is, the default allows one part in so many. */
   private static final int LEAST_SHARE = 100;
 
+  /** Something that counts against a user, who may never come back to it. */
+  private record Leftover(Usage usage, Consumer<String> giveUp) {}
+
   private final Catalogue catalogue;
-  private final RoomSurvey survey;
+  final RoomSurvey survey;
+  private final IntConsumer abortPut;
   private Predicate<String> ordinary = _ -> false;
   private Function<Predicate<String>, Map<String, Usage>> work = _ -> Map.of();
+  private Function<String, Stream<Leftover>> failedWork = _ -> Stream.of();
 
-  QuotaKeeper(Loop loop, Catalogue catalogue, Members members) {
+  QuotaKeeper(Loop loop, Catalogue catalogue, Members members, IntConsumer abortPut) {
     this.catalogue = catalogue;
+    this.abortPut = abortPut;
     survey = new RoomSurvey(loop, catalogue, members);
   }
 
@@ -47,17 +59,66 @@ public final class QuotaKeeper {
     work = users -> JobUsage.of(jobs, users);
   }
 
+  /** Lets it give up the work that failed jobs keep for a retry, with a reason. */
+  public void mayAbandon(JobTable jobs, BiConsumer<LoggedJob, String> abandon) {
+    failedWork =
+        user ->
+            jobs.suspended().stream()
+                .filter(job -> job.history.user().equals(user))
+                .map(job -> new Leftover(job.winners.usage(), why -> abandon.accept(job, why)));
+  }
+
   /** For people: why the user may not have so much more. Null if they may. */
   public @Nullable String objection(String user, Usage more) {
-    return objection(user, more, survey::now);
+    return objectionToPut(user, more, null);
+  }
+
+  /** {@code own} doesn't give way to itself. */
+  @Nullable String objectionToPut(String user, Usage more, @Nullable Put own) {
+    return makeRoom(user, more, own, survey::now);
   }
 
   /** Why the user's jobs must end. That can't be undone, so a passing shortage doesn't count. */
   public @Nullable String objectionToJobs(String user) {
-    return objection(user, Usage.NONE, survey::mostOfLate);
+    return makeRoom(user, Usage.NONE, null, survey::mostOfLate);
   }
 
-  private @Nullable String objection(String user, Usage more, LongSupplier room) {
+  /**
+   * Silent puts give way, and then failed jobs' work, but only those that must, and only if that is
+   * enough. Otherwise it returns the objection.
+   */
+  private @Nullable String makeRoom(String user, Usage more, @Nullable Put own, LongSupplier room) {
+    String objection = excess(user, more, room);
+    if (objection == null) {
+      return null;
+    }
+    List<Leftover> leftovers =
+        Stream.concat(silentPuts(user, own), failedWork.apply(user)).toList();
+    Usage change =
+        more.minus(leftovers.stream().map(Leftover::usage).reduce(Usage.NONE, Usage::plus));
+    if (excess(user, change, room) != null) {
+      return objection;
+    }
+    for (Leftover leftover : leftovers.reversed()) {
+      if (excess(user, change.plus(leftover.usage), room) == null) {
+        change = change.plus(leftover.usage);
+      } else {
+        leftover.giveUp.accept(objection);
+      }
+    }
+    return null;
+  }
+
+  private Stream<Leftover> silentPuts(String user, @Nullable Put own) {
+    return catalogue.puts.silentFor(StoreLeader.SILENT_PUT_MILLIS).stream()
+        .flatMap(
+            lease ->
+                Stream.ofNullable(catalogue.puts.find(lease))
+                    .filter(put -> put.owner.equals(user) && !put.equals(own))
+                    .map(put -> new Leftover(put.usage(), _ -> abortPut.accept(lease))));
+  }
+
+  private @Nullable String excess(String user, Usage more, LongSupplier room) {
     UserQuota quota = catalogue.names.quotas.of(user);
     if (!quota.hasBytes() && !ordinary.test(user)) {
       return null;

@@ -5,15 +5,17 @@ import static org.deskfarm.format.Replication.COPIES;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.store.placement.Headroom;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.state.Catalogue;
+import org.deskfarm.core.store.state.PeerRecord;
 
 /**
- * Estimates how many packed bytes the store can hold. Absent PCs are taken to have the room that
- * present ones have, so it is the same by day.
+ * Estimates how many packed bytes the store can hold. Absent PCs count by the room that was logged
+ * for them, so it is the same by day.
  */
 final class RoomSurvey {
   /** Too few present disks can be written to, so they are no guide, and nobody can add a byte. */
@@ -23,7 +25,7 @@ final class RoomSurvey {
   private static final int PROTECTED_COPIES = 5;
 
   private static final long SURVEY_MILLIS = 1_000;
-  private static final long MEMORY_MILLIS = 600_000;
+  static final long MEMORY_MILLIS = 600_000;
 
   private record Peak(long room, long at) {}
 
@@ -41,6 +43,8 @@ final class RoomSurvey {
     this.loop = loop;
     this.catalogue = catalogue;
     this.members = members;
+    // A shortage may have begun just before this leader did.
+    peaks.add(new Peak(total(peer -> peer.roomBytes), loop.now()));
   }
 
   long now() {
@@ -64,19 +68,28 @@ final class RoomSurvey {
 
   private long estimate() {
     List<Member> present =
-        members.everyReconciled().stream()
-            .filter(member -> !member.peer.info.getStoresNothing())
-            .toList();
+        members.everyReconciled().stream().filter(member -> member.peer.takesCopies()).toList();
     if (present.stream().filter(member -> member.freeBytes() > 0).count() < COPIES) {
       return UNKNOWN;
     }
-    double each = present.stream().mapToLong(Headroom::usableBytes).average().orElseThrow();
-    long peers =
+    long mean = (long) present.stream().mapToLong(Headroom::usableBytes).average().orElseThrow();
+    return total(
+        peer -> {
+          Member member = members.reconciled(peer);
+          return member != null
+              ? Headroom.usableBytes(member)
+              : peer.roomBytes > 0 ? peer.roomBytes : mean;
+        });
+  }
+
+  private long total(ToLongFunction<PeerRecord> roomOf) {
+    var disks =
         catalogue.peers.all().stream()
-            .filter(peer -> !peer.lost && peer.stays() && !peer.info.getStoresNothing())
-            .count();
+            .filter(PeerRecord::takesCopies)
+            .mapToLong(roomOf)
+            .summaryStatistics();
     double copies =
-        Math.min((double) Math.min(peers, PROTECTED_COPIES), catalogue.holdings.diskLimit());
-    return (long) (each * peers / copies);
+        Math.min(Math.clamp(disks.getCount(), 1, PROTECTED_COPIES), catalogue.holdings.diskLimit());
+    return (long) (disks.getSum() / copies);
   }
 }

@@ -272,6 +272,11 @@ final class StoreForJobs implements ObjectLocations {
   }
 
   @Override
+  public int sleepersWanted() {
+    return placer.sleepersWanted();
+  }
+
+  @Override
   public boolean outOfRoom() {
     return placer.headroom.exhausted(members.everyReconciled());
   }

@@ -57,6 +57,7 @@ public final class StoreLeader implements SessionManager.Listener {
   private final StoreQueries queries;
   private final ReplicaReports replicaReports;
   private final DepartureLog departureLog;
+  private final RoomLog roomLog;
   private final Demands demands;
   private final WaitingPuts waitingPuts;
   private final StoreRequests requests;
@@ -89,14 +90,10 @@ public final class StoreLeader implements SessionManager.Listener {
             demands,
             () -> loop.execute(queries::retryHeld));
     var memory = new MemoryLimit(catalogue, log);
-    var quotas = new QuotaKeeper(loop, catalogue, members);
+    var quotas = new QuotaKeeper(loop, catalogue, members, this::abortPut);
+    roomLog = new RoomLog(loop, members);
     var decisions =
-        new Decisions(
-            catalogue,
-            members,
-            locator,
-            memory,
-            new PutQuotas(catalogue.puts, quotas, this::abortPut));
+        new Decisions(catalogue, members, locator, memory, new PutQuotas(catalogue.puts, quotas));
     waitingPuts = new WaitingPuts(catalogue.puts, replicaReports.tagger.confirmations);
     departureLog = new DepartureLog(catalogue, recorder, replicaReports::logIfChanged);
     requests =
@@ -175,7 +172,9 @@ public final class StoreLeader implements SessionManager.Listener {
     replicaReports.repairer.tick();
     unloggedMillis += passed;
     // Deferred work advances by one batch with each record of time.
-    if (unloggedMillis >= CLOCK_STEP_MILLIS || catalogue.holdings.deferred.pending()) {
+    if (unloggedMillis >= CLOCK_STEP_MILLIS
+        || catalogue.holdings.deferred.pending()
+        || roomLog.hasNewcomers()) {
       logTime();
       abortSilentPutsIfFull();
       replicaReports.repairer.regrouper.look();
@@ -240,7 +239,9 @@ public final class StoreLeader implements SessionManager.Listener {
       return decommissions.ofRevoked(request.getToRevokeList());
     }
     unnamed.requireSpare(List.of(request.getRelianceOn()), COPIES);
-    return decommissions.ofDraining(request.getRelianceOn());
+    return decommissions.ofDraining(request.getRelianceOn()).toBuilder()
+        .setDraining(catalogue.departures().isDraining(request.getRelianceOn()))
+        .build();
   }
 
   /** How many peers that may hold a seat are present or away. */
@@ -306,6 +307,7 @@ public final class StoreLeader implements SessionManager.Listener {
         TimePassed.newBuilder()
             .setMillis(unloggedMillis)
             .addAllAway(away)
+            .addAllRooms(roomLog.changes())
             .addAllRead(demands.takeUnloggedReads());
     unloggedMillis = 0;
     // One of them may be back before the record is applied.

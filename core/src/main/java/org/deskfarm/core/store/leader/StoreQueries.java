@@ -72,6 +72,7 @@ final class StoreQueries {
     this.members = members;
     this.locator = locator;
     this.placer = placer;
+    placer.wakesWhile(this::wakes);
     clientSites = new ClientSites(sessionManager, members.zones);
     pages = new PagedAnswers(loop);
     checker = new FileChecker(catalogue, members, locator, placer.balance);
@@ -187,8 +188,7 @@ final class StoreQueries {
       if (!last && refused.reason() == UNAVAILABLE) {
         return false;
       }
-      boolean waking = refused.reason() == UNAVAILABLE && !everyoneCounts() && wakes();
-      call.answer(Reply.newBuilder().setRefusal(refused.toMessage().toBuilder().setWaking(waking)));
+      call.answer(Reply.newBuilder().setRefusal(refused.toMessage()));
     }
     return true;
   }

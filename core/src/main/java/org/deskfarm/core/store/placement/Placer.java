@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Placement;
 import org.deskfarm.format.wire.Placements;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the peers that get new copies. */
@@ -67,6 +69,8 @@ public final class Placer {
   public final Headroom headroom;
   private long looksBeyondSamples;
   private String lastRefusal = "";
+  private int sleepersWanted;
+  private BooleanSupplier wakes = () -> false;
   private long refusingUntil = Long.MIN_VALUE;
 
   public Placer(Loop loop, Catalogue catalogue, Members members, Depots depots) {
@@ -112,6 +116,16 @@ public final class Placer {
     return loop.now() < refusingUntil ? lastRefusal : "";
   }
 
+  /** How many more PCs those writes need, if waking can bring them. */
+  public int sleepersWanted() {
+    return loop.now() < refusingUntil ? sleepersWanted : 0;
+  }
+
+  /** Tells it when absent PCs can be woken. */
+  public void wakesWhile(BooleanSupplier wakes) {
+    this.wakes = wakes;
+  }
+
   /**
    * The eligible peer of the lowest rank, and of those the one that has been given least. Peers
    * that seem asleep, or take no data, come last.
@@ -151,7 +165,8 @@ public final class Placer {
   }
 
   private static Predicate<Member> fits(long size, Predicate<Member> eligible) {
-    return member -> member.freeBytes() > size && member.peer.stays() && eligible.test(member);
+    return member ->
+        member.freeBytes() > size && member.peer.takesCopies() && eligible.test(member);
   }
 
   private List<Member> targets(
@@ -209,8 +224,10 @@ public final class Placer {
               ? known
               : choose(request.getSize(), nominees, eligible, rank, load);
       if (target == null) {
-        Refused refusal = refusal(request, avoid);
+        int lacking = COPIES - holders.size() - targets.size();
+        Refused refusal = refusal(request, avoid, lacking);
         lastRefusal = refusal.toMessage().getMessage();
+        sleepersWanted = Math.max(sleepersWanted(), refusal.toMessage().getWaking() ? lacking : 0);
         refusingUntil = loop.now() + REFUSING_MILLIS;
         throw refusal;
       }
@@ -314,24 +331,34 @@ public final class Placer {
         .build();
   }
 
-  private Refused refusal(Place request, Set<String> avoid) {
-    List<Member> present = members.everyReconciled();
+  /** FULL means that waking PCs can't help. */
+  private Refused refusal(Place request, Set<String> avoid, int lacking) {
+    long all = peers.all().stream().filter(PeerRecord::takesCopies).count();
+    List<Member> present =
+        members.everyReconciled().stream().filter(member -> member.peer.takesCopies()).toList();
     long full = present.stream().filter(member -> member.freeBytes() <= request.getSize()).count();
     long avoided = present.stream().filter(member -> avoid.contains(member.name())).count();
     boolean forRoom = full > 0 && present.size() >= COPIES;
     if (forRoom) {
-      headroom.refused(request.getSize(), peers.members() - full < COPIES);
+      headroom.refused(request.getSize(), all - full < COPIES);
     }
-    return new Refused(
-        forRoom ? FULL : UNAVAILABLE,
+    boolean waking = all - present.size() >= lacking && wakes.getAsBoolean();
+    String why =
         "three copies need three peers, but "
             + present.size()
             + " of "
-            + peers.members()
+            + all
             + " are present"
+            + (all < peers.members() ? ", besides witnesses and PCs that are being drained" : "")
             + (full > 0
                 ? "; " + full + " of those have no room for " + request.getSize() + " more bytes"
                 : "")
-            + (avoided > 0 ? "; " + avoided + " of those could not be written to" : ""));
+            + (avoided > 0 ? "; " + avoided + " of those could not be written to" : "");
+    return new Refused(
+        Refusal.newBuilder()
+            .setReason(forRoom && !waking ? FULL : UNAVAILABLE)
+            .setMessage(why)
+            .setWaking(waking)
+            .build());
   }
 }

@@ -55,7 +55,7 @@ public final class Zones {
   }
 
   void count(PeerRecord peer) {
-    if (peer.stays() && !peer.info.getStoresNothing()) {
+    if (PeerRecord.takesCopies(peer.info)) {
       String site = Floors.sitePath(peer.floor());
       if (sites.merge(site, 1, Integer::sum) == 1) {
         long link = topology().statedBitsPerSecond(Tier.SITE, peer.info);

@@ -24,6 +24,9 @@ public final class PeerRecord {
   /** The date at which the log last had it as present. */
   public long seenMillis;
 
+  /** About how much its disk can hold, with what it holds already. 0 until that has been logged. */
+  public long roomBytes;
+
   long awaySince;
   long knownSince;
   long awayMillis;
@@ -72,6 +75,15 @@ public final class PeerRecord {
   /** False once it is being drained. */
   public boolean stays() {
     return !info.getDraining();
+  }
+
+  /** Whether it can be given a copy when it is on and has room. A witness can't. */
+  public boolean takesCopies() {
+    return !lost && takesCopies(info);
+  }
+
+  public static boolean takesCopies(PeerInfo info) {
+    return !info.getDraining() && !info.getStoresNothing();
   }
 
   /** The share of its time in the cluster for which it was away. */

@@ -13,6 +13,7 @@ import org.deskfarm.format.wire.Copy;
 import org.deskfarm.format.wire.Departure;
 import org.deskfarm.format.wire.PeerFact;
 import org.deskfarm.format.wire.PeerInfo;
+import org.deskfarm.format.wire.PeerRoom;
 import org.deskfarm.format.wire.PeersLeft;
 import org.deskfarm.format.wire.StoreFact;
 import org.deskfarm.format.wire.TimePassed;
@@ -120,6 +121,12 @@ public final class Peers {
         peer.awaySince = clock.elapsed;
       }
     }
+    for (PeerRoom room : passed.getRoomsList()) {
+      PeerRecord peer = byName.get(room.getName());
+      if (peer != null) {
+        peer.roomBytes = room.getBytes();
+      }
+    }
     byNumber.forEach(this::see);
     return lost;
   }
@@ -140,6 +147,7 @@ public final class Peers {
               .setLost(peer.lost)
               .setAwaySince(peer.awaySince)
               .setSeenMillis(peer.seenMillis)
+              .setRoomBytes(peer.roomBytes)
               .setKnownSince(peer.knownSince)
               .setAwayMillis(peer.awayMillis)
               .setMissedUsually(peer.missedUsually)
@@ -159,6 +167,7 @@ public final class Peers {
       peer.lost = fact.getLost();
       peer.awaySince = fact.getAwaySince();
       peer.seenMillis = fact.getSeenMillis();
+      peer.roomBytes = fact.getRoomBytes();
       peer.knownSince = fact.getKnownSince();
       peer.awayMillis = fact.getAwayMillis();
       peer.missedUsually = fact.getMissedUsually();

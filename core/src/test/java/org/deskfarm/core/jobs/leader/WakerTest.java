@@ -1,18 +1,22 @@
 package org.deskfarm.core.jobs.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.format.topology.Tier;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Locate;
+import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.PolicySetting;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StoreRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -195,6 +199,36 @@ class WakerTest {
     office.run(30_000);
 
     assertThat(called()).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, 0", "false, true, 1000000000", "false, false, 1000"})
+  void aPcThatCannotTakeACopyKeepsNoSleeperFromBeingCalled(
+      boolean witness, boolean draining, long free) {
+    jobRuns = false;
+    FakePeer third = office.peers.get(2);
+    third.info = third.info.toBuilder().setStoresNothing(witness).setDraining(draining).build();
+    third.freeBytes = free;
+    third.join();
+    office.peers.subList(3, 24).forEach(FakePeer::leave);
+    office.run(10_000);
+    var chunk = Place.newBuilder().setCount(1).setSize(FakeOffice.CHUNK_BYTES);
+
+    for (int tries = 0; tries < 10; tries++) {
+      assertThatThrownBy(() -> office.place(chunk))
+          .isInstanceOfSatisfying(
+              Refused.class,
+              refused -> {
+                assertThat(refused.reason()).isEqualTo(Refusal.Reason.UNAVAILABLE);
+                assertThat(refused.toMessage().getWaking()).isTrue();
+              });
+      office.run(1_000);
+    }
+
+    assertThat(called()).hasSize(1);
+    office.peer(called().getFirst()).join();
+    office.run(1_000);
+    assertThat(office.place(chunk).getFirst()).hasSize(3);
   }
 
   private long putAndLoseSightOfAChunk() {

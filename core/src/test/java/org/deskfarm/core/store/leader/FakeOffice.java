@@ -169,7 +169,7 @@ public final class FakeOffice {
     assertThat(call.replies).hasSize(1);
     Reply reply = call.replies.getFirst();
     if (reply.hasRefusal()) {
-      throw new Refused(reply.getRefusal().getReason(), reply.getRefusal().getMessage());
+      throw new Refused(reply.getRefusal());
     }
     return reply.getStore();
   }
