@@ -3,8 +3,6 @@ package org.deskfarm.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.HexFormat;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,11 +10,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A filter gives the same answer whether or not ranges and indexes let it skip. */
 final class SkippingFactsIT extends InOwnFolders {
   @Test
-  @KnownBug(
-      slug = "column_of_spaces_is_skipped",
-      rank = Rank.WRONG_ANSWER,
-      summary = "A filter for `' '` finds no rows in a column that has only spaces.",
-      failsWith = "but was: \"0\"")
   void aColumnOfSpacesIsFilteredAsItIsRead() throws Exception {
     put("t.csv", "policy,lapsed,premium\n1, ,640\n2, ,85\n");
     assertAnswer(
@@ -25,13 +18,6 @@ final class SkippingFactsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "index_skips_rows_in_other_encoding",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "With `--index`, a filter for an accented value skips a windows-1252 file that was put"
-              + " without `--encoding`, which is otherwise refused.",
-      failsWith = "but was: \"1000\"")
   void anIndexDoesNotHideTextInAnotherEncoding() throws Exception {
     String text = "policy,town\n" + lines(9000, row -> row + (row % 9 == 4 ? ",Genève" : ",Basel"));
     put("t/a.csv", text, "--index=town");
@@ -44,26 +30,12 @@ final class SkippingFactsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_range_backwards_skips_file",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A filter skips a Parquet file whose footer has a least value above its greatest, as"
-              + " fastparquet writes for some categories.",
-      failsWith = "but was: \"0\"")
   void aBackwardRangeSkipsNothing() throws Exception {
     put("t.parquet", oneFiveAndNine(9, 1, true));
     assertAnswer("SELECT count(*) FROM '~/t.parquet' WHERE n = 9", "1");
   }
 
   @Test
-  @KnownBug(
-      slug = "parquet_greatest_too_small_skips_rows",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A filter trusts the range in a Parquet footer that declares no order for it, and misses"
-              + " rows if that range is too narrow.",
-      failsWith = "but was: \"0\"")
   void aRangeInNoDeclaredOrderSkipsNothing() throws Exception {
     put("t.parquet", oneFiveAndNine(1, 5, false));
     assertAnswer("SELECT count(*) FROM '~/t.parquet' WHERE n > 7", "1");
@@ -71,13 +43,6 @@ final class SkippingFactsIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(strings = {"['hail', 'theft']", "{'hail': 1}", "MAP {'hail': 1}"})
-  @KnownBug(
-      slug = "parquet_list_column_crashes_every_query",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "Every query of a Parquet table that has a list, map or struct column crashes, even if it"
-              + " uses only the other columns.",
-      failsWith = "sql crashed")
   void plainColumnsBesideANestedOneCanBeQueried(String nested) throws Exception {
     String select = "SELECT range AS policy, " + nested + " AS covers FROM range";
     put("t/a.parquet", parquet(select + "(1, 4)"));

@@ -5,21 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Files that have no stored schema, and are judged when they are first queried. */
 final class SurveyedFilesIT extends InOwnFolders {
   @Test
-  @KnownBug(
-      slug = "large_old_file_loses_first_record",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A query takes the first record of a large file for a header, if the file has no header"
-              + " and was stored by 0.3.0.",
-      failsWith = "but was: \"79999\"")
   void aLaterSplitDoesNotProveAHeaderThatTheFirstRefutes() throws Exception {
     String script =
         """
@@ -48,14 +39,6 @@ final class SurveyedFilesIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "first_query_of_output_fails_while_holders_nap",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "The first query of a job's output fails if the PCs that hold the output are briefly"
-              + " away, where later queries wait for them.",
-      failsWith = "sql.*/out/part-00000.*expected: 0",
-      seconds = 150)
   void theFirstQueryOfAnOutputWaitsForItsHolders(@TempDir Path place) throws Exception {
     try (Farm larger = Farm.start(place, 9)) {
       Farm.eventually("there are seven seats", () -> larger.status().getSeatsCount() == 7);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutSource;
+import org.deskfarm.client.table.OutdatedVerdicts;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
@@ -91,6 +92,7 @@ public final class Jobs {
     if (job.hasIncremental()) {
       submit.setPureMap(true).getIncrementalBuilder().setKey(Secrets.newKey());
     }
+    new OutdatedVerdicts(new Names(requests), store, this).renewFor(job);
     submit.putAllMapsByFile(MapsByLines.count(job, new Names(requests), store));
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file, file.getCopiedFromCount() > 0 ? job.getReadMap() : Map.of());

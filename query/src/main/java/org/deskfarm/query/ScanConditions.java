@@ -25,7 +25,10 @@ public final class ScanConditions {
       if (node.hasScan() && node.getScan().getTable() == table) {
         Map<Integer, Integer> columns = new HashMap<>();
         for (int made = 0; made < node.getScan().getColumnsCount(); made++) {
-          columns.put(node.getMade(made).getId(), places[node.getScan().getColumns(made)]);
+          // The columns that can't be read come last, and nothing is known of them.
+          if (node.getScan().getColumns(made) < places.length) {
+            columns.put(node.getMade(made).getId(), places[node.getScan().getColumns(made)]);
+          }
         }
         scans.add(new FilteredScan(columns, above(plan, place)));
       }

@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.get.Download;
 import org.deskfarm.format.BulkOutputStream;
+import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
@@ -54,6 +55,7 @@ public final class Comparison {
           || !Objects.equals(
               options.readings().of(local.name()),
               manifest.hasReading() ? manifest.getReading() : null)
+          || Judgements.hasOutdatedIndex(manifest)
           || !checksumsMatch(local, manifest)) {
         return Optional.empty();
       }

@@ -326,10 +326,17 @@ final class ChunkSkipper {
       ChunkIndex found =
           ChunkIndex.parseFrom(open(IndexSections.FIRST, fetched).orElse(new byte[0]));
       // A resumed put may have had other options.
-      if (found.getVersion() == IndexSections.VERSION
+      if (found.getVersion() <= IndexSections.VERSION
           && TextOptions.parseFrom(found.getReading()).equals(owner.manifest().getReading())) {
         index = found;
       }
+    }
+
+    /** Of an earlier judge's index, only what it notes of the very bytes still holds. */
+    private FileFacts facts(int zone, BiPredicate<Integer, String> filter) {
+      return index.getVersion() == IndexSections.VERSION
+          ? FileFacts.of(table, owner.file, index.getZones(zone), filter)
+          : FileFacts.ofBytes(table, owner.file, filter);
     }
 
     void skip(Function<Integer, Optional<byte[]>> sections) {
@@ -347,9 +354,7 @@ final class ChunkSkipper {
                       .map(section -> IndexSections.mayHold(hash, carrier, index, zone, section))
                       .orElse(true);
             };
-        if (from >= 0
-            && !conditions.mayMatch(
-                FileFacts.of(table, owner.file, index.getZones(zone), filter))) {
+        if (from >= 0 && !conditions.mayMatch(facts(zone, filter))) {
           skipped.set(owner.first + from, owner.first + from + objects.size());
         }
       }

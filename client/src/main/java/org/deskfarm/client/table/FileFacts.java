@@ -56,6 +56,19 @@ record FileFacts(
     return new FileFacts(table, file, ranges, filter);
   }
 
+  /** From a filter that can be trusted only for text, as far as all encodings spell it alike. */
+  static FileFacts ofBytes(
+      TableSchema table, TableSchema.TableFile file, BiPredicate<Integer, String> filter) {
+    return new FileFacts(
+        table,
+        file,
+        Map.of(),
+        (place, key) ->
+            table.fields().get(file.fields().get(place)).column().getType() != ColumnType.VARCHAR
+                || key.chars().anyMatch(each -> each > Byte.MAX_VALUE)
+                || filter.test(place, key));
+  }
+
   @Override
   public Optional<ValueRange> range(int column) {
     return isRanged(column)
@@ -70,13 +83,18 @@ record FileFacts(
 
   @Override
   public boolean mayHold(int column, String key) {
-    return filter.test(place(column), key);
+    return place(column) >= 0 && filter.test(place(column), key);
   }
 
-  /** Another file may have made the column text, or a FLOAT's digits those of a DOUBLE. */
+  /**
+   * Another file may have made the column text, or a FLOAT's digits those of a DOUBLE. One with no
+   * values anywhere is read as text too, in which spaces are no NULL.
+   */
   private boolean isRanged(int column) {
+    ColumnType read = table.fields().get(column).column().getType();
     return ranges.containsKey(place(column))
-        && table.fields().get(column).column().getType() != ColumnType.VARCHAR
+        && read != ColumnType.VARCHAR
+        && read != ColumnType.NO_VALUES
         && file.own().getColumns(place(column)).getType() != ColumnType.FLOAT;
   }
 

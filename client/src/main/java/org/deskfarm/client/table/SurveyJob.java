@@ -9,11 +9,15 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
+import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -25,6 +29,9 @@ import org.deskfarm.format.wire.SubmitJob;
 record SurveyJob(Names names, Store store, Jobs jobs) {
   /** With more files the job reads all of the path, since a submit must be small. */
   private static final int MOST_NAMED = 100;
+
+  /** One task must see all of a file to find its totals, and has it on its disk meanwhile. */
+  static final long WHOLE_FILE_BYTES = 4_000_000_000L;
 
   /** Refused as CHANGED unless the path still has this version. */
   List<FoundSchema> run(String path, long version, List<NamedFile> files, Jobs.Watcher watcher)
@@ -38,6 +45,7 @@ record SurveyJob(Names names, Store store, Jobs jobs) {
                     : files.stream().map(NamedFile::getPath).toList())
             .putRead(path, version)
             .setCurrentInput(true)
+            .setWholeFileBytes(WHOLE_FILE_BYTES)
             .setOutput(output)
             .setReducers(0);
     job.getProgramBuilder().setSurvey(true).setRecords(RecordKind.CSV_ROWS);
@@ -66,6 +74,19 @@ record SurveyJob(Names names, Store store, Jobs jobs) {
       FoundSchema split = FoundSchema.parseFrom(Base64.getDecoder().decode(line));
       byFile.computeIfAbsent(split.getPath(), _ -> new ArrayList<>()).add(split);
     }
-    return byFile.values().stream().map(TableSchema::ofSplits).toList();
+    return files.stream()
+        .map(file -> join(file, Objects.requireNonNull(byFile.get(file.getPath()))))
+        .toList();
+  }
+
+  private static FoundSchema join(NamedFile file, List<FoundSchema> splits) {
+    FoundSchema.Builder joined = TableSchema.ofSplits(splits).toBuilder();
+    FileSummary.Builder summary = joined.getSummaryBuilder().setJudge(Judgements.VERSION);
+    FileVerdict ofPut = file.getManifest().getSummary().getVerdict();
+    if (splits.size() > 1 && ofPut.getDelimiter() != 0) {
+      // Its put, unlike any split, saw all the rows.
+      summary.setVerdict(ofPut);
+    }
+    return joined.build();
   }
 }

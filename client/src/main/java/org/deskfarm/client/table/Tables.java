@@ -9,11 +9,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.deskfarm.api.Column;
-import org.deskfarm.client.Crew;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
@@ -23,15 +20,13 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.input.FileSchema;
 import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.input.RowInput;
 import org.deskfarm.engine.input.RowReader;
+import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.ColumnType;
-import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.FoundSchema;
-import org.deskfarm.format.wire.KeepSchemas;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.RecordKind;
@@ -43,21 +38,14 @@ import org.deskfarm.format.wire.TextOptions;
  * of jobs' outputs are found by reading them once, and are then kept with them.
  */
 public final class Tables {
-  // Any more is read by the peers.
-  private static final long MOST_FETCHED_BYTES = 32_000_000;
-  private static final int MOST_FETCHED_FILES = 200;
-
-  private static final int REQUEST_BYTES = 100_000;
-  private static final int READERS = 8;
-
   private final Names names;
   private final Store store;
-  private final SurveyJob survey;
+  private final Surveys surveys;
 
   public Tables(Names names, Store store, Jobs jobs) {
     this.names = names;
     this.store = store;
-    survey = new SurveyJob(names, store, jobs);
+    surveys = new Surveys(names, store, jobs);
   }
 
   /**
@@ -79,6 +67,11 @@ public final class Tables {
 
   /** Some files of an outline. It is refused as CHANGED if one has gone. */
   List<NamedFile> withAllChunks(String path, List<NamedFile> files)
+      throws IOException, InterruptedException {
+    return withAllChunks(names, path, files);
+  }
+
+  static List<NamedFile> withAllChunks(Names names, String path, List<NamedFile> files)
       throws IOException, InterruptedException {
     if (files.stream().allMatch(file -> file.getOutlinedChunks() == 0)) {
       return files;
@@ -159,24 +152,18 @@ public final class Tables {
     long version = OpenedVersion.of(opened);
     // A file that is no table is read again too, since the reason may quote it and isn't stored.
     List<NamedFile> unknown =
-        input.files().stream().filter(file -> file.getManifest().getColumns().isEmpty()).toList();
-    List<NamedFile> filled =
-        unknown.stream().filter(file -> file.getManifest().getSize() > 0).toList();
-    Map<String, FoundSchema> found = new ConcurrentHashMap<>();
-    if (filled.size() > MOST_FETCHED_FILES
-        || filled.stream().mapToLong(file -> file.getManifest().getSize()).sum()
-            > MOST_FETCHED_BYTES) {
-      survey
-          .run(path, version, filled, watcher)
-          .forEach(schema -> found.put(schema.getPath(), schema));
-    }
-    judgeHere(unknown.stream().filter(file -> !found.containsKey(file.getPath())).toList(), found);
-    keep(filled, found);
+        input.files().stream()
+            .filter(
+                file ->
+                    file.getManifest().getColumns().isEmpty()
+                        || !Judgements.isCurrent(file.getManifest()))
+            .toList();
+    Map<String, FoundSchema> found = surveys.judge(path, version, unknown, watcher);
+
     List<NamedFile> files = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     for (NamedFile file : input.files()) {
-      FoundSchema schema =
-          file.getManifest().getColumns().isEmpty() ? found.get(file.getPath()) : null;
+      FoundSchema schema = found.get(file.getPath());
       files.add(schema == null ? file : withSchema(file, schema));
       if (schema != null && !schema.getProblem().isEmpty()) {
         problems.add(schema.getProblem());
@@ -188,57 +175,6 @@ public final class Tables {
   private static NamedFile withSchema(NamedFile file, FoundSchema schema) {
     NamedFile.Builder known = file.toBuilder();
     known.getManifestBuilder().setColumns(schema.getColumns()).setSummary(schema.getSummary());
-    FileVerdict ofPut = file.getManifest().getSummary().getVerdict();
-    if (ofPut.getDelimiter() != 0) {
-      known.getManifestBuilder().getSummaryBuilder().setVerdict(ofPut);
-    }
     return known.build();
-  }
-
-  private void judgeHere(List<NamedFile> files, Map<String, FoundSchema> found)
-      throws IOException, InterruptedException {
-    try (RangeReader chunks = store.rangeReader();
-        var crew = new Crew(READERS)) {
-      for (NamedFile file : files) {
-        crew.start(
-            1,
-            () -> {
-              var source = new FetchedBytes(file, chunks).source();
-              found.put(
-                  file.getPath(),
-                  FileSchema.judge(source, TextOptions.getDefaultInstance()).found(file.getPath()));
-            });
-      }
-      crew.finish();
-    } catch (TaskException e) {
-      throw new IOException(e.getMessage(), e);
-    }
-  }
-
-  /** A kept schema has no verdict, so a doubtful file's is found afresh each time. */
-  private void keep(List<NamedFile> files, Map<String, FoundSchema> found)
-      throws IOException, InterruptedException {
-    var request = KeepSchemas.newBuilder();
-    int bytes = 0;
-    for (NamedFile file : files) {
-      FoundSchema schema = Objects.requireNonNull(found.get(file.getPath()));
-      FileVerdict verdict = schema.getSummary().getVerdict();
-      if (!file.getManifest().hasSummary()
-          && !schema.getColumns().isEmpty()
-          && schema.getSerializedSize() < REQUEST_BYTES
-          && !verdict.getHeaderUnproven()
-          && verdict.getTotalLinesCount() == 0) {
-        request.addFiles(schema.toBuilder().setStart(PackedManifest.startOf(file.getManifest())));
-        bytes += schema.getSerializedSize();
-      }
-      if (bytes >= REQUEST_BYTES) {
-        names.keep(request.build());
-        request.clear();
-        bytes = 0;
-      }
-    }
-    if (bytes > 0) {
-      names.keep(request.build());
-    }
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ public final class ChunkIndexer {
   private ColumnSurvey[] surveys = {};
   private int[] filtered = {};
   private boolean padded;
+
+  /** The zone has text that isn't UTF-8, which might stand for any key. */
+  private boolean undecoded;
 
   // Guarded by this.
   private final ChunkIndex.Builder index =
@@ -107,6 +111,9 @@ public final class ChunkIndexer {
   /** The table's type isn't known yet, so a value goes in both as text and as what it may be. */
   private void add(int place, Text field) {
     keys.add(BloomFilters.hash(place, field.bytes(), field.offset(), field.length()));
+    undecoded |=
+        !UnsafeByteOperations.unsafeWrap(field.bytes(), field.offset(), field.length())
+            .isValidUtf8();
     BigDecimal value = surveys[place].unlessPlain(field);
     if (value != null) {
       keys.add(BloomFilters.hash(place, BloomFilters.key(value)));
@@ -140,6 +147,10 @@ public final class ChunkIndexer {
     }
     if (filtered.length > 0) {
       filters.add(BloomFilters.of(keys.take()));
+      if (undecoded) {
+        Arrays.fill(filters.getLast(), (byte) -1);
+        undecoded = false;
+      }
       zone.setPartBytes(filters.getLast().length / BloomFilters.PARTS);
     }
     index.addZones(zone);

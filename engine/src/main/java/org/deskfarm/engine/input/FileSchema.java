@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import org.apache.commons.io.function.IOSupplier;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.FileVerdict;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public record FileSchema(ColumnList columns, FileSummary summary, @Nullable String problem) {
   /** Every seat holds them. Wider files are judged again when they are used as tables. */
   private static final int MOST_STORED_BYTES = 64_000;
+
+  public FileSchema {
+    summary = summary.toBuilder().setJudge(Judgements.VERSION).build();
+  }
 
   /** Reads all of a source. The verdict holds only if that is a whole file. */
   public static FileSchema judge(Source source, TextOptions options) throws IOException {
@@ -55,14 +60,19 @@ public record FileSchema(ColumnList columns, FileSummary summary, @Nullable Stri
     return new FileSchema(ColumnList.getDefaultInstance(), summary.build(), problem);
   }
 
-  /**
-   * For {@code Manifest.columns}. A first row that may be a record stays out of the seats' logs.
-   */
+  /** For {@code Manifest.columns}. */
   public ByteString storedColumns() {
-    return summary.getVerdict().getHeaderUnproven()
-            || columns.getSerializedSize() > MOST_STORED_BYTES
-        ? ByteString.EMPTY
-        : columns.toByteString();
+    return asStored(found("")).getColumns();
+  }
+
+  /** A first row that may be a record stays out of the seats' logs. */
+  public static FoundSchema asStored(FoundSchema found) {
+    FoundSchema.Builder stored = found.toBuilder().clearProblem();
+    if (found.getSummary().getVerdict().getHeaderUnproven()
+        || found.getColumns().size() > MOST_STORED_BYTES) {
+      stored.clearColumns();
+    }
+    return stored.build();
   }
 
   public FoundSchema found(String path) {

@@ -14,8 +14,10 @@ import java.time.zone.ZoneRulesProvider;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Int;
@@ -38,6 +40,7 @@ final class FrameTypes {
   private final Map<String, String> zones = new HashMap<>();
   private final Map<String, String> foreignTypes = new HashMap<>();
 
+  private final Set<String> categorical = new HashSet<>();
   private final List<RangeIndex> indexes = new ArrayList<>();
 
   FrameTypes(Map<String, String> notes) {
@@ -60,6 +63,11 @@ final class FrameTypes {
   /** The named indexes that pandas has kept only in its note, since they are evenly spaced. */
   List<RangeIndex> indexes() {
     return indexes;
+  }
+
+  /** Whether fastparquet wrote it from categories, by whose order it takes least and greatest. */
+  boolean isCategorical(String column) {
+    return categorical.contains(column);
   }
 
   boolean hasZone(String column) {
@@ -120,6 +128,10 @@ final class FrameTypes {
         && details instanceof JsonObject more
         && more.get("timezone") instanceof JsonPrimitive zone) {
       zones.put(name.getAsString(), zone.getAsString());
+    }
+    if (name.isJsonPrimitive()
+        && new JsonPrimitive("categorical").equals(column.get("pandas_type"))) {
+      categorical.add(name.getAsString());
     }
     String type = String.valueOf(column.get("numpy_type"));
     if (name.isJsonPrimitive() && type.startsWith("\"period")) {

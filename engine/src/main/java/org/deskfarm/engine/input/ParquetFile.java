@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnOrder;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.RowGroup;
@@ -159,6 +160,20 @@ final class ParquetFile implements Closeable {
   /** The row groups that have rows, and whose middles lie in a range. */
   List<RowGroup> rowGroups(long from, long to) {
     return groups.stream().filter(group -> middle(group) >= from && middle(group) < to).toList();
+  }
+
+  /**
+   * Whether a column's least and greatest values mean what they say. The format defines the older
+   * pair of fields, but the newer only in an order that the footer declares.
+   */
+  boolean ordersByValue(ColumnSchema column) {
+    int leaf = column.columnIndex();
+    List<ColumnOrder> orders = reader.getFileMetaData().columnOrders();
+    return !frameTypes.isCategorical(column.name())
+        && ((leaf < orders.size() && orders.get(leaf) == ColumnOrder.TYPE_DEFINED_ORDER)
+            || groups.stream()
+                .map(group -> group.columns().get(leaf).metaData().statistics())
+                .allMatch(known -> known == null || known.isMinMaxDeprecated()));
   }
 
   boolean hasZone(ColumnSchema column) {

@@ -66,7 +66,7 @@ public final class ParquetSchema {
         ColumnSchema stored = file.column(ranges.size());
         TypedColumn column = typeOf(stored, file).setName(name).build();
         columns.addColumns(column);
-        ranges.add(range(stored, column, groups));
+        ranges.add(file.ordersByValue(stored) ? range(stored, column, groups) : Optional.empty());
       } catch (TaskException unreadable) {
         // Its reader says why, if the column is ever asked for.
         columns.addColumns(type(ColumnType.UNSUPPORTED).setName(name));
@@ -147,7 +147,7 @@ public final class ParquetSchema {
       Statistics known = group.columns().get(stored.columnIndex()).metaData().statistics();
       BigDecimal least = known == null ? null : value(known.minValue(), bytes, column);
       BigDecimal greatest = known == null ? null : value(known.maxValue(), bytes, column);
-      if (least == null || greatest == null) {
+      if (least == null || greatest == null || least.compareTo(greatest) > 0) {
         return Optional.empty();
       }
       if (stored.logicalType() instanceof LogicalType.TimestampType time) {

@@ -66,6 +66,9 @@ public final class Source {
   /** A reader judges no larger file itself, since it then reads it twice. */
   private static final long MOST_JUDGED_BYTES = 64_000_000;
 
+  /** Nor one of over this size whose verdict is merely outdated, since every job would pay. */
+  private static final long MOST_RENEWED_BYTES = 4_000_000;
+
   private final String path;
   private final long start;
   private final long size;
@@ -126,6 +129,9 @@ public final class Source {
               () -> parquet(split, extents));
       source.stored = split.hasVerdict() ? split.getVerdict() : null;
       source.whole = stored.hasWholeFile(MOST_JUDGED_BYTES) ? _ -> stored.openWholeFile() : null;
+      if (split.getVerdictOutdated() && stored.hasWholeFile(MOST_RENEWED_BYTES)) {
+        source.stored = FileVerdict.getDefaultInstance();
+      }
       sources.add(source);
     }
     return sources;

@@ -21,7 +21,9 @@ import org.deskfarm.format.wire.ObjectRef;
  * @param filters one for each zone, or none
  */
 public record IndexSections(ChunkIndex index, List<byte[]> filters) {
-  public static final int VERSION = 1;
+  /** It follows the judge's, whose readings of values an index holds. */
+  public static final int VERSION = Judgements.VERSION + 1;
+
   public static final int FIRST = 2;
 
   /** A disk reads so much in the time of a seek, and more. */

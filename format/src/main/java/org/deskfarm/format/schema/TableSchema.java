@@ -112,11 +112,11 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
       }
       summary.setRows(summary.getRows() + split.getSummary().getRows());
     }
-    // One split can't tell totals, but it can show that the header is one.
+    // One split can't tell totals, but it can have a value that refutes the header.
     summary
         .getVerdictBuilder()
         .setHeaderUnproven(
-            splits.stream().allMatch(each -> each.getSummary().getVerdict().getHeaderUnproven()));
+            splits.stream().anyMatch(each -> each.getSummary().getVerdict().getHeaderUnproven()));
     List<Field> fields = columns.stream().map(Widening::fieldOfParts).toList();
     List<TypedColumn> types = fields.stream().map(Field::column).toList();
     summary.addAllRanges(ValueRanges.pack(types, fields.stream().map(Field::range).toList()));

@@ -2,6 +2,7 @@ package org.deskfarm.format.text;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
@@ -77,7 +78,9 @@ public final class Splits {
       split.setReading(manifest.getReading());
     }
     if (manifest.getSummary().hasVerdict()) {
-      split.setVerdict(manifest.getSummary().getVerdict());
+      split
+          .setVerdict(manifest.getSummary().getVerdict())
+          .setVerdictOutdated(Judgements.hasOutdatedVerdict(manifest));
     }
     if (manifest.getTailOffset() > 0 && !manifest.getIndivisible()) {
       int tail = chunks.size() - 1;

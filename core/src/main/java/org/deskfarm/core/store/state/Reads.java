@@ -17,6 +17,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.object.ChunkKeys;
+import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Listing;
@@ -63,7 +64,8 @@ public final class Reads {
       String base = matches.isEmpty() ? Paths.ROOT : Selection.base(each, matches.firstKey());
       opened.setBase(base).setFolder(requireNonNull(names.findReadable(base)).isFolder());
     }
-    FileList found = files.build();
+    FileList found =
+        request.getOutdated() ? renewable(files.build(), names.clearance(user)) : files.build();
     Set<Long> starts = Set.copyOf(request.getStartsList());
     boolean outlines = request.getOutlines() && found.chunks() > FEW_CHUNKS;
     return new FilePages(
@@ -115,6 +117,13 @@ public final class Reads {
         return page;
       }
     };
+  }
+
+  private static FileList renewable(FileList files, Clearance clearance) {
+    return files.only(
+        file ->
+            Judgements.hasOutdatedVerdict(files.manifest(file).head())
+                && clearance.writes(clearance.audienceAt(files.path(file))));
   }
 
   /** The files under a folder, without their keys. There are none if nothing has the name. */

@@ -1,0 +1,117 @@
+package org.deskfarm.client.table;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.deskfarm.client.Crew;
+import org.deskfarm.client.Jobs;
+import org.deskfarm.client.Names;
+import org.deskfarm.client.Store;
+import org.deskfarm.client.get.RangeReader;
+import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.FileSchema;
+import org.deskfarm.format.schema.Judgements;
+import org.deskfarm.format.wire.FoundSchema;
+import org.deskfarm.format.wire.KeepSchemas;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.TextOptions;
+
+/** Judges stored files that have no current schema, and keeps what it finds with them. */
+final class Surveys {
+  // Any more is read by the peers.
+  private static final long MOST_FETCHED_BYTES = 32_000_000;
+  private static final int MOST_FETCHED_FILES = 200;
+
+  private static final int REQUEST_BYTES = 100_000;
+  private static final int READERS = 8;
+
+  private final Names names;
+  private final Store store;
+  private final SurveyJob job;
+
+  Surveys(Names names, Store store, Jobs jobs) {
+    this.names = names;
+    this.store = store;
+    job = new SurveyJob(names, store, jobs);
+  }
+
+  /**
+   * The schemas of some files at a name or a pattern, by their paths. It may be refused as CHANGED
+   * if that no longer has this version.
+   */
+  Map<String, FoundSchema> judge(
+      String path, long version, List<NamedFile> files, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
+    Map<String, FoundSchema> found = new ConcurrentHashMap<>();
+    List<NamedFile> filled =
+        files.stream().filter(file -> file.getManifest().getSize() > 0).toList();
+    judgeHere(files.stream().filter(file -> file.getManifest().getSize() == 0).toList(), found);
+    if (filled.size() <= MOST_FETCHED_FILES
+        && filled.stream().mapToLong(file -> file.getManifest().getSize()).sum()
+            <= MOST_FETCHED_BYTES) {
+      try {
+        judgeHere(Tables.withAllChunks(names, path, filled), found);
+      } catch (TaskException outOfReach) {
+        // A job waits for the PCs that hold the rest, and says so.
+      }
+    }
+    List<NamedFile> left =
+        filled.stream().filter(file -> !found.containsKey(file.getPath())).toList();
+    if (!left.isEmpty()) {
+      job.run(path, version, left, watcher).forEach(schema -> found.put(schema.getPath(), schema));
+    }
+    keep(filled, found);
+    return found;
+  }
+
+  private void judgeHere(List<NamedFile> files, Map<String, FoundSchema> found)
+      throws IOException, InterruptedException {
+    try (RangeReader chunks = store.rangeReader();
+        var crew = new Crew(READERS)) {
+      for (NamedFile file : files) {
+        crew.start(
+            1,
+            () -> {
+              var source = new FetchedBytes(file, chunks).source();
+              found.put(
+                  file.getPath(),
+                  FileSchema.judge(source, TextOptions.getDefaultInstance()).found(file.getPath()));
+            });
+      }
+      crew.finish();
+    }
+  }
+
+  private void keep(List<NamedFile> files, Map<String, FoundSchema> found)
+      throws IOException, InterruptedException {
+    var request = KeepSchemas.newBuilder();
+    int bytes = 0;
+    for (NamedFile file : files) {
+      FoundSchema schema = FileSchema.asStored(Objects.requireNonNull(found.get(file.getPath())));
+      if (isWorthKeeping(file.getManifest(), schema)) {
+        request.addFiles(schema.toBuilder().setStart(PackedManifest.startOf(file.getManifest())));
+        bytes += schema.getSerializedSize();
+      }
+      if (bytes >= REQUEST_BYTES) {
+        names.keep(request.build());
+        request.clear();
+        bytes = 0;
+      }
+    }
+    if (bytes > 0) {
+      names.keep(request.build());
+    }
+  }
+
+  /** A file that had no verdict gets none, so any doubt of it must be found afresh each time. */
+  private static boolean isWorthKeeping(Manifest file, FoundSchema schema) {
+    return !Judgements.isCurrent(file)
+        && (file.getSummary().hasVerdict()
+            || (!schema.getColumns().isEmpty()
+                && schema.getSummary().getVerdict().getTotalLinesCount() == 0));
+  }
+}

@@ -1,0 +1,53 @@
+package org.deskfarm.format.schema;
+
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.FoundSchema;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.ManifestOrBuilder;
+
+/**
+ * A stored schema is a cache of what some rules made of a file. It holds only for those rules.
+ * journal/judgement-versions.md has the design.
+ */
+public final class Judgements {
+  /** Raise it in any release that may give some file other types, ranges or another verdict. */
+  public static final int VERSION = 1;
+
+  private Judgements() {}
+
+  /** Whether the file has a summary that today's rules would give it too. */
+  public static boolean isCurrent(ManifestOrBuilder file) {
+    // A query knows the types of what it writes, and judges nothing.
+    boolean declared =
+        file.getReading().getOutput().getFromQuery() && !file.getSummary().hasVerdict();
+    return file.hasSummary() && (declared || file.getSummary().getJudge() == VERSION);
+  }
+
+  /** Whether jobs go by a verdict of earlier rules. */
+  public static boolean hasOutdatedVerdict(ManifestOrBuilder file) {
+    return file.getSummary().getVerdict().getDelimiter() != 0 && !isCurrent(file);
+  }
+
+  /**
+   * The file with a schema that was found after its commit. One that had no verdict gets none, so
+   * jobs read it as before.
+   */
+  public static Manifest revised(Manifest file, FoundSchema found) {
+    FileSummary.Builder summary = found.getSummary().toBuilder().setRevised(true);
+    if (!file.getSummary().hasVerdict()) {
+      summary.clearVerdict();
+    }
+    Manifest.Builder revised = file.toBuilder().setColumns(found.getColumns()).setSummary(summary);
+    if (file.hasUnpacked() && summary.hasVerdict()) {
+      revised.getUnpackedBuilder().setSummary(summary);
+    }
+    return revised.build();
+  }
+
+  /** Only a put makes indexes, so a revised schema doesn't renew them. */
+  public static boolean hasOutdatedIndex(Manifest file) {
+    Manifest read = file.hasUnpacked() ? file.getUnpacked() : file;
+    return (!isCurrent(file) || file.getSummary().getRevised())
+        && read.getChunksList().stream().anyMatch(chunk -> chunk.getIndexSections() > 0);
+  }
+}
