@@ -18,6 +18,7 @@ It doesn't judge who writes, or what a `share` may open to the name that it was 
 | `Arrival` | `mv` and `trash restore`: carries limits and closures, compares readers, and gives a writer's files to the folder's owner |
 | `Withdrawal` | `unshare` and a group's end, over the tree, the trash, snapshots and reservations |
 | `OwnerChange` | `chown`, with the trash and the snapshots |
+| `MissingParts` | Closed parts that a replacement or a sync lacks for a while |
 | `Audience.isGuest` | An output in another's folder |
 
 ## An output in another's folder
@@ -46,5 +47,5 @@ The trash goes by path, and a path may have had several folders.
 ## What stays
 
 - A part is closed to a name and not to a person. Sharing its folder with that person's group opens it.
-- Rights end with their name. A replacement that lacks a closed part forgets that it was closed.
+- `rm` ends a name's rights, so what is put there next has its folder's.
 - Tags have neither a trashed item's closures nor a snapshot's limits. Such files come back from a recovery below `/recovered-trash`, and a move from there carries no limit.

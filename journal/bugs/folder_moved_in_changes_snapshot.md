@@ -12,4 +12,4 @@
 
 **Cost.** A commit walks its names twice more.
 
-**On the way.** A name that already hides a snapshot still wins. Otherwise its files could be neither read nor moved away.
+**On the way.** A name that already hides a snapshot still wins, and `fsck` names it. Otherwise its files could be neither read nor moved away.

@@ -6,8 +6,8 @@
 
 **Cause.** An emptied folder went to the trash with its rights, and was made anew without them.
 
-**Fix.** An emptied folder stays if it is shared, closed or given to another.
+**Fix.** An emptied folder stays if it is shared, closed or given to another. The same leak had two twins: a closed file that a sync removed, and a closed part that a `put --replace` lacked. For those, the folder above notes the name, and closes it when it comes back.
 
-**Test.** `ClosuresTest.aSyncKeepsAnEmptiedFolderThatHasRights`
+**Test.** `ClosuresTest.aSyncKeepsAnEmptiedFolderThatHasRights`, `aPartThatWasMissingForSomeNightsComesBackClosed`
 
-**Cost.** Such a folder stays even if the source has lost it, until `rm`. The rights of a single file still go with that file.
+**Cost.** Such a folder stays even if the source has lost it, until `rm`.

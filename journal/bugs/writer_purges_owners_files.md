@@ -6,9 +6,9 @@
 
 **Cause.** `rm` checked the same right with and without `--purge`.
 
-**Fix.** Unless the user owns the folder or one above it, each file must be one that they own or pay for.
+**Fix.** Unless the user owns the folder or one above it, each file must be one that they own or pay for. Three of a writer's jobs could also push the owner's version of an output out of the trash, so each user's versions now count apart.
 
-**Test.** `WritersTest.hePurgesOnlyWhatHeStored`
+**Test.** `WritersTest.hePurgesOnlyWhatHeStored`, `hisReplacementsPushNoVersionOfHersOutOfTheTrash`
 
 **Cost.** A loader that purged the owner's files must leave them to her trash.
 

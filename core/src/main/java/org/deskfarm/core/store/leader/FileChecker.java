@@ -59,6 +59,9 @@ final class FileChecker {
     var check = new Check(files, Set.copyOf(request.getAvoidList()));
     if (!request.getAsInput() && Paths.names(request.getPath()).isEmpty()) {
       check.noteUnnamed(UnnamedObjects.count(catalogue, members));
+      for (String name : catalogue.names.snapshots.hidden(user)) {
+        check.lesserProblems.add(name + " hides the snapshot of that name; move it to another");
+      }
     }
     return check;
   }

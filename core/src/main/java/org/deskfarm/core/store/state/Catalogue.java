@@ -42,6 +42,7 @@ public final class Catalogue implements JobStorage {
   private final FrozenInputs inputs = new FrozenInputs(holdings);
   private final Trash trash = new Trash(clock, holdings, inputs);
   public final Namespace names = new Namespace(clock, trash);
+  private final TreeChanges changes = new TreeChanges(names);
   private final Outputs outputs = new Outputs(clock, objects, holdings, names);
   private final KeptStates states = new KeptStates(clock, objects, holdings, names);
   private final CodeShelf code = new CodeShelf(clock, objects, holdings);
@@ -184,11 +185,11 @@ public final class Catalogue implements JobStorage {
       case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
       case COMMIT_PUT -> puts.commit(record.getCommitPut(), user, record.getPreparation());
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
-      case MOVE -> names.move(record.getMove(), user);
-      case REMOVE -> tell(reply, names.remove(record.getRemove(), user));
-      case RESTORE -> names.restore(record.getRestore(), user);
+      case MOVE -> changes.move(record.getMove(), user);
+      case REMOVE -> tell(reply, changes.remove(record.getRemove(), user));
+      case RESTORE -> changes.restore(record.getRestore(), user);
       case KEEP_SCHEMAS -> names.keep(record.getKeepSchemas(), user);
-      case EMPTY_TRASH -> tell(reply, names.emptyTrash(record.getEmptyTrash(), user));
+      case EMPTY_TRASH -> tell(reply, changes.emptyTrash(record.getEmptyTrash(), user));
       case CHANGE_RIGHTS -> tell(reply, new Rights(names).apply(record.getChangeRights(), user));
       case CHANGE_SNAPSHOT -> names.snapshots.apply(record.getChangeSnapshot(), user);
       case RESTORE_STEP -> restoration.apply(record.getRestoreStep(), user);

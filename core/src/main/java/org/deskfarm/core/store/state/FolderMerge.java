@@ -63,7 +63,11 @@ final class FolderMerge {
   /** After {@link #draft}. */
   void apply() {
     kept.forEach(file -> names.get(pathOf(file)).stamp = file.getStamp());
-    removed.forEach(names::moveToTrash);
+    for (String path : removed) {
+      var closures = MissingParts.closuresIn(path, names.get(path));
+      names.moveToTrash(path);
+      names.missingParts.uphold(closures);
+    }
     added.forEach((path, node) -> names.attach(path, node, node.owner, false));
   }
 

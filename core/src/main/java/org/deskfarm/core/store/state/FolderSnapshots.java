@@ -145,6 +145,14 @@ public final class FolderSnapshots {
     readable.forEach(each -> addUnseen(each.readAs(), each.node, seen, trees));
   }
 
+  /** The names that are a snapshot's and a live file's or folder's, as release 0.4.0 allowed. */
+  public List<String> hidden(Identity user) {
+    return readable(kept.values().stream(), user)
+        .map(Kept::readAs)
+        .filter(name -> names.find(Spellings.inUse(name, names)) != null)
+        .toList();
+  }
+
   /** What a snapshot has at a tidy path. */
   @Nullable Inode find(String path) {
     Kept found = holding(path);

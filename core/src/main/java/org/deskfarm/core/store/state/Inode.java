@@ -279,7 +279,7 @@ public final class Inode {
   Inode sharedLike(@Nullable Inode old) {
     rewriteRights(node -> node.setSharing(Sharing.newBuilder()));
     if (old != null) {
-      Sharing.Builder kept = old.sharing().toBuilder();
+      Sharing.Builder kept = old.sharing().toBuilder().clearMissing();
       setSharing(old.owner.equals(owner) ? kept : kept.clearGrants().clearGivenIn());
       var lookup = new Spellings.Lookup(children.keySet());
       for (String name : old.childrenWithOtherRights()) {

@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.state;
 
-import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
@@ -19,30 +18,25 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.ChosenFiles;
-import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.KeepSchemas;
 import org.deskfarm.format.wire.Listing;
-import org.deskfarm.format.wire.Match;
-import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.Naming;
-import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reservation;
-import org.deskfarm.format.wire.Restore;
-import org.deskfarm.format.wire.Sharing;
 import org.jspecify.annotations.Nullable;
 
 /** The tree of names, who may change it, and the names that running jobs have reserved. */
 public final class Namespace {
   private static final String LONGEST_PART = "part-0000000.csv";
 
-  private final StoreClock clock;
+  final StoreClock clock;
   public final Trash trash;
   public final FolderSnapshots snapshots;
   public final UserGroups groups = new UserGroups();
   public final Quotas quotas = new Quotas();
   final UsageLedger usage = new UsageLedger();
   final Reservations reservations = new Reservations();
+  final MissingParts missingParts = new MissingParts(this);
   private Inode root = Inode.folder(Inode.SHARED, 0);
   private Namings namings = new Namings(null);
 
@@ -173,7 +167,7 @@ public final class Namespace {
     checkVacant(path, user, ownerAt(path, user.name()));
   }
 
-  private void checkVacant(String path, Identity user, String parentOwner) {
+  void checkVacant(String path, Identity user, String parentOwner) {
     clearance(user).requireSight(path);
     if (find(path) != null) {
       throw new Refused(EXISTS, path + " exists already");
@@ -189,13 +183,18 @@ public final class Namespace {
    * @param output whether a job does this, so that the trash need keep only the latest versions
    */
   public void attach(String path, Inode node, String parentOwner, boolean output) {
-    if (find(path) != null) {
+    Inode old = find(path);
+    List<MissingParts.Closure> closures =
+        old == null ? List.of() : MissingParts.closuresIn(path, old);
+    if (old != null) {
       trash.add(
           path, detach(path), output, Arrival.closuresAbove(path, this), namings.serial() + 1);
     }
     Naming naming = namings.give(clock.date);
     usage.add(node);
     root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
+    missingParts.uphold(closures);
+    missingParts.arrivedAt(path);
   }
 
   Inode detach(String path) {
@@ -249,132 +248,6 @@ public final class Namespace {
     }
   }
 
-  void move(Move move, Identity user) {
-    String from = Paths.tidy(move.getFrom());
-    String typed = Paths.tidy(move.getTo());
-    Inode node = removable(from, user);
-    String to = move.getToFolder() ? inFolder(typed, from, node) : typed;
-    if (node.isFolder() && to.startsWith(Paths.prefix(from))) {
-      throw new Refused(INVALID, from + " can't be moved into itself");
-    }
-    String parentOwner = parentOwner(to, node, user);
-    checkFits(to, node, user, parentOwner);
-    Clearance clearance = clearance(user);
-    var arrival = new Arrival(this, clearance, to, node);
-    arrival.checkNoWider(from);
-    Sharing.Builder closures = Arrival.closuresAbove(from, this).toBuilder();
-    if (clearance.governs(node.owner)) {
-      closures.clearWithheld();
-    }
-    RecoveredFolders.handBack(from, renamed(detach(from)));
-    arrival.attach(closures.build(), parentOwner);
-  }
-
-  /** Removes all that was matched, or nothing. Returns a notice, which may be empty. */
-  String remove(Remove remove, Identity user) {
-    for (Match match : remove.getMatchesList()) {
-      snapshots.requireOutside(match.getPath());
-      Inode node = find(match.getPath());
-      if (node == null || node.createdMillis != match.getCreatedMillis()) {
-        throw new Refused(CHANGED, match.getPath() + " changed while it was being removed");
-      }
-    }
-    List<String> paths =
-        remove.getMatchesCount() == 0
-            ? List.of(Paths.tidy(remove.getPath()))
-            : remove.getMatchesList().stream().map(Match::getPath).toList();
-    for (String path : paths) {
-      if (!removable(path, user).children().isEmpty() && !remove.getRecursive()) {
-        throw new Refused(INVALID, path + " is a folder that isn't empty; use -r to remove it");
-      }
-      if (remove.getPurge()) {
-        checkPurgeable(path, user);
-      }
-    }
-    List<Inode> purged = remove.getPurge() ? paths.stream().map(this::get).toList() : List.of();
-    trash.inOneSweep(
-        paths,
-        path -> {
-          if (remove.getPurge()) {
-            purge(path);
-          } else {
-            moveToTrash(path);
-          }
-        });
-    return snapshots.keepersOf(purged, user);
-  }
-
-  /** The trash guards an owner against her writers, who may destroy only what they stored. */
-  private void checkPurgeable(String path, Identity user) {
-    Clearance clearance = clearance(user);
-    if (clearance.hosts(clearance.audienceAt(path))) {
-      return;
-    }
-    get(path)
-        .walk(
-            path,
-            (at, node) -> {
-              if (!node.isFolder()
-                  && !clearance.governs(node.owner)
-                  && !node.payer.equals(user.name())) {
-                throw new Refused(
-                    FORBIDDEN,
-                    "%s belongs to %s, and %s did not store it; without --purge it goes to the owner's trash"
-                        .formatted(at, node.owner, user.name()));
-              }
-            });
-  }
-
-  void restore(Restore restore, Identity user) {
-    String path = Paths.tidy(restore.getPath());
-    String typed = restore.getTo().isEmpty() ? path : Paths.tidy(restore.getTo());
-    var versions = trashedBy(user, path).stream().filter(item -> item.path().equals(path)).toList();
-    if (versions.isEmpty()) {
-      throw new Refused(NOT_FOUND, "the trash holds nothing of yours from " + path);
-    }
-    Trash.Item item = versions.getLast();
-    String to = restore.getToFolder() ? inFolder(typed, path, item.node()) : typed;
-    String parentOwner = parentOwner(to, item.node(), user);
-    checkFits(to, item.node(), user, parentOwner);
-    trash.take(item);
-    Inode node = to.equals(path) ? item.node() : renamed(item.node());
-    var arrival = new Arrival(this, clearance(user), to, node);
-    if (to.equals(path) && find(Paths.parent(path)) == null && parentOwner.equals(node.owner)) {
-      // Its folder is made again, and must be as closed to what comes there next.
-      arrival.attach(item.closures().toBuilder().clearWithheld().build(), parentOwner);
-      edit(
-          Paths.parent(path),
-          folder -> folder.setSharing(item.closures().toBuilder().clearInputReaders()));
-    } else {
-      arrival.attach(item.closures(), parentOwner);
-    }
-  }
-
-  /** Returns a notice, which may be empty. */
-  String emptyTrash(EmptyTrash empty, Identity user) {
-    String path = Paths.tidy(empty.getPath());
-    List<Trash.Item> items =
-        Stream.concat(Stream.of(path), empty.getOtherSpellingsList().stream())
-            .flatMap(spelling -> trashedBy(user, spelling).stream())
-            .toList();
-    if (items.isEmpty() && !path.equals(Paths.ROOT)) {
-      throw new Refused(
-          NOT_FOUND, "the trash holds nothing of yours from " + path + hintFor(path, user));
-    }
-    trash.inOneSweep(items, trash::purge);
-    return snapshots.keepersOf(items.stream().map(Trash.Item::node).toList(), user);
-  }
-
-  private String hintFor(String path, Identity user) {
-    for (Trash.Item item : trashedBy(user, Paths.ROOT)) {
-      if (Paths.within(path, item.path())
-          && item.node().find(Paths.names(path.substring(item.path().length()))) != null) {
-        return " by itself: it went with " + item.path() + ", which can only be discarded whole";
-      }
-    }
-    return NamePattern.isPattern(path) ? "; give a name or a folder, not a pattern" : "";
-  }
-
   /** About how much of a seat's memory the tree, the trash and the snapshots take. */
   public long footprint() {
     return root.footprint() + trash.footprint() + snapshots.footprint();
@@ -420,24 +293,6 @@ public final class Namespace {
 
   public @Nullable Inode find(String path) {
     return root.find(Paths.names(path));
-  }
-
-  /** As `mv` reads a target that ends in a slash: a folder may become it, a file never does. */
-  private String inFolder(String folder, String from, Inode node) {
-    return node.isFolder() && find(folder) == null ? folder : Paths.join(folder, Paths.name(from));
-  }
-
-  /** The folders of one put share a date, so one could pass for another. */
-  private Inode renamed(Inode node) {
-    if (node.isFolder()) {
-      node.createdMillis = clock.date;
-    }
-    return node;
-  }
-
-  private String parentOwner(String path, Inode node, Identity user) {
-    String owner = node.owner.equals(Inode.SHARED) ? user.name() : node.owner;
-    return ownerAt(path, owner);
   }
 
   /** Checks all that could stand in a name's way, except for what has or has reserved it. */
@@ -493,12 +348,6 @@ public final class Namespace {
     return reservations.below(folder).filter(job -> !job.getOwner().equals(Inode.SHARED));
   }
 
-  private void checkFits(String path, Inode node, Identity user, String parentOwner) {
-    checkVacant(path, user, parentOwner);
-    node.walk(path, (at, _) -> Paths.tidy(at));
-    checkHidesNoSnapshot(path, node);
-  }
-
   /** For whatever is to be attached at a path that has been checked. */
   void checkHidesNoSnapshot(String path, Inode tree) {
     tree.forEachFolder(
@@ -516,24 +365,7 @@ public final class Namespace {
         path, (at, folder) -> Spellings.requireNoTwins(at, folder.children().keySet()));
   }
 
-  /** The right to write in a folder is no right to take that folder away. */
-  private Inode removable(String path, Identity user) {
-    Inode node = changeable(path, user);
-    Clearance clearance = clearance(user);
-    Audience own = clearance.audienceAt(path);
-    Audience above = clearance.audienceAt(Paths.parent(path));
-    if (!own.isCommon()
-        && !clearance.governs(own.owner())
-        && (above.isCommon() || !clearance.writes(above))) {
-      throw new Refused(
-          FORBIDDEN,
-          "%s belongs to %s; %s may write to it, but not move or remove it"
-              .formatted(path, own.owner(), user.name()));
-    }
-    return node;
-  }
-
-  private Inode changeable(String path, Identity user) {
+  Inode changeable(String path, Identity user) {
     if (path.equals(Paths.ROOT)) {
       throw new Refused(INVALID, "the top of the store can't be moved, replaced or removed");
     }
@@ -548,23 +380,8 @@ public final class Namespace {
     return node;
   }
 
-  private List<Trash.Item> trashedBy(Identity user, String path) {
-    Clearance clearance = clearance(user);
-    return trash.within(path).stream()
-        .filter(
-            item -> item.node().owner.equals(Inode.SHARED) || clearance.governs(item.node().owner))
-        .filter(
-            item ->
-                firstForeign(
-                        new Clearance.Spot(
-                            item.path(), item.node(), Audience.TOP.below(item.node())),
-                        clearance)
-                    == null)
-        .toList();
-  }
-
   /** A common folder is only as much the user's as all that is in it. */
-  private static Clearance.@Nullable Spot firstForeign(Clearance.Spot spot, Clearance clearance) {
+  static Clearance.@Nullable Spot firstForeign(Clearance.Spot spot, Clearance clearance) {
     return Clearance.firstFailing(
         spot,
         spot.audience().isCommon()

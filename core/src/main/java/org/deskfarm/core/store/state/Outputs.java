@@ -144,7 +144,10 @@ final class Outputs {
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     Inode folder = draft(path, submitter, files, preparation).nodeAt(path);
-    String ownerOfPlace = names.reservations.remove(path).getOwner();
+    String reservedFor = names.reservations.remove(path).getOwner();
+    // The folder that it was reserved in may have been removed since.
+    Audience above = names.spot(Paths.parent(path)).audience();
+    String ownerOfPlace = above.isCommon() ? reservedFor : above.owner();
     var chunks = new LongArrayList();
     folder.files().forEach(file -> file.packed().forEachObject(chunks::add));
     chunks.forEach(holdings::hold);

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class Trash {
   static final long KEPT_MILLIS = Duration.ofDays(3).toMillis();
 
-  /** So that a job that replaces its output every few minutes doesn't fill the disks. */
+  /**
+   * So that a job that replaces its output every few minutes doesn't fill the disks. Each user's
+   * count apart, or a writer could push the owner's out.
+   */
   static final int REPLACED_VERSIONS = 2;
 
   /** In place of a time, for an item that a lost history may have restored. Those come first. */
@@ -74,11 +77,16 @@ public final class Trash {
           items.stream()
               .filter(item -> item.replaced && item.path.equals(path))
               .filter(item -> item.node.owner.equals(node.owner))
+              .filter(item -> payerOf(item.node).equals(payerOf(node)))
               .toList();
       if (versions.size() > REPLACED_VERSIONS) {
         purge(versions.getFirst());
       }
     }
+  }
+
+  private static List<String> payerOf(Inode output) {
+    return output.files().limit(1).map(file -> file.payer).toList();
   }
 
   /** What was removed from this path or below it, oldest first. */

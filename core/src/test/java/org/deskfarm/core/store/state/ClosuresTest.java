@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What was closed stays closed, until its owner opens it. */
 final class ClosuresTest {
@@ -151,5 +153,26 @@ final class ClosuresTest {
         "/recovered-trash/work/a", Inode.folder("ann", 0), Inode.SHARED, false);
     store.run("it mv /recovered-trash/work /work");
     assertThat(store.refusal("bob put /work/b")).startsWith("/work belongs to ann");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "put /claims motor/a, put /claims medical/a",
+    "put /claims motor/a, put /claims/medical/a",
+    "sync /claims -medical/a, sync /claims medical/a",
+    "sync /claims -medical/a -medical/b, sync /claims medical/a"
+  })
+  void aPartThatWasMissingForSomeNightsComesBackClosed(String without, String with) {
+    store.run(
+        "ann share /claims bob",
+        "ann unshare /claims/medical/a bob",
+        "ann " + without,
+        "ann " + without);
+    assertThat(store.reads("bob", "/claims")).isTrue();
+    store.restart();
+    store.run("ann " + with);
+    assertThat(store.reads("bob", "/claims/medical/a")).isFalse();
+    store.run("ann share /claims/medical/a bob", "ann " + without, "ann " + with);
+    assertThat(store.reads("bob", "/claims")).isTrue();
   }
 }

@@ -45,6 +45,7 @@ final class FolderSnapshotsTest {
     store.catalogue.names.attach(claims + "@q", Inode.folder("ann", 0), "ann", false);
     store.catalogue.names.attach("/work/" + COMPOSED, Inode.folder("ann", 0), "ann", false);
     store.restart();
+    assertThat(store.catalogue.names.snapshots.hidden(user("ann"))).containsExactly(claims + "@q");
     String typed = "/work/" + COMPOSED + "/claims@q";
     assertThat(store.reads("bob", typed)).isTrue();
     store.run("ann unshare " + typed + " *");

@@ -84,10 +84,12 @@ class KeptStatesTest {
     long first = keepState(TrashedData.CHUNKS_PER_TICK + 10);
     var trashed = new TrashedData(office.catalogue);
 
-    office.catalogue.names.remove(Remove.newBuilder().setPath("/state").build(), ANN);
+    new TreeChanges(office.catalogue.names)
+        .remove(Remove.newBuilder().setPath("/state").build(), ANN);
     trashed.tick();
     assertThat(trashed.contains(first)).isTrue();
-    office.catalogue.names.remove(Remove.newBuilder().setPath("/in").setPurge(true).build(), ANN);
+    new TreeChanges(office.catalogue.names)
+        .remove(Remove.newBuilder().setPath("/in").setPurge(true).build(), ANN);
     trashed.tick();
     assertThat(trashed.contains(first)).isFalse();
   }

@@ -145,4 +145,26 @@ final class WritersTest {
       assertThat(store.refusal("bob put " + path)).isNotEmpty().doesNotContain("dismissals");
     }
   }
+
+  @Test
+  void hisReplacementsPushNoVersionOfHersOutOfTheTrash() {
+    store.run("ann job /claims/out");
+    long hers = store.catalogue.writerOf("/claims/out");
+    for (int night = 0; night < 5; night++) {
+      store.run("bob job /claims/out");
+      store.restart();
+    }
+    assertThat(store.catalogue.storedOutputs().toLongArray()).hasSize(4).contains(hers);
+  }
+
+  @Test
+  void aFolderThatHisJobMakesAgainIsHers() {
+    store.run(
+        "bob job /claims/out",
+        "bob start /claims/out/more",
+        "ann rm /claims/out",
+        "ann unshare /claims bob",
+        "bob commit /claims/out/more");
+    assertThat(store.refusal("bob put /claims/out/b")).contains("belongs to ann");
+  }
 }
