@@ -15,6 +15,7 @@ A setback spends a finite budget, or waits for a named thing that one watcher re
 | Damage to an attempt's own object | Excused six times for each id, and the ids were always new | Counts as an accident |
 | A base that only a rerun needs | Not watched | Watched with the open ranges' |
 | A base that nobody can fetch | Tried for ever | Given up after a minute of vain tries on three PCs, or ten minutes on any |
+| A base whose holders sleep | Ignored `--holder-wait` | Waits that long, and names them |
 | A band's floor is full of another job | Waited for it | A range crosses once it has waited as long as crossing takes |
 | Only the spared leader can run a task | The job failed | That job may use the leader |
 

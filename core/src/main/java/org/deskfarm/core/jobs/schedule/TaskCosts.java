@@ -145,7 +145,7 @@ final class TaskCosts {
 
   /** The slots of this job's own attempts go to its urgent tasks next, and others' need not. */
   private boolean occupied(WorkerState worker, long now) {
-    return worker.session.quiet(now)
+    return !context.ready(worker)
         || (!worker.hasRoom(job.taskMemory(), now)
             && worker.attempts.stream().noneMatch(each -> each.job == job.id()));
   }

@@ -112,6 +112,12 @@ public final class BaseReach {
     if (missed == 0 || !context.sessionManager.settled()) {
       reachedAt = now;
     }
+    if (missed != 0
+        && now - reachedAt < job.spec.getHolderWaitMillis()
+        && losses.mayBeAsleep(missed)) {
+      vainTries.clear();
+      return false;
+    }
     return withheld || now - reachedAt > graceMillis();
   }
 

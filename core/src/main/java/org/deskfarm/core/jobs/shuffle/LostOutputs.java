@@ -291,7 +291,7 @@ public final class LostOutputs {
     return mayBeAsleep(object) || !store.awayHolders(object).isEmpty();
   }
 
-  private boolean mayBeAsleep(long object) {
+  boolean mayBeAsleep(long object) {
     return !doubted.keySet().containsAll(store.presentHolders(object))
         || store.awayHolders(object).stream()
             .map(store::departure)

@@ -113,6 +113,21 @@ class LastingObstaclesTest {
   }
 
   @EverySeed
+  void aJobThatAsksToWaitForSleepersWaitsForThoseOfItsBase(long seed) {
+    var scene = new Scene(seed, 40);
+    keepState(scene, 1);
+    List<Runnable> wake =
+        holders(scene, baseRun(scene, 0)).stream().map(pc -> pc.sleep(false)).toList();
+    long job = scene.submit(night(scene, 1).setHolderWaitMillis(300_000));
+    scene.office.runFor(100_000);
+    assertThat(scene.status(job).getStall().getObstacle()).contains("PCs that are away");
+
+    wake.forEach(Runnable::run);
+
+    assertThat(scene.awaitCommit(job).getReusedInputBytes()).isPositive();
+  }
+
+  @EverySeed
   void aReduceThatGaveUpEverywhereElseDoesNotWaitForABusyPc(long seed) {
     var scene = new Scene(seed, 9);
     keepState(scene, 1);
