@@ -101,6 +101,7 @@ final class Ledger {
     }
     if (record.hasJob() || record.getStore().hasRemove() || record.getStore().hasEmptyTrash()) {
       jobs.followPurges();
+      queries.followPurges();
     }
     if (first == null) {
       rights.follow(record, reply);

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.format.wire.JobRecord;
@@ -32,6 +34,9 @@ final class QueryLedger {
 
   /** The chunks of the answers that are kept. */
   private final Map<Long, List<Long>> answers = new TreeMap<>();
+
+  /** By kept answer, the chunks of its tables that were still stored at its commit. */
+  private final Map<Long, List<Long>> sources = new TreeMap<>();
 
   /** An answer may be given up while a reply that names it is on its way. */
   private final Map<Long, List<Long>> everKept = new TreeMap<>();
@@ -114,6 +119,18 @@ final class QueryLedger {
     }
   }
 
+  /** A purge takes the answers that were lying unread, and no others. */
+  void followPurges() {
+    if (!answers.isEmpty()) {
+      Set<Long> stored = stored();
+      answers.keySet().removeIf(query -> !stored.containsAll(requireNonNull(sources.get(query))));
+    }
+  }
+
+  private Set<Long> stored() {
+    return names.kept().collect(Collectors.toSet());
+  }
+
   private void submit(SubmitJob spec, Reply reply) {
     boolean allowed = spec.getInputsList().stream().allMatch(names::exists);
     trace.require(allowed != reply.hasRefusal(), "the model disagrees with the answer", reply);
@@ -143,6 +160,11 @@ final class QueryLedger {
         rows);
     if (output.isEmpty()) {
       answers.put(status.getJob(), chunks);
+      sources.put(
+          status.getJob(),
+          Stream.concat(query.first.stream(), query.second.stream())
+              .filter(stored()::contains)
+              .toList());
       everKept.put(status.getJob(), chunks);
     } else {
       publisher.accept(output, chunks);
