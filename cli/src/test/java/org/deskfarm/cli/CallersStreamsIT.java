@@ -7,20 +7,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** The Java client writes to a stream as its caller's own code would. */
 final class CallersStreamsIT extends OnOneFarm {
   @Test
-  @KnownBug(
-      slug = "java_read_deadlocks_on_locked_stream",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "The Java client's `read` never returns if its caller holds the lock of the stream that"
-              + " it writes to.",
-      failsWith = "the read has ended")
   void theCallerMayHoldTheStreamsLock() throws Exception {
     farm.ok("put", write("note", "renewed\n"), "/note");
     try (var client = org.deskfarm.client.Deskfarm.connect(farm.profile())) {

@@ -43,13 +43,6 @@ final class GatewayWholenessIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "gateway_listing_shows_half_of_new_day",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "A listing through the gateway may show only some files of a day that `sync` stores"
-              + " between its pages.",
-      failsWith = "the new day's files")
   void aListingHasAllOfANewDayOrNone() throws Exception {
     syncDay("2023-03-01");
     syncDay("2023-03-02");
@@ -67,13 +60,6 @@ final class GatewayWholenessIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "gateway_lists_closed_file_as_empty",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "The gateway lists a file that its user may not read as empty, so polars leaves it out of"
-              + " the table with no error.",
-      failsWith = "not to contain.*<Size>0")
   void aClosedFileIsNotListedAsEmpty() throws Exception {
     S3Reader reader = colleagueShutOutOf("hull/policies.csv");
     rightOrRefused(
@@ -85,13 +71,6 @@ final class GatewayWholenessIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "gateway_glob_omits_closed_folder",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "Through the gateway, a wildcard in s3fs or pandas leaves out a folder that its user may"
-              + " not read, with no error.",
-      failsWith = "\"2 files")
   void aWildcardDoesNotPassOverAClosedFolder() throws Exception {
     AnalystTools.assumeInstalled();
     S3Reader reader = colleagueShutOutOf("hull");
@@ -102,7 +81,7 @@ final class GatewayWholenessIT extends InOwnFolders {
         store = s3fs.S3FileSystem(endpoint_url=os.environ["AWS_ENDPOINT_URL"])
         try:
             print(len([store.cat(name) for name in store.glob("deskfarm/%s/t/*/*.csv")]), "files")
-        except OSError as error:
+        except (OSError, ValueError) as error:
             print("refused:", error)
         END
         """

@@ -82,26 +82,17 @@ public final class Deskfarm implements AutoCloseable {
 
   /** Writes one CSV table with one header, from files that are each read as their options say. */
   public void readTable(String remote, OutputStream out) throws IOException, InterruptedException {
-    ask(
-        () -> {
-          try (var interruptible = new InterruptibleOutput(out)) {
-            return cluster
+    deliver(
+        into ->
+            cluster
                 .store()
-                .table(
-                    cluster.names().open(remote), interruptible, TextOptions.getDefaultInstance());
-          }
-        });
+                .table(cluster.names().open(remote), into, TextOptions.getDefaultInstance()),
+        out);
   }
 
   /** Writes a file, or a folder's files in name order, as of one moment. */
   public void read(String remote, OutputStream out) throws IOException, InterruptedException {
-    ask(
-        () -> {
-          try (var interruptible = new InterruptibleOutput(out)) {
-            cluster.store().cat(List.of(remote), interruptible);
-          }
-          return remote;
-        });
+    deliver(into -> cluster.store().cat(List.of(remote), into), out);
   }
 
   /** Returns the job's id. The job goes on if this program ends. */
@@ -155,6 +146,15 @@ public final class Deskfarm implements AutoCloseable {
       throw new RefusedException(String.valueOf(e.getMessage()), e);
     }
     ask(() -> cluster.store().put(source, name, options, Progress.IGNORED));
+  }
+
+  private void deliver(InterruptibleOutput.Writer writer, OutputStream out)
+      throws IOException, InterruptedException {
+    ask(
+        () -> {
+          InterruptibleOutput.deliver(writer, out);
+          return out;
+        });
   }
 
   private <T> T ask(RetryPacer.Call<T> call) throws IOException, InterruptedException {

@@ -3,6 +3,8 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -30,6 +32,36 @@ final class InterruptibleOutput extends BulkOutputStream {
 
   InterruptibleOutput(OutputStream stream) {
     this.stream = stream;
+  }
+
+  /** Something that writes to a stream, from any thread. */
+  interface Writer {
+    void writeTo(OutputStream out) throws IOException, InterruptedException;
+  }
+
+  /** A caller that holds its stream's lock is the only thread that can write to it. */
+  static void deliver(Writer writer, OutputStream stream) throws IOException, InterruptedException {
+    if (!Thread.holdsLock(stream)) {
+      try (var out = new InterruptibleOutput(stream)) {
+        writer.writeTo(out);
+      }
+      return;
+    }
+    Pipe pipe = Pipe.open();
+    try (var crew = new Crew(1);
+        var in = Channels.newInputStream(pipe.source());
+        var out = Channels.newOutputStream(pipe.sink())) {
+      crew.start(
+          1,
+          () -> {
+            try (out) {
+              writer.writeTo(out);
+            }
+          });
+      in.transferTo(stream);
+      stream.flush();
+      crew.finish();
+    }
   }
 
   @Override

@@ -15,6 +15,11 @@ interface Files {
   /** Null unless a file or folder has this path. */
   @Nullable Entry find(String path) throws IOException, InterruptedException;
 
+  /** The serial of the last naming so far, anywhere in the store. */
+  default long namings() throws IOException, InterruptedException {
+    return Long.MAX_VALUE;
+  }
+
   default TextOptions readingOf(Entry file) throws IOException, InterruptedException {
     return TextOptions.getDefaultInstance();
   }

@@ -151,6 +151,8 @@ final class Gateway implements AutoCloseable {
     boolean old = agent.startsWith("Botocore/") && query.contains("delimiter=%2F");
     return (old || agent.contains("aiobotocore"))
         && query.contains("list-type=")
-        && (refusal.status == HTTP_PRECON_FAILED || refusal.status == HTTP_UNAVAILABLE);
+        && (refusal.code.equals(S3Exception.DENIED)
+            || refusal.status == HTTP_PRECON_FAILED
+            || refusal.status == HTTP_UNAVAILABLE);
   }
 }

@@ -4,6 +4,8 @@ package org.deskfarm.cli.gateway;
 final class S3Exception extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  static final String DENIED = "AccessDenied";
+
   final int status;
   final String code;
 
@@ -18,7 +20,7 @@ final class S3Exception extends RuntimeException {
   }
 
   static S3Exception denied(String message) {
-    return new S3Exception(403, "AccessDenied", message);
+    return new S3Exception(403, DENIED, message);
   }
 
   static S3Exception changed(String message) {

@@ -9,7 +9,9 @@ import java.util.function.Consumer;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.NamePattern;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.text.OptionWords;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Entry;
@@ -50,6 +52,11 @@ final class StoredFiles implements Files {
       throw new IOException("the cluster's leader is too old for the gateway");
     }
     return found.stream().filter(entry -> entry.getPath().equals(path)).findAny().orElse(null);
+  }
+
+  @Override
+  public long namings() throws IOException, InterruptedException {
+    return names.find(Paths.ROOT).getFirst().getNaming().getSerial();
   }
 
   @Override
@@ -107,10 +114,20 @@ final class StoredFiles implements Files {
       List<Entry> entries = itself ? names.find(path) : names.list(path);
       return entries.stream().filter(entry -> !entry.getKeptState()).toList();
     } catch (Refused refused) {
-      if (refused.reason() == Reason.NOT_FOUND || refused.reason() == Reason.INVALID) {
+      if (refused.reason() == Reason.NOT_FOUND
+          || (refused.reason() == Reason.INVALID && !isPlainName(path))) {
         return List.of();
       }
       throw refused;
+    }
+  }
+
+  /** Otherwise the leader may refuse it as a bad name or pattern, which no file can have. */
+  private static boolean isPlainName(String path) {
+    try {
+      return !NamePattern.isPattern(Paths.tidy(path));
+    } catch (Refused _) {
+      return false;
     }
   }
 }

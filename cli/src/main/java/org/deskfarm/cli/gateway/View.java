@@ -64,8 +64,16 @@ final class View {
     show(table);
   }
 
+  /** A closed file comes with no size, and readers would pass over it as empty. */
   void show(Entry entry) {
+    if (entry.getClosed() && !entry.getFolder()) {
+      throw S3Exception.denied(entry.getPath() + " is not shared with you.");
+    }
     shown.add(entry);
+  }
+
+  long namings() throws IOException, InterruptedException {
+    return files.namings();
   }
 
   /**

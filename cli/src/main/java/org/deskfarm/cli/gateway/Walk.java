@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import org.deskfarm.format.wire.Entry;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +32,15 @@ final class Walk {
 
   private String last;
 
+  /** What was named later may have come with files in folders that have been listed already. */
+  private final long namingsAtStart;
+
   Walk(View view, Query query) throws IOException, InterruptedException {
     this.view = view;
     this.query = query;
     last = query.after;
-    enter(query.prefix.substring(0, query.prefix.lastIndexOf('/') + 1));
+    namingsAtStart = query.delimiter.equals("/") ? Long.MAX_VALUE : view.namings();
+    enter(query.prefix.substring(0, query.prefix.lastIndexOf('/') + 1), Long.MAX_VALUE);
   }
 
   /** The next item, which stays the next until it is {@link #take taken}. Null at the end. */
@@ -55,7 +60,7 @@ final class Walk {
       pending.removeFirst();
       if (descend && (isNew || last.startsWith(item.key))) {
         view.show(entry);
-        enter(item.key);
+        enter(item.key, namingsAtStart);
       }
     }
     return null;
@@ -71,11 +76,19 @@ final class Walk {
     return new Query(query.prefix, query.delimiter, last);
   }
 
-  private void enter(String folder) throws IOException, InterruptedException {
-    view.list("/" + folder).stream()
-        .filter(entry -> keyOf(entry).startsWith(query.prefix))
-        .sorted(Comparator.comparing(Walk::keyOf, BY_BYTES.reversed()))
-        .forEach(pending::addFirst);
+  private void enter(String folder, long newest) throws IOException, InterruptedException {
+    List<Entry> entries =
+        view.list("/" + folder).stream()
+            .filter(entry -> keyOf(entry).startsWith(query.prefix))
+            .sorted(Comparator.comparing(Walk::keyOf, BY_BYTES.reversed()))
+            .toList();
+    for (Entry entry : entries) {
+      if (entry.getNaming().getSerial() > newest) {
+        throw S3Exception.changed(
+            entry.getPath() + " was stored during this listing. List again from the start.");
+      }
+      pending.addFirst(entry);
+    }
   }
 
   private static String keyOf(Entry entry) {

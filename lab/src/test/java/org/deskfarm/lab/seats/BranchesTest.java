@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.deskfarm.core.quorum.recovery.Survey;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
@@ -457,5 +458,19 @@ class BranchesTest {
       pcs.get(number).crash();
       pcs.get(number).disk = backups.get(number);
     }
+  }
+
+  @Test
+  void lostHistoryIsNotRefusedAsABadRequest() {
+    var office = new Office(1, 1);
+    Client client = office.client();
+    List<VirtualSeatDisk> backups = List.of(office.pcs.getFirst().disk.image());
+    client.change();
+    restore(office.pcs, backups);
+    office.pcs.forEach(Pc::start);
+    office.timeline.runFor(10_000);
+
+    assertThat(client.await(false, 20_000).orElseThrow().getRefusal().getReason())
+        .isEqualTo(Refusal.Reason.INTERNAL);
   }
 }

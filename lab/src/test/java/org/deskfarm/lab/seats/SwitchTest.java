@@ -2,16 +2,21 @@ package org.deskfarm.lab.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Link;
+import org.deskfarm.core.env.Network;
 import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.QuorumStatus;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.quorum.log.SealedCopy;
 import org.deskfarm.core.quorum.raft.LoggedState;
 import org.deskfarm.core.quorum.recovery.Survey;
+import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
 import org.junit.jupiter.api.Test;
@@ -223,5 +228,38 @@ class SwitchTest {
     switchOffice(office);
     assertThat(clientOfNext(office).change()).isEqualTo(count + 3);
     office.assertOneHistory();
+  }
+
+  @Test
+  void aSeatSaysThatItHasStoppedOnlyOnceItsLogIsReady() {
+    var office = new Office(1, 3);
+    long count = office.client().change();
+    office.syncsTake(() -> 900_000);
+    Client admin = office.admin();
+    Set<String> stopped = new HashSet<>();
+    admin.port.receiveWith(
+        new Network.Receiver() {
+          @Override
+          public void receive(Link from, Message message) {
+            if (!message.getSeating().getAbstention().isEmpty()) {
+              stopped.add(from.remote().name());
+            }
+          }
+
+          @Override
+          public void broken(Link link) {}
+        });
+    office.log().stopForLaterRelease();
+    for (int step = 0; stopped.size() < 3; step++) {
+      assertThat(step).isLessThan(2_000);
+      office.seeds.forEach(admin.directory::ask);
+      office.timeline.runFor(10);
+    }
+    office.pcs.forEach(Pc::cutPower);
+    office.syncsTake(() -> 1_000);
+
+    restartAll(office, NEXT);
+
+    assertThat(clientOfNext(office).change()).isEqualTo(count + 1);
   }
 }

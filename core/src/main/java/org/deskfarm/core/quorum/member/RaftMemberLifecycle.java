@@ -71,6 +71,9 @@ final class RaftMemberLifecycle {
   /** The office has gone on to a later release, so this process takes no further part. */
   private boolean handedOver;
 
+  /** The log for that release is not yet on the disk, so it is too soon to stop this process. */
+  private boolean handingOver;
+
   /** The log was found with records that only another release can apply. */
   private boolean foreign;
 
@@ -138,7 +141,9 @@ final class RaftMemberLifecycle {
 
   /** Why a peer that has a log can't vote. Otherwise empty. */
   String abstention() {
-    if (stopped()) {
+    if (handingOver) {
+      return "";
+    } else if (stopped()) {
       return "it lacks deskfarm "
           + directory.lastSwitch().getRelease()
           + (directory.lastSwitch().getOrLater()
@@ -218,7 +223,8 @@ final class RaftMemberLifecycle {
   }
 
   /** Stops, and leaves the log as the next release needs it. */
-  void handOver(Position switched) {
+  void handOver(Position switched, Runnable done) {
+    handingOver |= !handedOver;
     handedOver = true;
     Seat running = seat;
     freeze();
@@ -236,6 +242,11 @@ final class RaftMemberLifecycle {
       dormant = Checkpoint.at(index, dormant, machine);
       onDisk.replace(dormant.records(), false);
     }
+    disk.sync(
+        () -> {
+          handingOver = false;
+          done.run();
+        });
   }
 
   /**

@@ -49,7 +49,6 @@ public final class Seats implements Network.Receiver {
   private final Loop loop;
   private final Network network;
   private final Directory directory;
-  private final SeatDisk disk;
   private final RaftTransport raftTransport;
   private final RaftMemberLifecycle lifecycle;
   private final Refounder refounder;
@@ -74,7 +73,6 @@ public final class Seats implements Network.Receiver {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
-    this.disk = disk;
     directory.speakFor(self.getContact());
     raftTransport = new RaftTransport(loop, network, directory.addresses(), self);
     var ports = new SeatPorts(loop, network, raftTransport, directory, disk, shelf, replicas);
@@ -105,8 +103,7 @@ public final class Seats implements Network.Receiver {
       if (lifecycle.seat() != null) {
         tellEveryPeer();
       }
-      lifecycle.handOver(last.getPosition());
-      disk.sync(() -> handedOver.accept(directory.lastSwitch()));
+      lifecycle.handOver(last.getPosition(), () -> handedOver.accept(directory.lastSwitch()));
     } else if (lifecycle.takeBack()) {
       if (!refounder.frozen()) {
         lifecycle.thaw();

@@ -160,6 +160,14 @@ public final class DecommissionCheck {
         }
       }
     }
+    only +=
+        leaving.stream()
+            .filter(peer -> !members.counts(peer))
+            .flatMapToLong(peer -> LongStream.of(table.objectsOf(peer)))
+            .filter(
+                id ->
+                    !servesOnlyItsGroup(id) && restsOnAbsentHolders(id, table.holders(id), without))
+            .count();
     if (leaving.stream().anyMatch(this::mayHaveUnlisted)) {
       only += mayBeAmongUnlisted(leaving, 1, handover);
     }

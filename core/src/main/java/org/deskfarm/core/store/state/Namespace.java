@@ -38,7 +38,7 @@ public final class Namespace {
   final Reservations reservations = new Reservations();
   final MissingParts missingParts = new MissingParts(this);
   private Inode root = Inode.folder(Inode.SHARED, 0);
-  private Namings namings = new Namings(null);
+  Namings namings = new Namings(null);
 
   Namespace(StoreClock clock, Trash trash) {
     this.clock = clock;

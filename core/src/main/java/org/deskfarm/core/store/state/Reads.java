@@ -23,6 +23,7 @@ import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.StampedFile;
@@ -178,6 +179,10 @@ public final class Reads {
       List<Entry> named = new ArrayList<>();
       for (Clearance.Spot spot : spots) {
         Entry.Builder entry = entry(spot.path(), spot.node(), !clearance.reads(spot.audience()));
+        Naming latest = names.namings.state();
+        if (spot.path().equals(Paths.ROOT) && latest != null) {
+          entry.getNamingBuilder().setSerial(latest.getSerial());
+        }
         named.add((entry.getFolder() ? entry.clearSize() : entry).build());
       }
       return listing(named.size(), named::get);

@@ -257,6 +257,21 @@ class DeparturesTest {
     assertThat(stillNeeded(office, laptop)).isZero();
   }
 
+  @Test
+  void anAbsentHolderIsNeededWhileAllTheOthersAreAbsentToo() {
+    var office = new FakeOffice(12, 1);
+    List<FakePeer> holders = office.holders(office.putProtected("/claims", 1).getFirst());
+    holders.forEach(FakePeer::leave);
+    office.run(5_000);
+    var revocation = AccessRequest.newBuilder().addToRevoke(holders.getFirst().name);
+    assertThat(office.awaitHandover(revocation, 5_000).getShortOfCopies()).isOne();
+
+    holders.getLast().join();
+    office.run(5_000);
+
+    assertThat(office.awaitHandover(revocation, 5_000).getShortOfCopies()).isZero();
+  }
+
   private static void drain(FakeOffice office, FakePeer peer) {
     office.catalogue.departures().drain(peer.name);
     peer.info = peer.info.toBuilder().setDraining(true).build();
