@@ -39,7 +39,7 @@ public final class Departures {
       throw new Refused(NOT_FOUND, "no peer named " + name + " has ever been present");
     }
     Stream<PeerRecord> others = catalogue.peers.all().stream().filter(other -> !other.equals(peer));
-    if (others.filter(other -> other.stays() && !other.lost).count() < COPIES) {
+    if (others.filter(PeerRecord::takesCopies).count() < COPIES) {
       throw new Refused(UNAVAILABLE, "three copies need three other peers; join more first");
     }
     peer.info = peer.info.toBuilder().setDraining(true).build();

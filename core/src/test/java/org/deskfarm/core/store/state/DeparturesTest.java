@@ -277,6 +277,18 @@ class DeparturesTest {
     peer.info = peer.info.toBuilder().setDraining(true).build();
   }
 
+  @Test
+  void aWitnessIsNotOneOfTheThreePeersThatMustStay() {
+    var four = new FakeOffice(4, 1);
+    FakePeer witness = four.peer("3");
+    witness.info = witness.info.toBuilder().setStoresNothing(true).build();
+    witness.join();
+    four.run(1_000);
+
+    assertThatThrownBy(() -> four.catalogue.departures().drain("0"))
+        .hasMessageContaining("three other peers");
+  }
+
   private static long stillNeeded(FakeOffice office, FakePeer peer) {
     var question = AccessRequest.newBuilder().setRelianceOn(peer.name);
     return office.awaitHandover(question, 120_000).getShortOfCopies();
