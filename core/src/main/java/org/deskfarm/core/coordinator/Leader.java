@@ -27,6 +27,8 @@ import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.RequestId;
 import org.deskfarm.format.wire.SeatedPeer;
+import org.deskfarm.format.wire.SendOut;
+import org.jspecify.annotations.Nullable;
 
 /** One spell of leading: hands each message and tick to the roster, the store or the jobs. */
 final class Leader implements Replica.Leadership, SessionManager.Listener {
@@ -152,6 +154,11 @@ final class Leader implements Replica.Leadership, SessionManager.Listener {
   @Override
   public void stayedAway(String peer, Departure how) {
     store.stayedAway(peer, how);
+  }
+
+  @Override
+  public @Nullable SendOut wantedOfUncallable() {
+    return store.wantedOfUncallable();
   }
 
   /** It grows with the catalogue, so that a step can always go through every file a few times. */

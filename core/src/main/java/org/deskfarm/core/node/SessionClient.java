@@ -140,6 +140,9 @@ public final class SessionClient implements Network.Receiver {
       obey(orders);
     } else if (message.hasDismissal() && current(dismissal.getBoot(), dismissal.getSession())) {
       dismissed(dismissal.getReason());
+      if (dismissal.hasSendOut()) {
+        storage.sendOut(dismissal.getSendOut());
+      }
     }
   }
 

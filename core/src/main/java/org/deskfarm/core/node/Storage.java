@@ -2,6 +2,7 @@ package org.deskfarm.core.node;
 
 import java.util.List;
 import org.deskfarm.format.wire.DiskState;
+import org.deskfarm.format.wire.SendOut;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.TrunkAllowance;
 import org.deskfarm.format.wire.TrunkUse;
@@ -20,6 +21,9 @@ public interface Storage {
 
   /** Orders are carried out in the order given. */
   void execute(StoreOrder order);
+
+  /** For a peer that has no session, since nobody can call it. The order is repeated as needed. */
+  default void sendOut(SendOut order) {}
 
   /** Gives up the transfers to and from a peer that has fallen silent. */
   void avoid(String peer);

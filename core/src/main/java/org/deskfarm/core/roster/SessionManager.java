@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
@@ -29,6 +30,7 @@ import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.SendOut;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.TrunkAllowance;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,11 @@ public final class SessionManager {
 
     /** A peer has been found uncallable, or has not come to this new leader. */
     default void stayedAway(String peer, Departure how) {}
+
+    /** What a peer that is kept out as uncallable is to send out, if it has it. */
+    default @Nullable SendOut wantedOfUncallable() {
+      return null;
+    }
   }
 
   /** A gap this long between ticks means that the leader itself was stopped. */
@@ -195,11 +202,13 @@ public final class SessionManager {
     Contact address = hello.getInfo().getContact();
     Verdict verdict = dialBacks.hello(hello, loggedVerdict(address));
     if (verdict != Verdict.CALLABLE) {
-      dismiss(
-          link,
-          hello.getBoot(),
-          hello.getSession(),
-          verdict == Verdict.PENDING ? "" : whyUncallable(address));
+      var dismissal =
+          Dismissal.newBuilder().setBoot(hello.getBoot()).setSession(hello.getSession());
+      if (verdict == Verdict.UNCALLABLE) {
+        dismissal.setReason(whyUncallable(address));
+        Optional.ofNullable(listener.wantedOfUncallable()).ifPresent(dismissal::setSendOut);
+      }
+      link.send(Message.newBuilder().setDismissal(dismissal).build());
       return;
     }
     var session = new Session(this, link, hello);

@@ -10,11 +10,14 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.SealCheck;
+import org.deskfarm.format.wire.SendOut;
 import org.deskfarm.format.wire.StoreOrder;
+import org.deskfarm.transfer.CopySender;
 import org.deskfarm.transfer.Holders;
 import org.deskfarm.transfer.LocalStore;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,8 @@ final class OrderExecutor {
 
   /** The same for copies that are to be tried with their keys, each once however many ask. */
   private final SequencedSet<SealCheck> doubted = new LinkedHashSet<>();
+
+  private final AtomicBoolean sending = new AtomicBoolean();
 
   OrderExecutor(
       ObjectStore store,
@@ -83,6 +88,21 @@ final class OrderExecutor {
       }
       case TAGS -> tags.execute(order.getTags());
       case KIND_NOT_SET -> log.warn("Ignored an order of an unknown kind");
+    }
+  }
+
+  void sendOut(SendOut order) {
+    if (sending.compareAndSet(false, true)) {
+      background.execute(
+          () -> {
+            try {
+              CopySender.send(order, holders);
+            } catch (IOException e) {
+              log.info("Did not send copies out: {}", e.toString());
+            } finally {
+              sending.set(false);
+            }
+          });
     }
   }
 

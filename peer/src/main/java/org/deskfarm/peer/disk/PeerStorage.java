@@ -18,6 +18,7 @@ import org.deskfarm.core.node.Storage;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.DiskState;
 import org.deskfarm.format.wire.Extent;
+import org.deskfarm.format.wire.SendOut;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.TrunkAllowance;
@@ -154,6 +155,11 @@ public final class PeerStorage implements Storage, Closeable {
   @Override
   public void execute(StoreOrder order) {
     orders.execute(order);
+  }
+
+  @Override
+  public void sendOut(SendOut order) {
+    orders.sendOut(order);
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.deskfarm.core.store.placement.Members;
 import org.deskfarm.core.store.placement.Placer;
 import org.deskfarm.core.store.placement.Recorder;
 import org.deskfarm.core.store.repair.DecommissionCheck;
+import org.deskfarm.core.store.repair.StrandedCopies;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.tags.UnnamedObjects;
@@ -32,9 +33,11 @@ import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.SendOut;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TimePassed;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's half of the store, for one spell of leading. All of it runs on the loop. */
 public final class StoreLeader implements SessionManager.Listener {
@@ -58,6 +61,7 @@ public final class StoreLeader implements SessionManager.Listener {
   private final ReplicaReports replicaReports;
   private final DepartureLog departureLog;
   private final RoomLog roomLog;
+  private final StrandedCopies stranded;
   private final Demands demands;
   private final WaitingPuts waitingPuts;
   private final StoreRequests requests;
@@ -89,6 +93,8 @@ public final class StoreLeader implements SessionManager.Listener {
             placer,
             demands,
             () -> loop.execute(queries::retryHeld));
+    stranded =
+        new StrandedCopies(loop, catalogue, locator, placer, replicaReports.repairer.awaited);
     var memory = new MemoryLimit(catalogue, log);
     var quotas = new QuotaKeeper(loop, catalogue, members, this::abortPut);
     roomLog = new RoomLog(loop, members);
@@ -269,6 +275,11 @@ public final class StoreLeader implements SessionManager.Listener {
   @Override
   public void stayedAway(String peer, Departure how) {
     departureLog.stayedAway(peer, how);
+  }
+
+  @Override
+  public @Nullable SendOut wantedOfUncallable() {
+    return sessionManager.settled() ? stranded.nextOrder() : null;
   }
 
   /** For a model that ticks seldom, so that repair keeps the links busy in between. */

@@ -54,6 +54,7 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Report;
 import org.deskfarm.format.wire.Reservation;
 import org.deskfarm.format.wire.Seating;
+import org.deskfarm.format.wire.SendOut;
 import org.deskfarm.format.wire.StoreOrder;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreReply;
@@ -453,6 +454,11 @@ public final class FakeOffice {
     @Override
     public void stayedAway(String peer, Departure how) {
       leader.stayedAway(peer, how);
+    }
+
+    @Override
+    public @Nullable SendOut wantedOfUncallable() {
+      return leader.wantedOfUncallable();
     }
   }
 

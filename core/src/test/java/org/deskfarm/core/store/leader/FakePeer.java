@@ -28,6 +28,7 @@ import org.deskfarm.format.wire.ObjectRef;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Recipe;
 import org.deskfarm.format.wire.Report;
+import org.deskfarm.format.wire.SendOut;
 import org.deskfarm.format.wire.StoreEvent;
 import org.deskfarm.format.wire.StoreOrder;
 import org.jspecify.annotations.Nullable;
@@ -228,6 +229,16 @@ public final class FakePeer {
     keep(order.getObject(), bytes);
   }
 
+  private void sendOut(SendOut order) {
+    for (ObjectRef object : order.getObjectsList()) {
+      byte[] bytes = disk.get(object.getId());
+      FakePeer target = office.peer(order.getTarget().getName());
+      if (bytes != null && target.up && !target.failsAcquires) {
+        target.keep(object, bytes);
+      }
+    }
+  }
+
   private void keep(ObjectRef object, byte[] bytes) {
     assertThat(bytes).isEqualTo(office.truth.computeIfAbsent(object.getId(), _ -> bytes));
     disk.put(object.getId(), bytes);
@@ -293,6 +304,7 @@ public final class FakePeer {
           delayMillis,
           () -> {
             if (equals(connection) && message.hasDismissal()) {
+              sendOut(message.getDismissal().getSendOut());
               join();
             } else if (equals(connection)) {
               message.getOrders().getStoreList().forEach(FakePeer.this::obey);

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 import org.deskfarm.format.wire.Presence;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** PCs that send heartbeats, but that nobody can open a connection to. */
 class UncallablePeersTest {
@@ -99,6 +101,35 @@ class UncallablePeersTest {
     assertThat(office.status().getPeersList())
         .allMatch(peer -> peer.getPresence() == Presence.PRESENT);
     assertThat(office.fsck().getProblemsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatHasTheLastCopySendsItOutThoughTheCatalogueMayHaveForgottenIt(boolean forgotten) {
+    FakePeer laptop = laptops.getFirst();
+    long id =
+        office
+            .publish("/result", 1, _ -> List.of(laptop, office.peer("2"), office.peer("3")))
+            .getFirst();
+    if (forgotten) {
+      laptop.takesCalls = false;
+      office.run(60_000);
+    }
+    laptop.leave();
+    List<FakePeer> others =
+        office.holders(id).stream().filter(holder -> !holder.equals(laptop)).toList();
+    others.forEach(FakePeer::wipe);
+    others.forEach(FakePeer::join);
+    office.run(10_000);
+    assertThat(office.holders(id)).containsExactly(laptop);
+
+    laptop.takesCalls = false;
+    laptop.join();
+    office.run(120_000);
+
+    assertThat(uncallable()).containsExactly(laptop.name);
+    assertThat(office.fetch(id, "")).isEqualTo(office.truth.get(id));
+    assertThat(callableCopies(id)).isGreaterThanOrEqualTo(3);
   }
 
   private long callableCopies(long id) {
