@@ -8,6 +8,6 @@
 
 **Fix.** Items are compared by identity. The index also catches up before it calls anything trash, and not only at a tick.
 
-**Test.** `TrashedDataTest.aFileThatLeftAnItemIsLiveThoughAnEqualItemCameBack`. I had expected the seeded recount to find this, but it passed with the comparison by identity taken out.
+**Test.** `TrashedDataTest.aFileThatLeftAnItemIsLiveThoughItsFolderCameBack`, and the seeded recount. No test needs the comparison by identity any more, since a fix to rights has given each item a number of its own.
 
 **Cost.** The trash's list may be walked for each change, where it was at most once a tick.

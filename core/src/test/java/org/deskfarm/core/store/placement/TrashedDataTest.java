@@ -92,20 +92,18 @@ class TrashedDataTest {
   }
 
   @Test
-  void aFileThatLeftAnItemIsLiveThoughAnEqualItemCameBack() {
+  void aFileThatLeftAnItemIsLiveThoughItsFolderCameBack() {
     var office = new FakeOffice(12, 1);
     long id = office.put("/a/0", 1).getFirst();
     var trashed = new TrashedData(office.catalogue);
     office.ask(remove("/a"));
     trashed.tick();
     assertThat(trashed.contains(id)).isTrue();
-    var items = List.copyOf(office.catalogue.names.trash.items());
 
     office.ask(StoreRequest.newBuilder().setRestore(Restore.newBuilder().setPath("/a")));
     office.ask(StoreRequest.newBuilder().setMove(Move.newBuilder().setFrom("/a/0").setTo("/0")));
     office.ask(remove("/a"));
 
-    assertThat(office.catalogue.names.trash.items()).containsExactlyElementsOf(items);
     assertThat(trashed.contains(id)).isFalse();
   }
 
