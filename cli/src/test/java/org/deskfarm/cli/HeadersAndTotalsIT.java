@@ -20,13 +20,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
   private static final List<String> TOWNS = List.of("Bath", "Derby", "Hull", "York");
 
   @Test
-  @KnownBug(
-      slug = "comma_in_name_splits_semicolon_file",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A file with semicolons and decimal commas is split at its commas if its columns have"
-              + " names such as `Tax, CHF`.",
-      failsWith = "but was: \"P1;640")
   void commasInNamesDoNotDecideTheDelimiter() throws Exception {
     rightOrRefused(
         "--delimiter",
@@ -39,12 +32,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "first_record_taken_for_header",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A file with no header loses its first record if that has a word in a column of figures.",
-      failsWith = "but was: \"2\"")
   void oneWordAboveFiguresDoesNotMakeAHeader() throws Exception {
     rightOrRefused(
         HEADER,
@@ -62,11 +49,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
         "Town,Premium,\n,2021,2022\nBath,6400,7150\nHull,8500,910\nYork,2100,3320\n",
         "Incurred by age,,\n,6,18\n2020,6400,7150\n2021,8500,9100\n2022,2100,\n"
       })
-  @KnownBug(
-      slug = "header_row_of_years_is_added",
-      rank = Rank.MISREAD_INPUT,
-      summary = "A second row of a header that has years or ages is read as a record.",
-      failsWith = "but was: \"4,")
   void aHeadersRowOfFiguresIsNoRecord(String text) throws Exception {
     rightOrRefused(
         HEADER,
@@ -77,13 +59,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "header_in_other_encoding_splits_column",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A file in windows-1252 whose only accent is in a column's name is left out of that"
-              + " column's sums.",
-      failsWith = "but was: \"725\"")
   void aNameInAnotherEncodingIsNoNewColumn() throws Exception {
     put("t/a.csv", "Contrat;Indemnité\n1;640\n2;85\n");
     rightOrRefused(
@@ -95,13 +70,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "joined_files_keep_mark_in_first_key",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Where files with no header were joined end to end, each later byte order mark becomes"
-              + " part of a value.",
-      failsWith = "but was: \"640\"")
   void aLaterByteOrderMarkIsNoPartOfAKey() throws Exception {
     rightOrRefused(
         "byte.order mark",
@@ -116,11 +84,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(strings = {",$000,$000", ",CHF,m3"})
-  @KnownBug(
-      slug = "row_of_units_with_digits_is_a_record",
-      rank = Rank.MISREAD_INPUT,
-      summary = "A row of units that have digits, such as `$000` or `m3`, is read as a record.",
-      failsWith = "but was: \"4,")
   void unitsWithDigitsAreNoRecord(String units) throws Exception {
     rightOrRefused(
         HEADER,
@@ -133,13 +96,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "sheets_footnotes_are_records",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Notes under a spreadsheet's table are read as records, since they are padded with"
-              + " commas.",
-      failsWith = "but was: \"10\"")
   void notesUnderATableAreNoRecords() throws Exception {
     String records = lines(8, row -> (501 + row) + ",Bath," + (90 + row * 211 % 700));
     rightOrRefused(
@@ -156,13 +112,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(strings = {"TRAILER,2023-03-31,", ",2023-03-31,Carried forward"})
-  @KnownBug(
-      slug = "trailer_with_control_total_is_added",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A closing row that has a date and the exact sum of all the others is read as a record,"
-              + " which doubles the sum.",
-      failsWith = "but was: \"\\d+\"")
   void aControlTotalIsNoRecordWhateverItsLabel(String label) throws Exception {
     int[] amounts = amounts(1, 400);
     int sum = IntStream.of(amounts).sum();
@@ -175,13 +124,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(strings = {"NULL", "NA", "\\N"})
-  @KnownBug(
-      slug = "rollup_totals_labelled_null_are_added",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "The totals of an exported `ROLLUP` are read as records if their labels are `NULL`, `NA`"
-              + " or `\\N`.",
-      failsWith = "but was: \"\\d+\"")
   void totalsLabelledAsMissingAreNoRecords(String missing) throws Exception {
     var text = new StringBuilder("town,cover,premium\n");
     int sum = 0;
@@ -193,11 +135,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "subtotals_above_their_groups_are_added",
-      rank = Rank.MISREAD_INPUT,
-      summary = "Subtotals that stand above their groups are read as records.",
-      failsWith = "but was: \"\\d+\"")
   void subtotalsAboveTheirGroupsAreNoRecords() throws Exception {
     var text = new StringBuilder("town,cover,premium\n");
     int sum = 0;
@@ -209,11 +146,6 @@ final class HeadersAndTotalsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "totals_not_found",
-      rank = Rank.MISREAD_INPUT,
-      summary = "The sum at the foot of a file with a single column is read as a record.",
-      failsWith = "but was: \"\\d+\"")
   void theSumUnderASingleColumnIsNoRecord() throws Exception {
     int[] amounts = amounts(2, 5);
     int sum = IntStream.of(amounts).sum();

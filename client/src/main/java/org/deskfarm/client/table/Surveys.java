@@ -112,6 +112,6 @@ final class Surveys {
     return !Judgements.isCurrent(file)
         && (file.getSummary().hasVerdict()
             || (!schema.getColumns().isEmpty()
-                && schema.getSummary().getVerdict().getTotalLinesCount() == 0));
+                && FileSchema.doubtOfRows(schema.getSummary().getVerdict()) == null));
   }
 }

@@ -1,5 +1,6 @@
 package org.deskfarm.client.table;
 
+import org.deskfarm.engine.input.FileSchema;
 import java.util.List;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.format.schema.TableSchema;
@@ -20,11 +21,9 @@ public record TableDescription(
   public TableSchema table() throws NotATable {
     TableSchema table = withAnyTotals();
     for (TableSchema.TableFile file : table.files()) {
-      FileVerdict verdict = file.summary().getVerdict();
-      if (verdict.getTotalLinesCount() > 0) {
-        throw new NotATable(
-            "%s, line %d: the row looks like a total of other rows; put the file with --skip-prefix to leave it out, or with --allow totals if it is data"
-                .formatted(file.file().getPath(), verdict.getTotalLines(0)));
+      String doubt = FileSchema.doubtOfRows(file.summary().getVerdict());
+      if (doubt != null) {
+        throw new NotATable(file.file().getPath() + ", " + doubt);
       }
     }
     return table;

@@ -75,6 +75,17 @@ public record FileSchema(ColumnList columns, FileSummary summary, @Nullable Stri
     return stored.build();
   }
 
+  /** Where a row may be no record, and what to do about it. Null if each is one. */
+  public static @Nullable String doubtOfRows(FileVerdict verdict) {
+    if (verdict.getTotalLinesCount() > 0) {
+      return "line %d: the row looks like a total of other rows; put the file with --skip-prefix to leave it out, or with --allow totals if it is data"
+          .formatted(verdict.getTotalLines(0));
+    }
+    return verdict.getNoteLinesCount() == 0
+        ? null
+        : "line " + verdict.getNoteLines(0) + ": " + Footnotes.DOUBT;
+  }
+
   public FoundSchema found(String path) {
     return FoundSchema.newBuilder()
         .setPath(path)

@@ -93,9 +93,42 @@ record FirstRows(
           ? new FirstRows(first, firstLine, found.dialect, true, found.doubt)
           : found;
     }
-    String chosen = delimiter.isEmpty() ? commonestIn(rows, options) : delimiter;
-    boolean trailingTabs = endInTabs(rows) && !chosen.equals("\t");
-    return new FirstRows(first, firstLine, dialect(chosen, options), trailingTabs, null);
+    String likely = delimiter.isEmpty() ? underHeader(rows, options) : delimiter;
+    boolean trailingTabs = endInTabs(rows) && likely.charAt(0) != '\t';
+    String doubt =
+        likely.length() == 1
+            ? null
+            : "the header and the first rows split in more than one way; say which with " + asOptions(likely);
+    return new FirstRows(first, firstLine, dialect(likely, options), trailingTabs, doubt);
+  }
+
+  /**
+   * The delimiters that give each of the first rows as many fields as the header. If none does, the
+   * header's commonest, by which a reader can name the row that doesn't fit.
+   */
+  private static String underHeader(List<String> rows, TextOptions options) {
+    String commonest = commonestIn(rows);
+    String header = rows.isEmpty() ? "" : rows.getFirst();
+    int ending = endInTabs(rows) ? "\t\n".length() : 0;
+    var fitting = new StringBuilder();
+    for (char candidate : (commonest + DELIMITERS.replace(commonest, "")).toCharArray()) {
+      int count = count(header, candidate, ending);
+      long fit =
+          count == 0 ? 0 : rows.stream().filter(row -> count(row, candidate, ending) == count).count();
+      // A footer or a broken row must not decide it.
+      if (fit > 0 && 2 * (fit - 1) >= rows.size() - 1) {
+        fitting.append(candidate);
+      }
+    }
+    if (fitting.isEmpty() || (options.getShortRows() && fitting.indexOf(commonest) < 0)) {
+      fitting.insert(0, commonest);
+    }
+    // "Gross, EUR" is a name, unless the file has a space after each delimiter.
+    boolean commasAreText =
+        header.contains(", ")
+            && (!commonest.equals(",") || rows.stream().skip(1).noneMatch(row -> row.contains(", ")));
+    return Delimiters.likeliest(
+        fitting.toString(), commasAreText || options.getDecimalMark().equals(","));
   }
 
   /** The job that wrote it has seen all its lines, so nothing is guessed from the first. */
@@ -142,18 +175,22 @@ record FirstRows(
     } else if (rows.isEmpty()) {
       doubt = "the file's first rows don't show what is between its fields; give --delimiter";
     }
-    String chosen = likely.isEmpty() ? commonestIn(rows, options) : likely;
+    String chosen = likely.isEmpty() ? underHeader(rows, options) : likely;
     return new FirstRows(start, line, dialect(chosen, options), trailingTabs, doubt);
   }
 
   private static String several(String delimiters, TextOptions options) {
+    return "the rows split into %d fields in more than one way; say which with %s"
+        .formatted(options.getColumnsCount(), asOptions(delimiters));
+  }
+
+  private static String asOptions(String delimiters) {
     List<String> shown =
         delimiters
             .chars()
             .mapToObj(c -> c == '\t' ? "tab" : c == 1 ? "'\\x01'" : "'" + (char) c + "'")
             .toList();
-    return "the rows split into %d fields in more than one way; say which with --delimiter %s"
-        .formatted(options.getColumnsCount(), String.join(" or --delimiter ", shown));
+    return "--delimiter " + String.join(" or --delimiter ", shown);
   }
 
   private static Dialect dialect(String delimiter, TextOptions options) {
@@ -171,16 +208,14 @@ record FirstRows(
     return !rows.isEmpty() && rows.stream().allMatch(row -> row.endsWith("\t\n"));
   }
 
-  /** The delimiter that the first row has most of. A comma wins a tie, unless it marks decimals. */
-  private static String commonestIn(List<String> rows, TextOptions options) {
+  /** The delimiter that the first row has most of. */
+ private static String commonestIn(List<String> rows) {
     String row = rows.isEmpty() ? "" : rows.getFirst();
-    boolean decimals = options.getDecimalMark().equals(",");
+    
     char best = ',';
     for (int i = 0; i < DELIMITERS.length(); i++) {
       char candidate = DELIMITERS.charAt(i);
-      int count = count(row, candidate, 0);
-      int toBeat = count(row, best, 0) - (decimals && best == ',' ? 1 : 0);
-      best = count > 0 && count > toBeat ? candidate : best;
+      best = count(row, candidate, 0) > count(row, best, 0) ? candidate : best;
     }
     return String.valueOf(best);
   }

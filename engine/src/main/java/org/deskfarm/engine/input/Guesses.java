@@ -41,10 +41,14 @@ final class Guesses {
     return doubt == null && !tabsMayDelimit && !(quotesMayBeText && table.mayHaveQuotes());
   }
 
-  void checkRow() {
+  void requireOneDelimiter() {
     if (doubt != null) {
       throw new BadRecordException(doubt);
     }
+  }
+
+  void checkRow() {
+    requireOneDelimiter();
     for (int field = 0; field < splitter.fields(); field++) {
       boolean quoted = splitter.quotes(field) > 0;
       if (tabsMayDelimit && !quoted && holdsAnyOf("\t", field)) {

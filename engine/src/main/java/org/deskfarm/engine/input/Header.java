@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import com.google.protobuf.UnsafeByteOperations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -20,6 +21,7 @@ import org.deskfarm.format.wire.TextOptions;
  * @param width the fields in a row. It exceeds the names if a delimiter ends every row
  * @param padded a space follows each delimiter, so the spaces around values are layout too
  * @param quoted its first name is in quotes
+ * @param undecoded it isn't UTF-8, so some name has lost letters
  * @param ruled a row of dashes follows it
  * @param bodyLine the first line after it, or after the head if there is no header
  * @param sample the rows that follow it in the file's head
@@ -29,12 +31,15 @@ record Header(
     boolean declared,
     int width,
     boolean padded,
-    boolean quoted,
-    boolean ruled,
+    boolean quoted, boolean undecoded, boolean ruled,
     long line,
     long bodyLine,
     List<List<String>> sample) {
   private static final int NAMES_SHOWN = 30;
+
+  Header(List<String> names, boolean declared, int width, boolean padded, boolean quoted, boolean ruled, long line, long bodyLine, List<List<String>> sample) {
+    this(names, declared, width, padded, quoted, false, ruled, line, bodyLine, sample);
+  }
 
   static Header read(byte[] head, FirstRows first, TextOptions options) throws IOException {
     InputStream bytes = new ByteArrayInputStream(head, first.start(), head.length);
@@ -50,9 +55,11 @@ record Header(
     boolean declared = !names.isEmpty();
     boolean padded = false;
     boolean quoted = false;
+ boolean undecoded = false;
     if (!declared && splitter.next()) {
       names = values(splitter);
       quoted = splitter.quotes(0) > 0;
+ undecoded = !UnsafeByteOperations.unsafeWrap(window.bytes, window.start, window.end - window.start).isValidUtf8();
       padded = splitter.fields() > 1;
       for (int field = 1; field < splitter.fields(); field++) {
         padded &= window.bytes[splitter.start(field)] == ' ';
@@ -65,8 +72,7 @@ record Header(
             declared,
             names.size(),
             padded,
-            quoted,
-            false,
+            quoted, undecoded, false,
             first.line(),
             bodyLine,
             List.of());
@@ -91,7 +97,7 @@ record Header(
             : Math.min(width(names, sample), names.size());
     names = names.subList(0, Math.min(width, names.size()));
     return new Header(
-        names, declared, width, padded, quoted, filter.isRuled(), first.line(), bodyLine, sample);
+        names, declared, width, padded, quoted, undecoded, filter.isRuled(), first.line(), bodyLine, sample);
   }
 
   /** Whether the rows were taken to start with R's row names, though each ends with a delimiter. */
@@ -104,7 +110,7 @@ record Header(
     if (declared) {
       return "the columns that were declared for the file are " + shown();
     }
-    boolean undecoded = names.stream().anyMatch(name -> name.indexOf(0xFFFD) >= 0);
+    
     return "the header, on line %d, is %s (if that is a title, use --skip-rows; if it is data, --columns; if it is split wrongly, --delimiter%s)"
         .formatted(line, shown(), undecoded ? "; it isn't UTF-8, so give --encoding" : "");
   }

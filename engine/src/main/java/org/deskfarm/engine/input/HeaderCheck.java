@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import org.deskfarm.engine.totals.MissingValues;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -23,8 +24,7 @@ final class HeaderCheck {
       Pattern.compile(
           "(?i)[^@\\s]++@[\\w-]++\\.[\\w.-]++|[a-z][a-z\\d]*+://\\S++|[\\da-f][\\da-f-]{31,}+");
 
-  private static final Set<String> NULLS =
-      Set.of("", "-", "na", "n/a", "nan", "null", "none", "\\n");
+  private static final Pattern DATE = Pattern.compile("\\d{1,4}([-./])\\d\\d?\\1\\d{1,4}.*");
 
   /** What MapReduce calls its output, here and in Hadoop. It rarely has a header. */
   private static final Pattern PART_FILE = Pattern.compile("(?s).*[/\\\\]part(-[mr])?-\\d{5}");
@@ -45,11 +45,12 @@ final class HeaderCheck {
   static boolean proves(Header header, String path) {
     var check = new HeaderCheck(header);
     List<String> names = header.names();
+    long standingOut = check.columns().filter(c -> standsOut(names.get(c), check.values(c, 0))).count();
     if (check.looksLikeTitle()) {
       throw new BadRecordException(
           "the first row, %s, looks like a title; leave it out with --skip-rows, or give --has-header"
               .formatted(header.shown()));
-    } else if (check.columns().anyMatch(c -> standsOut(names.get(c), check.values(c, 0)))) {
+    } else if (standingOut > 0 && !check.hasSignsOfRecord(standingOut)) {
       return true;
     } else if (check.columns().anyMatch(check::looksLikeValue)) {
       throw new BadRecordException(
@@ -80,6 +81,35 @@ final class HeaderCheck {
     return (unnamed && sparse)
         || (next.stream().noneMatch(HeaderCheck::isNull)
             && columns().anyMatch(c -> standsOut(next.get(c), values(c, 1))));
+  }
+
+  /**
+   * Whether the row has a date above dates, or so many values like those beneath them. A record may
+   * have a word for a figure that isn't known yet.
+   */
+  private boolean hasSignsOfRecord(long enough) {
+    List<String> figures = header.names().stream().filter(HeaderCheck::isFigure).toList();
+    // pandas calls a column 0 if it has no name.
+    boolean labels = figures.equals(List.of("0")) || FirstRowFigures.areSeries(figures);
+    List<String> signs =
+        columns()
+            .filter(this::isLikeThoseBeneath)
+            .mapToObj(header.names()::get)
+            .filter(name -> !(labels && isFigure(name)))
+            .toList();
+    return signs.size() >= enough || signs.stream().anyMatch(DATE.asMatchPredicate());
+  }
+
+  private boolean isLikeThoseBeneath(int column) {
+    String name = header.names().get(column);
+    if (!isFigure(name)) {
+      // Any long list of words has "word" in it.
+      return looksLikeValue(column) && !shape(name).equals(name.toLowerCase(Locale.ROOT));
+    }
+    List<String> values = values(column, 0);
+    return FirstRowFigures.isYear(name)
+        ? !values.isEmpty() && values.stream().allMatch(FirstRowFigures::isYear)
+        : values.stream().map(HeaderCheck::shape).anyMatch(shape(name)::equals);
   }
 
   private boolean looksLikeValue(int column) {
@@ -122,6 +152,6 @@ final class HeaderCheck {
   }
 
   static boolean isNull(String value) {
-    return NULLS.contains(value.toLowerCase(Locale.ROOT));
+    return MissingValues.include(value);
   }
 }

@@ -27,6 +27,7 @@ final class RowFilter {
           "(?i)\\(\\d+ rows?(\\(s\\))?( affected)?\\)|\\d+ (rows?|record\\(s\\)) selected\\.?"
               + "|Completion time: \\d.*");
 
+  private static final byte[] ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final byte[] DELIMITER_NOTE = "sep=".getBytes(UTF_8);
 
   private final Header header;
@@ -56,6 +57,7 @@ final class RowFilter {
     Arrays.fill(doubtful, 0, namesHaveFigures ? doubtful.length : '"' + 1, true);
     doubtful[splitter.dialect.delimiter()] = true;
     doubtful['-'] = true;
+    doubtful[ORDER_MARK[0] & 0xff] = true;
     prefixes.forEach(prefix -> doubtful[prefix[0] & 0xff] = true);
   }
 
@@ -73,7 +75,14 @@ final class RowFilter {
       return (window.start < window.end || header.names().size() == 1)
           && (options.getOutput().getFromQuery() || !isHeader());
     }
-    return !(isBlank() || isNote() || isRule() || isRowCount() || namesDelimiter() || isHeader());
+    if (isBlank() || isNote() || isRule() || isRowCount() || namesDelimiter() || isHeader()) {
+      return false;
+    } else if (has(ORDER_MARK, window.start) && !Allowance.LOOKALIKES.isIn(options)) {
+      throw new BadRecordException(
+          "the row starts with a byte order mark, as if files were joined here; put them separately,"
+              + " or give --allow lookalikes if the mark is part of the value");
+    }
+    return true;
   }
 
   /** Whether each of the table's rows is sure to be data. */
@@ -95,7 +104,7 @@ final class RowFilter {
       for (int row = 0; row < table.rows(); row++) {
         int at =
             firstFilled(splitter.value(cells.bytes(), cells.start(row), cells.end(row), value));
-        if (opensWith(value, at, DELIMITER_NOTE)
+        if (opensWith(value, at, DELIMITER_NOTE) || (at < value.length() && value.byteAt(at) == ORDER_MARK[0])
             || totals.mayBeLabel(value, at)
             || (at + 1 < value.length()
                 && value.byteAt(at) == '-'

@@ -42,6 +42,10 @@ public final class RowReader extends RecordReader implements RowInput {
   private final @Nullable FileVerdict verdict;
 
   private final Dates plainDates;
+  /** The lines that the verdict lists as notes, and the first of them. */
+  private final List<Long> notes;
+
+  private final long firstNote;
   private final int fieldCount;
   private final TableRows tableRows;
   private @Nullable PlainValues plainValues;
@@ -87,6 +91,8 @@ public final class RowReader extends RecordReader implements RowInput {
     nullWords = new NullWords(options);
     guesses = new Guesses(first, splitter, options);
     totals = TotalCheck.of(verdict, source.isBeingJudged(), header, splitter, options);
+    notes = verdict == null || Allowance.LOOKALIKES.isIn(options) ? List.of() : verdict.getNoteLinesList();
+    firstNote = notes.isEmpty() ? Long.MAX_VALUE : notes.getFirst();
     window.dropsFiller = !options.hasOutput();
     fieldCount = header.names().size();
     regularFields = header.width() == fieldCount && !guesses.needWatching() ? fieldCount : -1;
@@ -165,8 +171,10 @@ public final class RowReader extends RecordReader implements RowInput {
     if (splitter.fields() != regularFields || splitter.spansLines()) {
       checkShape();
     }
-    if (unproven != null) {
-      unproven.check(splitter);
+    if (window.line >= firstNote && notes.contains(window.line)) {
+      throw new BadRecordException(Footnotes.DOUBT);
+    }
+    if (unproven != null) { unproven.check(splitter);
     }
     return true;
   }
@@ -305,6 +313,9 @@ public final class RowReader extends RecordReader implements RowInput {
     }
     boolean known = named.stream().anyMatch(places::has);
     try {
+      if (!header.sample().isEmpty()) {
+        guesses.requireOneDelimiter();
+      }
       if (!known && !named.isEmpty() && header.sample().isEmpty()) {
         // With no row to map, the job would never find its columns missing.
         places.of(named.getFirst());
@@ -321,6 +332,12 @@ public final class RowReader extends RecordReader implements RowInput {
                 .formatted(
                     usual.rowsOfLevelledHeader(),
                     header.line() - 1 + usual.rowsOfLevelledHeader()));
+      } else if (usual.startsWithPeriods()) {
+        throw new BadRecordException(
+            ("the row under the header seems to name the columns too, by years or ages; give"
+                    + " --skip-rows %d and name the columns with --columns, or --allow lookalikes if"
+                    + " that row is data")
+                .formatted(header.line() + 1));
       } else if (usual.startsWithUnits()) {
         throw new BadRecordException(
             "the row under the header has words where the next rows have figures; leave it out"
@@ -372,7 +389,7 @@ public final class RowReader extends RecordReader implements RowInput {
         && quotedAlike
         && guesses.holdFor(table)
         && unproven == null
-        && totals.canSkip(table)
+        && window.nextLine + table.lines() <= firstNote && totals.canSkip(table)
         && filter.isAllData(table, totals);
   }
 

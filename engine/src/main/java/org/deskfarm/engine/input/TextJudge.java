@@ -38,6 +38,7 @@ final class TextJudge {
   private final int width;
   private final ColumnSurvey[] surveys;
   private final TotalSearch totals;
+  private final Footnotes notes;
   private final ChunkIndexer indexer;
   private final @Nullable RowNames rowNames;
 
@@ -69,6 +70,7 @@ final class TextJudge {
     Arrays.setAll(surveys, place -> new ColumnSurvey(reader.typedValue(place), declared[place]));
     indexer.start(reader, surveys);
     totals = new TotalSearch(reader);
+    notes = new Footnotes(reader);
     rowNames =
         reader.header.width() == width + 1 && !reader.header.declared() ? new RowNames() : null;
     try {
@@ -76,6 +78,9 @@ final class TextJudge {
     } catch (TaskException e) {
       // A job that names its columns can still read it, and needs the verdict.
       problem = e.getMessage();
+    }
+    if (reader.header.undecoded()) {
+      problem = reader.file() + ": the header isn't UTF-8; put the file with its --encoding";
     }
   }
 
@@ -138,6 +143,7 @@ final class TextJudge {
       rowNames.add(reader.splitter);
     }
     totals.addRow();
+    notes.addRow();
     rows++;
   }
 
@@ -157,6 +163,7 @@ final class TextJudge {
       }
     }
     totals.add(table);
+    notes.addRecords();
     table.requireIntact();
     rows += count;
   }
@@ -203,7 +210,7 @@ final class TextJudge {
     FileVerdict.Builder verdict =
         totals
             .finish()
-            .setDelimiter(reader.splitter.dialect.delimiter())
+            .addAllNoteLines(notes.lines()).setDelimiter(reader.splitter.dialect.delimiter())
             .setBodyLine(Math.toIntExact(reader.header.bodyLine()))
             .setHeaderUnproven(evidence != null && !evidence.proves())
             .setRowNames(rowNames != null && rowNames.arePossible(reader.header));

@@ -41,7 +41,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
   TotalSearch(RowReader reader) {
     this.reader = reader;
     int width = reader.fieldCount();
-    wanted = width > 1 && TotalCheck.isNeeded(reader.options);
+    wanted = width > 0 && TotalCheck.isNeeded(reader.options);
     finder = new TotalFinder(wanted ? width : 0);
     decimalComma = wanted && hasDecimalComma(reader);
     numbers = new Numbers(decimalComma ? "," : ".", (byte) ',');

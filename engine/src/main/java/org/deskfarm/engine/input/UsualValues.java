@@ -19,8 +19,8 @@ final class UsualValues {
   /** A spreadsheet adds what it holds, and shows it rounded. */
   private static final double ROUNDED_DOWN = 0.99;
 
-  /** Not a code, which has digits, nor a spreadsheet's error. */
-  private static final Pattern UNIT = Pattern.compile("[^#\\d][^1-9]*");
+  /** Thousands, as in $000. Nobody writes a zero so. */
+  private static final Pattern THOUSANDS = Pattern.compile("\\D+000\\D*");
 
   private final List<List<String>> rows;
   private final List<String> names;
@@ -33,7 +33,8 @@ final class UsualValues {
   }
 
   /**
-   * Whether the first row has nothing but words or dashes above columns of figures, as units are.
+   * Whether the first row has nothing but words or dashes above columns of figures, as units are. A
+   * spreadsheet's error stands for a figure, and so does a code that is alone in its row.
    */
   boolean startsWithUnits() {
     if (rows.size() <= LEAST_ROWS) {
@@ -46,13 +47,45 @@ final class UsualValues {
     boolean dashed =
         columns().anyMatch(c -> first.get(c).equals("-") && holdsFigures(beneath, c))
             && beneath.stream().noneMatch(row -> row.contains("-"));
+    List<Integer> aboveFigures = filled.stream().filter(c -> holdsFigures(beneath, c)).toList();
     return (dashed || !filled.isEmpty())
-        && filled.stream()
-            .allMatch(
-                c ->
-                    UNIT.matcher(first.get(c)).matches()
-                        && !HeaderCheck.isFigure(first.get(c))
-                        && holdsFigures(beneath, c));
+        && (aboveFigures.equals(filled) || aboveFigures.size() > 1)
+        && !(filled.size() == 1 && first.get(filled.getFirst()).chars().anyMatch(c -> c >= '1' && c <= '9'))
+        && aboveFigures.stream().map(first::get).allMatch(UsualValues::mayBeUnit);
+  }
+
+  private static boolean mayBeUnit(String value) {
+    return !value.startsWith("#")
+        && (!HeaderCheck.isFigure(value) || THOUSANDS.matcher(value).matches());
+  }
+
+  /**
+   * Whether the first row's figures are years or ages that name their columns. Then the header
+   * leaves a column without a name of its own, or only this row lacks its first value.
+   */
+  boolean startsWithPeriods() {
+    if (rows.size() < LEAST_ROWS) {
+      return false;
+    }
+    List<String> first = rows.getFirst();
+    List<List<String>> beneath = rows.subList(1, rows.size());
+    List<Integer> places =
+        columns().skip(1).filter(c -> HeaderCheck.isFigure(first.get(c))).boxed().toList();
+    List<String> figures = places.stream().map(first::get).toList();
+    boolean years =
+        figures.stream().allMatch(FirstRowFigures::isYear)
+            && places.stream()
+                .noneMatch(c -> beneath.stream().allMatch(row -> FirstRowFigures.isYear(row.get(c))));
+    // pandas leaves the first columns, its index, without names.
+    long index = names.stream().takeWhile(String::isEmpty).count();
+    boolean unnamed =
+        places.stream()
+            .anyMatch(c -> c >= index && (names.get(c).isEmpty() || (years && names.get(c).equals(names.get(c - 1)))));
+    boolean unlabelled =
+        first.getFirst().isEmpty() && beneath.stream().noneMatch(row -> row.getFirst().isEmpty());
+    return !figures.isEmpty()
+        && ((years && (unnamed || unlabelled))
+            || (unnamed && (unlabelled || FirstRowFigures.areSeries(figures))));
   }
 
   /**
@@ -187,7 +220,7 @@ final class UsualValues {
     return IntStream.range(0, width);
   }
 
-  private static boolean holdsFigures(List<List<String>> rows, int column) {
+  static boolean holdsFigures(List<List<String>> rows, int column) {
     List<String> filled =
         rows.stream().map(row -> row.get(column)).filter(v -> !HeaderCheck.isNull(v)).toList();
     return !filled.isEmpty() && filled.stream().allMatch(HeaderCheck::isFigure);

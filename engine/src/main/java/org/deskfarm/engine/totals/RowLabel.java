@@ -63,7 +63,7 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
 
   /**
    * Whether a row says as much as a record does. A total has one label, and leaves out or repeats
-   * the rest, so a recovery that has its claim and its kind is none, whatever its amount.
+   * the rest, so a recovery that has its claim and its kind is none, unless its amount leaves no doubt.
    */
   static boolean isOfRecord(SeenRow row, double[] figures, SeenRow neighbour) {
     int texts = 0;
@@ -79,7 +79,8 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
         leavesOut |= !isOwnValue(value, "") && isOwnValue(neighbour.value(column), "");
       }
     }
-    return own > 1 || (texts > 1 && !leavesOut);
+    // With one column, no label could tell them apart.
+    return figures.length == 1 || own > 1 || (texts > 1 && !leavesOut);
   }
 
   static boolean hasWord(String value) {
@@ -96,7 +97,7 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
   }
 
   static boolean isOwnValue(String value, String above) {
-    return !value.equals(above) && value.codePoints().anyMatch(Character::isLetterOrDigit);
+    return !value.equals(above) && !MissingValues.include(value) && value.codePoints().anyMatch(Character::isLetterOrDigit);
   }
 
   boolean isOn(SeenRow row) {
@@ -113,6 +114,6 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
         || (!above.isEmpty() && (value.startsWith(above + " ") || value.endsWith(" " + above)))) {
       return SAYS_TOTAL;
     }
-    return value.equals(ofLastTotal) ? SAME_AS_LAST_TOTAL : value.isEmpty() ? BLANK : 0;
+    return value.equals(ofLastTotal) ? SAME_AS_LAST_TOTAL : MissingValues.include(value) ? BLANK : 0;
   }
 }

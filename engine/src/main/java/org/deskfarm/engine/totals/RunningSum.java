@@ -24,7 +24,12 @@ final class RunningSum {
    * @param size the sum of the terms without their signs
    * @param terms how many figures weren't zero
    */
-  record Mark(double sum, double size, long terms) {}
+  record Mark(double sum, double size, long terms) {
+    /** As if a later figure, or NaN, had come before it. */
+    Mark with(double figure) {
+      return Math.abs(figure) > 0 ? new Mark(sum + figure, size + Math.abs(figure), terms + 1) : this;
+    }
+  }
 
   private final double[] recent = new double[RECENT];
   private double sum;

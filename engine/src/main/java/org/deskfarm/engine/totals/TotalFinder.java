@@ -40,10 +40,19 @@ public final class TotalFinder {
   private static final double MOST_FOR_PLAIN_ROW = 3;
 
   /** Such sums make a total even of a row that is labelled as records are. */
-  private static final double BEYOND_DOUBT = 20;
+  static final double BEYOND_DOUBT = 20;
 
-  private static final int MOST_LEVELS = 4;
+  /**
+   * A record may be the sum of a few others, as a recovery is of its claim's payments. It takes so
+   * many to doubt one at either end of a table, and so many elsewhere.
+   */
+  private static final int TERMS_AT_AN_END = 5;
+
+  private static final int TERMS_ANYWHERE = 100;
+
+  static final int MOST_LEVELS = 4;
   private static final int SAMPLE_ROWS = 256;
+  private static final int LABEL_COLUMNS = 16;
 
   // The places in `starts`. Those up to MOST_LEVELS follow the latest total of so many levels, and
   // the first follows the last but one of one level.
@@ -72,7 +81,15 @@ public final class TotalFinder {
   /** That of the latest row with a figure other than zero. */
   private @Nullable SumMatch latest;
 
+  /** The line of that row, if it is labelled as records are, but is a sum beyond doubt; or 0. */
+  private long control;
+
   private long gaps;
+
+  private final List<LeadingTotals> leading;
+
+  /** Those of them that later rows can matter to. */
+  private final List<LeadingTotals> watched;
 
   public TotalFinder(int columns) {
     sums = new RunningSum[columns];
@@ -80,6 +97,8 @@ public final class TotalFinder {
     lowest = new double[columns];
     highest = new double[columns];
     summed = IntStream.range(0, columns).toArray();
+    leading = IntStream.range(0, Math.min(columns, LABEL_COLUMNS)).mapToObj(column -> new LeadingTotals(column, sums)).toList();
+    watched = new ArrayList<>(leading);
     start(TABLE, TABLE + 1, 0, null);
   }
 
@@ -109,14 +128,14 @@ public final class TotalFinder {
 
   /** Takes the next row's figures by column, with NaN for each value that is none. */
   public void add(double[] figures, RowTexts texts) {
-    boolean possible = latest != null;
+    boolean possible = latest != null || control != 0;
     for (int column : summed) {
       possible |= sums[column].mayMatch(figures[column], lowest[column], highest[column]);
     }
     if (possible || sample.size() < SAMPLE_ROWS) {
       addWithCare(figures, texts);
     } else {
-      addUp(figures);
+      addUp(figures, texts);
     }
   }
 
@@ -139,6 +158,10 @@ public final class TotalFinder {
         lines.add(match.line());
       }
     }
+    if (control != 0) {
+      lines.add(control);
+    }
+    leading.forEach(each -> lines.addAll(each.finish()));
     for (int row = 0; row < sample.size() && lines.isEmpty(); row++) {
       if (sumsUpAllOthers(row)) {
         lines.add(sample.get(row).line());
@@ -160,9 +183,13 @@ public final class TotalFinder {
     return List.copyOf(lines);
   }
 
-  private void addUp(double[] figures) {
+  private void addUp(double[] figures, RowTexts texts) {
     for (int column : summed) {
       sums[column].add(figures[column]);
+    }
+    if (!watched.isEmpty()) {
+      SeenRow early = sample.size() < SAMPLE_ROWS ? texts.current() : null;
+      watched.removeIf(each -> !each.add(figures, () -> early != null ? early : texts.current(), early != null));
     }
   }
 
@@ -174,6 +201,7 @@ public final class TotalFinder {
       figures[column] = given[column];
       any |= Math.abs(given[column]) > 0;
     }
+    control = any ? 0 : control;
     SumMatch best = null;
     int bestLevels = 0;
     // A total of subtotals comes straight after the last of them.
@@ -186,7 +214,7 @@ public final class TotalFinder {
         }
       }
     }
-    addUp(figures);
+    addUp(figures, texts);
     latest = any ? best : latest;
     if (best != null && best.score() >= ENOUGH) {
       confirm(best);
@@ -208,6 +236,7 @@ public final class TotalFinder {
     SumMatch earlier = levels > 1 ? latest : start.after;
     double[] bits = new double[figures.length];
     boolean any = false;
+    long terms = 0;
     boolean repeats = earlier != null && levels == 1;
     for (int column = 0; column < bits.length; column++) {
       double figure = figures[column];
@@ -216,6 +245,9 @@ public final class TotalFinder {
               ? Double.NaN
               : sums[column].evidence(figure, start.marks.get(column), levels);
       any |= bits[column] >= 0;
+      if (bits[column] > 0) {
+        terms = Math.max(terms, sums[column].mark().terms() - start.marks.get(column).terms());
+      }
       repeats &= !(bits[column] >= 0) || (earlier != null && earlier.figures()[column] == figure);
     }
     if (!any) {
@@ -235,7 +267,13 @@ public final class TotalFinder {
     }
     var label = RowLabel.of(row, figures, previous, earlier == null ? null : earlier.label());
     if (!label.saysTotal() && previous != null && RowLabel.isOfRecord(row, figures, previous)) {
-      return null;
+      if (evidence < BEYOND_DOUBT || terms < TERMS_AT_AN_END) {
+        return null;
+      }
+      control = row.line();
+      if (terms < TERMS_ANYWHERE) {
+        return null;
+      }
     }
     double before = levels > 1 && earlier != null ? earlier.score() : start.score;
     if (label.bits() <= 0) {
@@ -261,8 +299,7 @@ public final class TotalFinder {
     }
     var label = RowLabel.of(sample.get(row), figures, null, null);
     double score = evidence + label.bits() + EACH_MATCH + (row == 0 ? FIRST_ROW : 0);
-    return score >= ENOUGH
-        && (label.saysTotal()
+    return score >= ENOUGH && (label.saysTotal() || (row == 0 && evidence >= BEYOND_DOUBT && sample.size() > TERMS_AT_AN_END)
             || !RowLabel.isOfRecord(sample.get(row), figures, sample.get(row == 0 ? 1 : row - 1)))
         && standsOut(
             new SumMatch(sample.get(row).line(), figures, label, evidence, score, null), 1);

@@ -36,6 +36,9 @@ public final class Judgements {
     FileSummary.Builder summary = found.getSummary().toBuilder().setRevised(true);
     if (!file.getSummary().hasVerdict()) {
       summary.clearVerdict();
+    } else if (summary.getVerdict().getDelimiter() == 0) {
+      // It is no table now, but a job may still read it, and needs what its put found.
+      summary.setVerdict(file.getSummary().getVerdict());
     }
     Manifest.Builder revised = file.toBuilder().setColumns(found.getColumns()).setSummary(summary);
     if (file.hasUnpacked() && summary.hasVerdict()) {

@@ -1,0 +1,16 @@
+package org.deskfarm.engine.totals;
+
+import java.util.Locale;
+import java.util.Set;
+
+/** What exporters write in a cell that has nothing, such as the label of a ROLLUP's total. */
+public final class MissingValues {
+  private static final Set<String> WORDS =
+      Set.of("", "-", "na", "n/a", "nan", "null", "none", "\\n");
+
+  private MissingValues() {}
+
+  public static boolean include(String value) {
+    return WORDS.contains(value.toLowerCase(Locale.ROOT));
+  }
+}
