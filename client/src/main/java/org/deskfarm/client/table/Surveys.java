@@ -10,10 +10,12 @@ import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
 import org.deskfarm.client.get.RangeReader;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.FileSchema;
 import org.deskfarm.format.schema.Judgements;
+import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.KeepSchemas;
 import org.deskfarm.format.wire.Manifest;
@@ -64,7 +66,11 @@ final class Surveys {
     if (!left.isEmpty()) {
       job.run(path, version, left, watcher).forEach(schema -> found.put(schema.getPath(), schema));
     }
-    keep(filled, found);
+    try {
+      keep(filled, found);
+    } catch (Refused noRoom) {
+      // They can be found again.
+    }
     return found;
   }
 
@@ -94,7 +100,10 @@ final class Surveys {
       FoundSchema schema = FileSchema.asStored(Objects.requireNonNull(found.get(file.getPath())));
       if (isWorthKeeping(file.getManifest(), schema)) {
         request.addFiles(schema.toBuilder().setStart(PackedManifest.startOf(file.getManifest())));
-        bytes += schema.getSerializedSize();
+        // Seats pack the file's chunks again, so those count too.
+        bytes +=
+            schema.getSerializedSize()
+                + Math.max(file.getOutlinedChunks(), TableSchema.asRead(file).getChunksCount());
       }
       if (bytes >= REQUEST_BYTES) {
         names.keep(request.build());

@@ -1,10 +1,9 @@
 package org.deskfarm.client.table;
 
-import org.deskfarm.engine.input.FileSchema;
 import java.util.List;
 import org.deskfarm.client.get.NotATable;
+import org.deskfarm.engine.input.FileSchema;
 import org.deskfarm.format.schema.TableSchema;
-import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.NamedFile;
 
 /**

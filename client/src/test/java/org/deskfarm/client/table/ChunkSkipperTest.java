@@ -1,5 +1,6 @@
 package org.deskfarm.client.table;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.input.FileBytes;
@@ -30,9 +32,11 @@ import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlFragment;
 import org.deskfarm.format.wire.SqlSource;
+import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.QueryTables;
+import org.deskfarm.sql.plan.RefusedStatementException;
 import org.deskfarm.sql.run.DuckDbDatabase;
 import org.deskfarm.sql.run.DuckDbLibrary;
 import org.deskfarm.sql.run.FragmentRunner;
@@ -177,7 +181,71 @@ class ChunkSkipperTest {
     }
   }
 
-  private static double percentRead(
+  @Test
+  void anEarlierJudgesIndexServesOnlyForAsciiText() throws Exception {
+    var old = IndexedFile.of(text, 30_000, OPTIONS, IndexSections.VERSION - 1);
+    assertThat(percentRead(text, old, old::fetch, "policy = 'P77'")).isLessThan(3);
+    for (String condition : List.of("policy IN ('P77', 'é')", "claim = 77", "year(day) = 2020")) {
+      assertThat(percentRead(text, old, old::fetch, condition)).isEqualTo(100);
+    }
+  }
+
+  /** A chunk that would be refused has no answer, and so may not be skipped for its own column. */
+  @Test
+  void dirtyColumnsGiveTheSameAnswerWithAndWithoutSkipping() throws Exception {
+    List<List<String>> kinds =
+        List.of(
+            List.of(" ", "", "  "),
+            List.of("7", " 7", "7.0", "+7", "12-", "(3)", "\"40\"", "", " ", "0", "-0"),
+            List.of("2.5", "1e3", "NaN", "-inf", "7", ""),
+            List.of("2024-05-07", "2024/5/8", "7-May-24", "2024-05-07 10:00:00", " "),
+            List.of("Bath", " Bath", "\"Ba\"\"th\"", "007", "7", "NA", " "),
+            List.of("Bern", "Genève"));
+    var random = new Random(1);
+    int skips = 0;
+    for (int round = 0; round < 60; round++) {
+      List<String> kind = kinds.get(round % kinds.size());
+      List<String> values = random.ints(3, 0, kind.size()).mapToObj(kind::get).toList();
+      var file = new StringBuilder("start,claim\n");
+      for (int row = 0; row < 90; row++) {
+        file.append(file.length() + "," + values.get(row / 30) + "\n");
+      }
+      byte[] bytes = file.toString().getBytes(ISO_8859_1);
+      var put = IndexedFile.of(bytes, 120, OPTIONS);
+      QueryTable table = QueryTables.of("/t", TableSchema.of(List.of(put.file())));
+      boolean isText = table.getColumns(1).getType().getKind() == SqlType.Kind.VARCHAR;
+      for (String value : isText ? values : List.of(kind.getFirst())) {
+        for (String test : List.of("= '%s'", "> '%s'", "<= '%s'", "IS NOT NULL")) {
+          String condition = "claim " + test.replace("%s", value);
+          BitSet skipped;
+          try {
+            skipped = ChunkRuns.unpack(skipper(bytes, put, put::fetch, condition).find());
+          } catch (RefusedStatementException withOrWithout) {
+            continue;
+          }
+          skips += skipped.cardinality();
+          NavigableSet<Long> needed = new TreeSet<>();
+          IntStream.range(0, bytes.length)
+              .filter(at -> bytes[at] < 0)
+              .asLongStream()
+              .forEach(needed::add);
+          if (needed.isEmpty() && !skipped.isEmpty()) {
+            needed.addAll(matches(bytes, table, condition));
+          }
+          assertThat(skipped.stream().mapToObj(put.file().getManifest()::getChunks))
+              .as("%s among %s", condition, values)
+              .allMatch(
+                  chunk ->
+                      needed
+                          .subSet(chunk.getOffset(), chunk.getOffset() + chunk.getLength())
+                          .isEmpty());
+        }
+      }
+    }
+    assertThat(skips).isGreaterThan(100);
+  }
+
+  private static ChunkSkipper skipper(
       byte[] bytes, IndexedFile put, ChunkSkipper.SectionFetcher fetcher, String condition)
       throws Exception {
     TableSchema schema = TableSchema.of(List.of(put.file()));
@@ -188,15 +256,15 @@ class ChunkSkipperTest {
             Map.of(),
             _ -> table,
             CutLimits.getDefaultInstance());
-    var skipper =
-        new ChunkSkipper(
-            List.of(put.file()),
-            schema,
-            plan,
-            0,
-            whole -> whole,
-            fetcher,
-            _ -> FileBytes.of(bytes));
+    return new ChunkSkipper(
+        List.of(put.file()), schema, plan, 0, whole -> whole, fetcher, _ -> FileBytes.of(bytes));
+  }
+
+  private static double percentRead(
+      byte[] bytes, IndexedFile put, ChunkSkipper.SectionFetcher fetcher, String condition)
+      throws Exception {
+    QueryTable table = QueryTables.of("/t", TableSchema.of(List.of(put.file())));
+    ChunkSkipper skipper = skipper(bytes, put, fetcher, condition);
     BitSet skipped = ChunkRuns.unpack(skipper.find());
     NavigableSet<Long> matches = matches(bytes, table, condition);
     assertThat(skipped.stream().mapToObj(put.file().getManifest()::getChunks))

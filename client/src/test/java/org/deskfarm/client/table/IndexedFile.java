@@ -14,6 +14,7 @@ import org.deskfarm.engine.input.Source;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.object.ObjectIndex;
+import org.deskfarm.format.schema.IndexSections;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.Manifest;
@@ -26,6 +27,11 @@ record IndexedFile(NamedFile file, Map<Long, ObjectBuffer> objects) {
   private static final byte[] KEY = new byte[32];
 
   static IndexedFile of(byte[] text, int chunkSize, TextOptions options) throws IOException {
+    return of(text, chunkSize, options, IndexSections.VERSION);
+  }
+
+  static IndexedFile of(byte[] text, int chunkSize, TextOptions options, int version)
+      throws IOException {
     var manifest =
         Manifest.newBuilder()
             .setKey(ByteString.copyFrom(KEY))
@@ -47,9 +53,10 @@ record IndexedFile(NamedFile file, Map<Long, ObjectBuffer> objects) {
     }
     FileSchema schema = FileSchema.judge(Source.ofBytes("/t", text), options, indexer);
     int last = manifest.getChunksCount() - 1;
+    IndexSections made = requireNonNull(indexer.take());
     manifest.setChunks(
         last,
-        requireNonNull(indexer.take())
+        new IndexSections(made.index().toBuilder().setVersion(version).build(), made.filters())
             .appendTo(manifest.getChunks(last), KEY, requireNonNull(objects.get(last + 1L))));
     manifest.setColumns(schema.storedColumns()).setSummary(schema.summary());
     return new IndexedFile(

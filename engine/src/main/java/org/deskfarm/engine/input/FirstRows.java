@@ -98,7 +98,8 @@ record FirstRows(
     String doubt =
         likely.length() == 1
             ? null
-            : "the header and the first rows split in more than one way; say which with " + asOptions(likely);
+            : "the header and the first rows split in more than one way; say which with "
+                + asOptions(likely);
     return new FirstRows(first, firstLine, dialect(likely, options), trailingTabs, doubt);
   }
 
@@ -114,7 +115,9 @@ record FirstRows(
     for (char candidate : (commonest + DELIMITERS.replace(commonest, "")).toCharArray()) {
       int count = count(header, candidate, ending);
       long fit =
-          count == 0 ? 0 : rows.stream().filter(row -> count(row, candidate, ending) == count).count();
+          count == 0
+              ? 0
+              : rows.stream().filter(row -> count(row, candidate, ending) == count).count();
       // A footer or a broken row must not decide it.
       if (fit > 0 && 2 * (fit - 1) >= rows.size() - 1) {
         fitting.append(candidate);
@@ -126,7 +129,8 @@ record FirstRows(
     // "Gross, EUR" is a name, unless the file has a space after each delimiter.
     boolean commasAreText =
         header.contains(", ")
-            && (!commonest.equals(",") || rows.stream().skip(1).noneMatch(row -> row.contains(", ")));
+            && (!commonest.equals(",")
+                || rows.stream().skip(1).noneMatch(row -> row.contains(", ")));
     return Delimiters.likeliest(
         fitting.toString(), commasAreText || options.getDecimalMark().equals(","));
   }
@@ -209,9 +213,9 @@ record FirstRows(
   }
 
   /** The delimiter that the first row has most of. */
- private static String commonestIn(List<String> rows) {
+  private static String commonestIn(List<String> rows) {
     String row = rows.isEmpty() ? "" : rows.getFirst();
-    
+
     char best = ',';
     for (int i = 0; i < DELIMITERS.length(); i++) {
       char candidate = DELIMITERS.charAt(i);

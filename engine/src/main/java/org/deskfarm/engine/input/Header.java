@@ -1,8 +1,8 @@
 package org.deskfarm.engine.input;
 
-import com.google.protobuf.UnsafeByteOperations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,13 +31,24 @@ record Header(
     boolean declared,
     int width,
     boolean padded,
-    boolean quoted, boolean undecoded, boolean ruled,
+    boolean quoted,
+    boolean undecoded,
+    boolean ruled,
     long line,
     long bodyLine,
     List<List<String>> sample) {
   private static final int NAMES_SHOWN = 30;
 
-  Header(List<String> names, boolean declared, int width, boolean padded, boolean quoted, boolean ruled, long line, long bodyLine, List<List<String>> sample) {
+  Header(
+      List<String> names,
+      boolean declared,
+      int width,
+      boolean padded,
+      boolean quoted,
+      boolean ruled,
+      long line,
+      long bodyLine,
+      List<List<String>> sample) {
     this(names, declared, width, padded, quoted, false, ruled, line, bodyLine, sample);
   }
 
@@ -55,11 +66,13 @@ record Header(
     boolean declared = !names.isEmpty();
     boolean padded = false;
     boolean quoted = false;
- boolean undecoded = false;
+    boolean undecoded = false;
     if (!declared && splitter.next()) {
       names = values(splitter);
       quoted = splitter.quotes(0) > 0;
- undecoded = !UnsafeByteOperations.unsafeWrap(window.bytes, window.start, window.end - window.start).isValidUtf8();
+      undecoded =
+          !UnsafeByteOperations.unsafeWrap(window.bytes, window.start, window.end - window.start)
+              .isValidUtf8();
       padded = splitter.fields() > 1;
       for (int field = 1; field < splitter.fields(); field++) {
         padded &= window.bytes[splitter.start(field)] == ' ';
@@ -72,7 +85,9 @@ record Header(
             declared,
             names.size(),
             padded,
-            quoted, undecoded, false,
+            quoted,
+            undecoded,
+            false,
             first.line(),
             bodyLine,
             List.of());
@@ -97,7 +112,16 @@ record Header(
             : Math.min(width(names, sample), names.size());
     names = names.subList(0, Math.min(width, names.size()));
     return new Header(
-        names, declared, width, padded, quoted, undecoded, filter.isRuled(), first.line(), bodyLine, sample);
+        names,
+        declared,
+        width,
+        padded,
+        quoted,
+        undecoded,
+        filter.isRuled(),
+        first.line(),
+        bodyLine,
+        sample);
   }
 
   /** Whether the rows were taken to start with R's row names, though each ends with a delimiter. */
@@ -110,7 +134,7 @@ record Header(
     if (declared) {
       return "the columns that were declared for the file are " + shown();
     }
-    
+
     return "the header, on line %d, is %s (if that is a title, use --skip-rows; if it is data, --columns; if it is split wrongly, --delimiter%s)"
         .formatted(line, shown(), undecoded ? "; it isn't UTF-8, so give --encoding" : "");
   }

@@ -1,12 +1,11 @@
 package org.deskfarm.engine.input;
 
-import org.deskfarm.engine.totals.MissingValues;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.engine.totals.MissingValues;
 
 /**
  * Refuses a first row that looks like data or like a title, for jobs that name no column by which
@@ -45,7 +44,8 @@ final class HeaderCheck {
   static boolean proves(Header header, String path) {
     var check = new HeaderCheck(header);
     List<String> names = header.names();
-    long standingOut = check.columns().filter(c -> standsOut(names.get(c), check.values(c, 0))).count();
+    long standingOut =
+        check.columns().filter(c -> standsOut(names.get(c), check.values(c, 0))).count();
     if (check.looksLikeTitle()) {
       throw new BadRecordException(
           "the first row, %s, looks like a title; leave it out with --skip-rows, or give --has-header"

@@ -79,8 +79,8 @@ final class RowFilter {
       return false;
     } else if (has(ORDER_MARK, window.start) && !Allowance.LOOKALIKES.isIn(options)) {
       throw new BadRecordException(
-          "the row starts with a byte order mark, as if files were joined here; put them separately,"
-              + " or give --allow lookalikes if the mark is part of the value");
+          "the row starts with a byte order mark, as if files were joined here; put them"
+              + " separately, or give --allow lookalikes if the mark is part of the value");
     }
     return true;
   }
@@ -104,7 +104,8 @@ final class RowFilter {
       for (int row = 0; row < table.rows(); row++) {
         int at =
             firstFilled(splitter.value(cells.bytes(), cells.start(row), cells.end(row), value));
-        if (opensWith(value, at, DELIMITER_NOTE) || (at < value.length() && value.byteAt(at) == ORDER_MARK[0])
+        if (opensWith(value, at, DELIMITER_NOTE)
+            || (at < value.length() && value.byteAt(at) == ORDER_MARK[0])
             || totals.mayBeLabel(value, at)
             || (at + 1 < value.length()
                 && value.byteAt(at) == '-'

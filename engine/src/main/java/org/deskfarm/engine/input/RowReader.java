@@ -42,6 +42,7 @@ public final class RowReader extends RecordReader implements RowInput {
   private final @Nullable FileVerdict verdict;
 
   private final Dates plainDates;
+
   /** The lines that the verdict lists as notes, and the first of them. */
   private final List<Long> notes;
 
@@ -91,7 +92,10 @@ public final class RowReader extends RecordReader implements RowInput {
     nullWords = new NullWords(options);
     guesses = new Guesses(first, splitter, options);
     totals = TotalCheck.of(verdict, source.isBeingJudged(), header, splitter, options);
-    notes = verdict == null || Allowance.LOOKALIKES.isIn(options) ? List.of() : verdict.getNoteLinesList();
+    notes =
+        verdict == null || Allowance.LOOKALIKES.isIn(options)
+            ? List.of()
+            : verdict.getNoteLinesList();
     firstNote = notes.isEmpty() ? Long.MAX_VALUE : notes.getFirst();
     window.dropsFiller = !options.hasOutput();
     fieldCount = header.names().size();
@@ -174,7 +178,8 @@ public final class RowReader extends RecordReader implements RowInput {
     if (window.line >= firstNote && notes.contains(window.line)) {
       throw new BadRecordException(Footnotes.DOUBT);
     }
-    if (unproven != null) { unproven.check(splitter);
+    if (unproven != null) {
+      unproven.check(splitter);
     }
     return true;
   }
@@ -335,8 +340,8 @@ public final class RowReader extends RecordReader implements RowInput {
       } else if (usual.startsWithPeriods()) {
         throw new BadRecordException(
             ("the row under the header seems to name the columns too, by years or ages; give"
-                    + " --skip-rows %d and name the columns with --columns, or --allow lookalikes if"
-                    + " that row is data")
+                 + " --skip-rows %d and name the columns with --columns, or --allow lookalikes if"
+                 + " that row is data")
                 .formatted(header.line() + 1));
       } else if (usual.startsWithUnits()) {
         throw new BadRecordException(
@@ -389,7 +394,8 @@ public final class RowReader extends RecordReader implements RowInput {
         && quotedAlike
         && guesses.holdFor(table)
         && unproven == null
-        && window.nextLine + table.lines() <= firstNote && totals.canSkip(table)
+        && window.nextLine + table.lines() <= firstNote
+        && totals.canSkip(table)
         && filter.isAllData(table, totals);
   }
 

@@ -210,7 +210,8 @@ final class TextJudge {
     FileVerdict.Builder verdict =
         totals
             .finish()
-            .addAllNoteLines(notes.lines()).setDelimiter(reader.splitter.dialect.delimiter())
+            .addAllNoteLines(notes.lines())
+            .setDelimiter(reader.splitter.dialect.delimiter())
             .setBodyLine(Math.toIntExact(reader.header.bodyLine()))
             .setHeaderUnproven(evidence != null && !evidence.proves())
             .setRowNames(rowNames != null && rowNames.arePossible(reader.header));

@@ -50,7 +50,8 @@ final class UsualValues {
     List<Integer> aboveFigures = filled.stream().filter(c -> holdsFigures(beneath, c)).toList();
     return (dashed || !filled.isEmpty())
         && (aboveFigures.equals(filled) || aboveFigures.size() > 1)
-        && !(filled.size() == 1 && first.get(filled.getFirst()).chars().anyMatch(c -> c >= '1' && c <= '9'))
+        && !(filled.size() == 1
+            && first.get(filled.getFirst()).chars().anyMatch(c -> c >= '1' && c <= '9'))
         && aboveFigures.stream().map(first::get).allMatch(UsualValues::mayBeUnit);
   }
 
@@ -75,12 +76,17 @@ final class UsualValues {
     boolean years =
         figures.stream().allMatch(FirstRowFigures::isYear)
             && places.stream()
-                .noneMatch(c -> beneath.stream().allMatch(row -> FirstRowFigures.isYear(row.get(c))));
+                .noneMatch(
+                    c -> beneath.stream().allMatch(row -> FirstRowFigures.isYear(row.get(c))));
     // pandas leaves the first columns, its index, without names.
     long index = names.stream().takeWhile(String::isEmpty).count();
     boolean unnamed =
         places.stream()
-            .anyMatch(c -> c >= index && (names.get(c).isEmpty() || (years && names.get(c).equals(names.get(c - 1)))));
+            .anyMatch(
+                c ->
+                    c >= index
+                        && (names.get(c).isEmpty()
+                            || (years && names.get(c).equals(names.get(c - 1)))));
     boolean unlabelled =
         first.getFirst().isEmpty() && beneath.stream().noneMatch(row -> row.getFirst().isEmpty());
     return !figures.isEmpty()

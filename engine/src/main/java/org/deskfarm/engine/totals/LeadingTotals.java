@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 
 /**
  * Finds subtotals that stand above their groups, and have their labels in one column. Each must be
- * the sum of the rows from it to the next label. Past a table's first rows, it looks at a row's text
- * only where such a sum has just been reached.
+ * the sum of the rows from it to the next label. Past a table's first rows, it looks at a row's
+ * text only where such a sum has just been reached.
  */
 final class LeadingTotals {
   private final int column;

@@ -63,7 +63,8 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
 
   /**
    * Whether a row says as much as a record does. A total has one label, and leaves out or repeats
-   * the rest, so a recovery that has its claim and its kind is none, unless its amount leaves no doubt.
+   * the rest, so a recovery that has its claim and its kind is none, unless its amount leaves no
+   * doubt.
    */
   static boolean isOfRecord(SeenRow row, double[] figures, SeenRow neighbour) {
     int texts = 0;
@@ -97,7 +98,9 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
   }
 
   static boolean isOwnValue(String value, String above) {
-    return !value.equals(above) && !MissingValues.include(value) && value.codePoints().anyMatch(Character::isLetterOrDigit);
+    return !value.equals(above)
+        && !MissingValues.include(value)
+        && value.codePoints().anyMatch(Character::isLetterOrDigit);
   }
 
   boolean isOn(SeenRow row) {
@@ -114,6 +117,8 @@ record RowLabel(Map<Integer, String> cells, boolean saysTotal, double bits) {
         || (!above.isEmpty() && (value.startsWith(above + " ") || value.endsWith(" " + above)))) {
       return SAYS_TOTAL;
     }
-    return value.equals(ofLastTotal) ? SAME_AS_LAST_TOTAL : MissingValues.include(value) ? BLANK : 0;
+    return value.equals(ofLastTotal)
+        ? SAME_AS_LAST_TOTAL
+        : MissingValues.include(value) ? BLANK : 0;
   }
 }

@@ -27,7 +27,9 @@ final class RunningSum {
   record Mark(double sum, double size, long terms) {
     /** As if a later figure, or NaN, had come before it. */
     Mark with(double figure) {
-      return Math.abs(figure) > 0 ? new Mark(sum + figure, size + Math.abs(figure), terms + 1) : this;
+      return Math.abs(figure) > 0
+          ? new Mark(sum + figure, size + Math.abs(figure), terms + 1)
+          : this;
     }
   }
 

@@ -97,7 +97,10 @@ public final class TotalFinder {
     lowest = new double[columns];
     highest = new double[columns];
     summed = IntStream.range(0, columns).toArray();
-    leading = IntStream.range(0, Math.min(columns, LABEL_COLUMNS)).mapToObj(column -> new LeadingTotals(column, sums)).toList();
+    leading =
+        IntStream.range(0, Math.min(columns, LABEL_COLUMNS))
+            .mapToObj(column -> new LeadingTotals(column, sums))
+            .toList();
     watched = new ArrayList<>(leading);
     start(TABLE, TABLE + 1, 0, null);
   }
@@ -189,7 +192,8 @@ public final class TotalFinder {
     }
     if (!watched.isEmpty()) {
       SeenRow early = sample.size() < SAMPLE_ROWS ? texts.current() : null;
-      watched.removeIf(each -> !each.add(figures, () -> early != null ? early : texts.current(), early != null));
+      watched.removeIf(
+          each -> !each.add(figures, () -> early != null ? early : texts.current(), early != null));
     }
   }
 
@@ -299,7 +303,9 @@ public final class TotalFinder {
     }
     var label = RowLabel.of(sample.get(row), figures, null, null);
     double score = evidence + label.bits() + EACH_MATCH + (row == 0 ? FIRST_ROW : 0);
-    return score >= ENOUGH && (label.saysTotal() || (row == 0 && evidence >= BEYOND_DOUBT && sample.size() > TERMS_AT_AN_END)
+    return score >= ENOUGH
+        && (label.saysTotal()
+            || (row == 0 && evidence >= BEYOND_DOUBT && sample.size() > TERMS_AT_AN_END)
             || !RowLabel.isOfRecord(sample.get(row), figures, sample.get(row == 0 ? 1 : row - 1)))
         && standsOut(
             new SumMatch(sample.get(row).line(), figures, label, evidence, score, null), 1);

@@ -66,7 +66,8 @@ final class PlantedRowsTest {
       if (plant != Plant.NO_HEADER) {
         cured.addAllowed(plant.cure.substring("--allow ".length()));
       }
-      assertThat(count(rows, delimiter, chunkSize, cured.build())).isEqualTo(rows.size() - 1);
+      assertThat(count(rows, delimiter, chunkSize, cured.build()))
+          .isEqualTo(rows.stream().skip(1).filter(row -> !row.equals(",,,,")).count());
     }
   }
 
@@ -105,7 +106,8 @@ final class PlantedRowsTest {
         .hasMessageContaining("--delimiter ';'");
   }
 
-  private static void plant(Plant plant, List<String> rows, List<List<String>> groups, Random random) {
+  private static void plant(
+      Plant plant, List<String> rows, List<List<String>> groups, Random random) {
     String all = sums(rows.subList(1, rows.size()));
     String missing = pick(random, "NULL", "NA", "\\N", "");
     switch (plant) {
@@ -113,8 +115,10 @@ final class PlantedRowsTest {
       case YEARS -> rows.add(1, ",,,2021,2022");
       case UNITS -> rows.add(1, ",,," + pick(random, "$000,$000", "CHF,m3", "EUR 1000,%"));
       case FOOTNOTE -> rows.addAll(List.of(",,,,", pick(random, "From 2 ledgers,,,,", "*,net,,,")));
-      case ORDER_MARK -> rows.add(random.nextInt(2, rows.size()), "\uFEFF" + record(random, "York"));
-      case TRAILER -> rows.add(pick(random, "END,,", ",Balance,", "T9,Feed,") + "2024-12-31," + all);
+      case ORDER_MARK ->
+          rows.add(random.nextInt(2, rows.size()), "\uFEFF" + record(random, "York"));
+      case TRAILER ->
+          rows.add(pick(random, "END,,", ",Balance,", "T9,Feed,") + "2024-12-31," + all);
       case OPENING_SUM -> rows.add(1, "H1,Feed,2024-12-31," + all);
       default -> {
         for (List<String> group : groups) {

@@ -160,6 +160,19 @@ class TotalsTest {
         .hasMessageContaining("line 6: the row looks like a total");
   }
 
+  @Test
+  void aSmallFileIsJudgedAgainIfItsVerdictIsOutdated() throws IOException {
+    byte[] bytes = "a,b\nx,312\ny,733\nz,85\nJumla,1130\n".getBytes(UTF_8);
+    StoredFile put = StoredFile.put(folder, bytes, 1_000).judged(bytes);
+    var old = put.manifest().toBuilder();
+    old.getSummaryBuilder().clearJudge().getVerdictBuilder().clearTotalLines();
+    List<Source> splits =
+        new StoredFile(old.build(), put.extents()).sources(RecordKind.CSV_ROWS, 2);
+
+    assertThatThrownBy(() -> Records.rows(splits, Records.DEFAULTS))
+        .hasMessageContaining("line 5: the row looks like a total");
+  }
+
   private int count(String file, int chunkSize, TextOptions options) throws IOException {
     byte[] bytes = file.getBytes(UTF_8);
     int rows = 0;

@@ -33,7 +33,7 @@ public final class Judgements {
    * jobs read it as before.
    */
   public static Manifest revised(Manifest file, FoundSchema found) {
-    FileSummary.Builder summary = found.getSummary().toBuilder().setRevised(true);
+    FileSummary.Builder summary = found.getSummary().toBuilder().setJudge(VERSION).setRevised(true);
     if (!file.getSummary().hasVerdict()) {
       summary.clearVerdict();
     } else if (summary.getVerdict().getDelimiter() == 0) {

@@ -188,7 +188,10 @@ public final class Catalogue implements JobStorage {
       case MOVE -> changes.move(record.getMove(), user);
       case REMOVE -> tell(reply, changes.remove(record.getRemove(), user));
       case RESTORE -> changes.restore(record.getRestore(), user);
-      case KEEP_SCHEMAS -> names.keep(record.getKeepSchemas(), user);
+      case KEEP_SCHEMAS -> {
+        names.keep(record.getKeepSchemas(), user);
+        names.snapshots.keep(record.getKeepSchemas(), user);
+      }
       case EMPTY_TRASH -> tell(reply, changes.emptyTrash(record.getEmptyTrash(), user));
       case CHANGE_RIGHTS -> tell(reply, new Rights(names).apply(record.getChangeRights(), user));
       case CHANGE_SNAPSHOT -> names.snapshots.apply(record.getChangeSnapshot(), user);

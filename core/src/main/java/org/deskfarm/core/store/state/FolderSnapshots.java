@@ -23,6 +23,8 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.format.wire.FolderSnapshot;
+import org.deskfarm.format.wire.FoundSchema;
+import org.deskfarm.format.wire.KeepSchemas;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.SnapshotFact;
@@ -86,6 +88,17 @@ public final class FolderSnapshots {
       remove(path, change.getName(), clearance);
     } else {
       create(path, change.getName(), clearance);
+    }
+  }
+
+  /** A schema is no part of what a snapshot preserves, so a file's owner may renew it there. */
+  void keep(KeepSchemas schemas, Identity user) {
+    Clearance clearance = names.clearance(user);
+    for (FoundSchema found : schemas.getFilesList()) {
+      Inode file = find(found.getPath());
+      if (file != null && clearance.governs(file.owner) && file.lacksSchema(found.getStart())) {
+        file.revise(found);
+      }
     }
   }
 

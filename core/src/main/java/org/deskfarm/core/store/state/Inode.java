@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.Manifest;
@@ -106,21 +107,18 @@ public final class Inode {
     return this;
   }
 
-  /** Whether it is a file that starts so, and has no schema. */
+  /** Whether it is a file that starts so, and has no current schema. */
   boolean lacksSchema(long start) {
     return manifest != null
         && !isKeptState()
         && manifest.start() == start
-        && !manifest.head().hasSummary();
+        && !Judgements.isCurrent(manifest.head());
   }
 
-  /** Gives one to the file with these names. It has no verdict, so jobs read the file as before. */
+  /** Gives one to the file with these names. */
   void addSchema(List<String> names, FoundSchema found, boolean countsColumns) {
     if (names.isEmpty()) {
-      var summary = found.getSummary().toBuilder().clearVerdict();
-      manifest =
-          new PackedManifest(
-              manifest().toBuilder().setColumns(found.getColumns()).setSummary(summary).build());
+      revise(found);
       footprint = Footprint.ofNode(manifest);
       countColumns(countsColumns);
       return;
@@ -129,6 +127,11 @@ public final class Inode {
     footprint -= child.footprint;
     child.addSchema(names.subList(1, names.size()), found, countsColumns);
     footprint += child.footprint;
+  }
+
+  /** Leaves the footprint as it is, so it serves for a file whose folders aren't known. */
+  void revise(FoundSchema found) {
+    manifest = new PackedManifest(Judgements.revised(manifest(), found));
   }
 
   public boolean isFolder() {
