@@ -33,6 +33,7 @@ final class CLibrary {
   static final MethodHandle CAPSET = function("capset", WORDS);
   static final MethodHandle STATX = function("statx", WORDS);
   static final MethodHandle SHMCTL = function("shmctl", WORDS);
+  static final MethodHandle KILL = function("kill", WORDS);
   static final MethodHandle WAITPID = function("waitpid", WORDS);
 
   private static final long O_PATH_CLOEXEC = 0x200000 | 0x80000;

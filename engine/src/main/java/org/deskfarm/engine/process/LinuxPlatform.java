@@ -30,6 +30,7 @@ final class LinuxPlatform implements Platform {
   private static final int PR_SET_DUMPABLE = 4;
   private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final int WNOHANG = 1;
+  private static final int SIGSTOP = 19;
   private static final int CHILDRENS_FAULTS = 9;
   private static final int SHORT_PATH_BYTES = 60;
   private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
@@ -237,6 +238,11 @@ final class LinuxPlatform implements Platform {
   @Override
   public BooleanSupplier watchForFreeze() {
     return new FreezeWatch()::end;
+  }
+
+  @Override
+  public boolean stop(ProcessHandle process) {
+    return CLibrary.call(CLibrary.KILL, process.pid(), SIGSTOP) == 0;
   }
 
   @Override

@@ -154,6 +154,11 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
+  public boolean stop(ProcessHandle process) {
+    return false;
+  }
+
+  @Override
   public boolean isStopped(ProcessHandle process) {
     return false;
   }

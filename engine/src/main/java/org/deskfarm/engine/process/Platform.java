@@ -157,6 +157,9 @@ public interface Platform {
    */
   BooleanSupplier watchForFreeze();
 
+  /** Keeps a process from starting more. False if this system can't. */
+  boolean stop(ProcessHandle process);
+
   /** Whether a signal has stopped it; false if that can't be told. */
   boolean isStopped(ProcessHandle process);
 

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.process;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -24,14 +25,36 @@ public final class ProcessTree {
     return found;
   }
 
+  /**
+   * Each process is stopped before its children are killed, and dies after them. So it starts no
+   * more, and a worker still adopts any that were on their way.
+   */
   public static void kill(ProcessHandle root) {
     // An ended process's id may be another's by now, whose children must be left alone.
     if (!root.isAlive()) {
       return;
     }
-    List<ProcessHandle> descendants = descendants(root);
-    root.destroyForcibly();
-    descendants.forEach(ProcessHandle::destroyForcibly);
+    Set<ProcessHandle> killed = new HashSet<>();
+    if (Platform.CURRENT.stop(root)) {
+      try {
+        killChildren(root, killed);
+      } finally {
+        root.destroyForcibly();
+      }
+      killChildren(root, killed);
+    } else {
+      List<ProcessHandle> descendants = descendants(root);
+      root.destroyForcibly();
+      descendants.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  private static void killChildren(ProcessHandle parent, Set<ProcessHandle> killed) {
+    List<ProcessHandle> more;
+    do {
+      more = Platform.CURRENT.children(parent).stream().filter(killed::add).toList();
+      more.forEach(ProcessTree::kill);
+    } while (!more.isEmpty());
   }
 
   /** Kills all that this process started. Several rounds, as they may be starting more. */

@@ -51,6 +51,10 @@ final class WorkerProcess {
   private volatile List<ProcessHandle> descendants = List.of();
   private volatile LogTail output = new LogTail();
   private volatile boolean greeted;
+
+  /** A task might take its program's death for an answer, so no report counts after this. */
+  private volatile boolean killed;
+
   private volatile @Nullable Death death;
 
   private WorkerProcess(Process process, Path folder, WorkerChannel.Invitation invitation) {
@@ -112,6 +116,7 @@ final class WorkerProcess {
   }
 
   void kill() {
+    killed = true;
     ProcessTree.kill(process.toHandle());
   }
 
@@ -137,7 +142,7 @@ final class WorkerProcess {
                 .flatMap(id -> ProcessHandle.of(id).stream())
                 .toList();
         BlockingQueue<News> news = listeners.get(report.getAttempt());
-        if (news != null) {
+        if (news != null && !killed) {
           news.add(new Report(report));
         }
       }

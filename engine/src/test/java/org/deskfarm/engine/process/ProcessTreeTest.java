@@ -1,9 +1,11 @@
 package org.deskfarm.engine.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,11 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 @Timeout(60)
 class ProcessTreeTest {
+  /** Becomes a shell that adopts orphans, as a worker does. */
+  private static final String ADOPTER =
+      "import ctypes, os, sys; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); os.execlp('sh', 'sh', '-c',"
+          + " sys.argv[1])";
+
   private Process shell;
 
   @BeforeEach
@@ -45,6 +52,26 @@ class ProcessTreeTest {
     ProcessTree.kill(ended(shell.pid()));
 
     assertThat(echo("still here")).isEqualTo("still here");
+  }
+
+  @Test
+  void noChildEscapesByBeingStartedMeanwhile() throws Exception {
+    for (int round = 0; round < 20; round++) {
+      String script =
+          "for n in 1 2 3 4; do (for m in $(seq 100); do sleep 30 & [ $m = 5 ] && echo; done; wait)"
+              + " & done; wait";
+      try (var family = new ProcessFamily(new ProcessBuilder("python3", "-c", ADOPTER, script))) {
+        assertThat(family.output().read()).isNotNegative();
+
+        ProcessTree.kill(family.head().toHandle());
+
+        try {
+          assertTimeoutPreemptively(Duration.ofSeconds(20), family.output()::readAllBytes);
+        } finally {
+          family.kill();
+        }
+      }
+    }
   }
 
   private String echo(String line) throws IOException {
