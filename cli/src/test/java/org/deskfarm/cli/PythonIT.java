@@ -1,5 +1,6 @@
 package org.deskfarm.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
@@ -86,8 +87,8 @@ final class PythonIT {
   void onAPcThatConfinesItsJobs(@TempDir Path own) throws Exception {
     try (var office = new Rollout(Deskfarm.LAUNCHER, own)) {
       office.found("a");
-      assumeTrue(
-          Files.readString(own.resolve("a").resolve(PeerConfig.FILE)).contains("jobs = true"));
+      assumeTrue(Rollout.kernelConfines(), "this kernel has Landlock");
+      assertThat(own.resolve("a").resolve(PeerConfig.FILE)).content().contains("jobs = true");
       String token = office.invite("--uses=2");
       office.add("b", token, "--laptop");
       office.add("c", token, "--laptop");

@@ -12,11 +12,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.deskfarm.client.Cluster;
+import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.wire.ClusterStatus;
 import org.deskfarm.format.wire.PeerStatus;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.net.PeerConfig;
-import org.deskfarm.peer.Confinement;
 
 /**
  * An office that is set up as an IT lead would: each PC has its own address, folder and process.
@@ -75,7 +75,7 @@ final class Rollout implements AutoCloseable {
 
   Deskfarm start(String name, Path installed) throws IOException {
     // So that the other tests still run on a kernel without Landlock.
-    if (!Confinement.allowsTasks(folder.resolve(name))) {
+    if (!kernelConfines()) {
       Path settings = folder.resolve(name).resolve(PeerConfig.FILE);
       Files.writeString(
           settings, Files.readString(settings).replace("jobs = true", "jobs = false"));
@@ -83,6 +83,10 @@ final class Rollout implements AutoCloseable {
     Deskfarm peer = beginFrom(installed, "peer", "run", "--folder", name);
     running.put(name, peer);
     return peer;
+  }
+
+  static boolean kernelConfines() {
+    return Platform.CURRENT.canBeHermetic();
   }
 
   Deskfarm process(String name) {

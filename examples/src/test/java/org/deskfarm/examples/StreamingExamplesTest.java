@@ -2,13 +2,15 @@ package org.deskfarm.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.deskfarm.engine.job.LocalJob;
 import org.deskfarm.engine.stream.LocalStreaming;
@@ -16,7 +18,6 @@ import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
-import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,10 +98,11 @@ class StreamingExamplesTest {
         .addMapper(mapper)
         .clearReducer()
         .addReducer(reducer);
+    assumeTrue(!mapper.endsWith(".R") || isOnPath("Rscript"), "R is installed");
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     var job = SubmitJob.newBuilder().setProgram(program).addAllShipped(shipped).setReducers(1);
     TaskResult result = LocalStreaming.run(job.build(), List.of(inputs), Long.MAX_VALUE, out);
-    assumeFalse(result.getFailure().getBlame() == Blame.HOST, result.getFailure().getMessage());
+
     assertThat(result.hasOutput()).as(result.toString()).isTrue();
     return out.toString(UTF_8).lines().toList();
   }
@@ -122,5 +124,11 @@ class StreamingExamplesTest {
 
   private Path file(String name, String content) throws Exception {
     return Files.writeString(folder.resolve(name), content);
+  }
+
+  private static boolean isOnPath(String program) {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getenv("PATH"))
+        .anyMatch(folder -> new File(folder, program).canExecute());
   }
 }
