@@ -107,7 +107,7 @@ claims; one run each. These show that the examples work, and are not benchmarks.
 | A script exits with a status other than 0 | The attempt fails, with the input file and the end of standard error. |
 | It exits with input unread, even one line | The attempt fails, unless it is a mapper with one line, as generators have, or the reducer `head`. |
 | On Windows, it stops at a 0x1A byte, as C's text mode does | The PC is blamed, and others are tried. |
-| It exits, but a process that it started holds its output open | That process is waited for while it writes or computes. After 5 idle seconds it is killed and the attempt fails, since the output may not be whole. On Linux the attempt also fails if it is killed other than by SIGTERM, or if it is a filter, as in `exec > >(sort)`, that exits with an error. Status 1 from `grep`, `diff` or a subshell is no error here. Other failures in the background go unseen, as on one PC, so `wait` for what you start. One that holds only standard error gets 2 s. |
+| It exits, but a process that it started holds its output open | That process is waited for while it writes or computes. After 5 idle seconds it is killed and the attempt fails, since the output may not be whole. On Linux the attempt also fails if it is killed other than by SIGTERM, or if it is a filter, as in `exec > >(sort)`, that exits with an error. Status 1 from `grep` or `diff` is no error here. From a subshell it is [a doubt](disturbed-tasks.md), as is SIGTERM. Other failures in the background go unseen, as on one PC, so `wait` for what you start. One that holds only standard error gets 2 s. |
 | Linux kills a process of the peer's control group for lack of memory while it runs | The attempt is made again, since a shell hides a death in the middle of a pipeline. |
 | `grep` says "binary file matches", and so has left out lines | The attempt fails. Give the input's `--encoding`, or use `grep -a`. |
 | It leaves any other process behind | The process is killed. |

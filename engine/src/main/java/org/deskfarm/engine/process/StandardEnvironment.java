@@ -22,7 +22,7 @@ public final class StandardEnvironment {
     environment.put("PYTHONHASHSEED", "0");
     // Set for a service's own logs, this would cost a script a system call for each line.
     environment.remove("PYTHONUNBUFFERED");
-    // Shipped folders are shared, so nothing may be written beside a module.
+    // No later task would find what is compiled.
     environment.put("PYTHONDONTWRITEBYTECODE", "1");
     environment.put("TZ", "UTC");
     environment.put("PWD", workingFolder.toString());

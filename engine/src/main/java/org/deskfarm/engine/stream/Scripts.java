@@ -151,6 +151,7 @@ final class Scripts {
     Map<String, String> environment = builder.environment();
     ScriptEnvironment.fill(environment, task, settings.given, workingFolder, temporaryFolder);
     environment.putAll(variables);
+    ZoneAndLocale.check(environment, workingFolder, context);
     String path = environment.getOrDefault("PATH", environment.getOrDefault("Path", ""));
     return builder.command(new Executables(workingFolder, path).resolve(command));
   }

@@ -98,14 +98,25 @@ class DisturbancesTest {
 
   @Test
   void oneCategoryOfTheLocaleLeavesTheOthers() throws Exception {
-    Workload.Builder workload = script("locale charmap").toBuilder();
+    assertThat(output(run(with("LC_COLLATE", "C", "locale charmap")))).isEqualTo("UTF-8");
+  }
+
+  @Test
+  void aZoneOrLocaleThatThePcLacksIsNoticed() throws Exception {
+    assertThat(run(with("TZ", "Nowhere/Town", "date")).getFailure().getBlame())
+        .isEqualTo(Blame.HOST);
+    assertThat(output(run(with("TZ", "EST5", "date +%z")))).isEqualTo("-0500");
+    assertThat(run(with("LC_COLLATE", "xx_XX.UTF-8", "sort")).getDoubtsList()).hasSize(1);
+  }
+
+  private Workload with(String variable, String value, String script) throws IOException {
+    Workload.Builder workload = script(script).toBuilder();
     workload
         .getTaskBuilder()
         .getProgramBuilder()
         .getStreamingBuilder()
-        .putEnvironment("LC_COLLATE", "C");
-
-    assertThat(output(run(workload.build()))).isEqualTo("UTF-8");
+        .putEnvironment(variable, value);
+    return workload.build();
   }
 
   @Test
