@@ -22,7 +22,7 @@ Linux wakes a traced process even for a SIGCHLD that it ignores. So the plain de
 a `write` of 1,000,000 bytes returns 65,536 when a child ends, and `epoll_wait` fails. A program that doesn't look at the count loses the rest.
 The tracer therefore has such a call carry on, and adds up the counts (`theEndOfAChildCutsNoCallShort`).
 
-- `writev` and `send` are not carried on after a part, and other ignored signals are not repaired. A PC's sleep cuts such calls short too.
+- That missed `writev`, and writes in other threads. So writes are now [carried on as they end](bugs/tracer_cuts_threaded_write_short.md). A PC's sleep [cuts them short too](disturbed-tasks.md).
 - AArch64 has overwritten a call's first argument by then, as far as we know. So it no longer diverts. That had never been run.
 - Yama was not tried: the test machine has none. The worker names its tracer with `PR_SET_PTRACER`.
 

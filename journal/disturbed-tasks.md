@@ -1,0 +1,30 @@
+# When status 0 is not enough
+
+[A program means what it means on one PC](one-pc.md), but that PC is a sound one. Testers showed correct scripts that committed short output because one PC slept, was full, killed a process or lacked a tool. Each exited with 0.
+
+Some signs are surely the PC's doing. Others have two readings: "command not found" may be an optional step, and a subshell's status 1 may be `grep`'s answer.
+0.3.0 failed sound jobs on such signs, and 0.4.0 excused them and committed short.
+
+| Way | Verdict |
+|---|---|
+| Fail on the sign, with an option to allow it | Breaks scripts that are right on every PC |
+| Believe it once a second PC agrees | Two PCs from one image lack the same tool. They also finish first, so they are the idle ones that get the retry |
+| The worker fails, and the leader tells a later attempt which signs to accept | A second field, one more run, and failures in a sound job's figures |
+| **The output comes with doubts, and the leader decides** | Chosen. Only this one was built |
+
+## The leader's rule
+
+`SecondOpinions` drops a doubted output as it would an attempt that was given up, so the task prefers untried PCs. It believes one only if all of these hold.
+
+- The task has run before, and this output has no more doubts, and no fewer records, than the last.
+- Every PC that is at work on the job has finished something. The slow one may be the only one that really computes.
+- Three of the PCs that have run another task with no doubt have doubted this one. If there are none, ten PCs have doubted the job, and two of them this task.
+- In a small office all PCs are enough, with those that have only just left.
+
+A new leader starts its count again. A tool that only one PC of many has can still go unnoticed, if ten others answer before that one is asked.
+
+## Seeing a freeze
+
+A gap in the clock also comes from load, and SIGCONT and the boot clock each show only one kind of freeze. So a thread waits in `epoll_pwait` with all signals blocked, which only what cuts a write can interrupt.
+
+A Java task counts as having run a program if its worker has a child, or its children's page faults have risen. The risk job's tasks are not watched at all.
