@@ -30,13 +30,13 @@ Three things still end the process: `DamagedState`, a fault in `apply`, and a fa
 ## Calibration
 
 - Every query that `LocalChain` runs, with TPC-DS, is cut under the least budget, that of a full seat.
-- A pattern that matches a million empty files opens, and is admitted as a query's table.
+- A pattern that matches a million files opens, and a query may scan them four times in one stage.
 - Naming a folder of 5,000 files 200 times passes, and 20,000 times is refused.
 
 ## Wrong guesses
 
 - Empty folders with long paths were charged twice, in `Paths.join` and again as they were listed. `LargePutsTest` refused 9,000 of them, and caught it.
-- The first random trial made 600 requests of one office, and passed while the accented pattern's fault was still in the code. It now makes 200 of each of more offices, so that fewer come after the awkward names have been removed. It is a net for the next fault, and no proof that there is none.
+- The first random trial made 600 requests of one office, and passed while the accented pattern's fault was still in the code. It now makes 200 of each of more offices, so that fewer come after the awkward names have been removed. With the budget taken out, it fills its heap. It is a net for the next fault, and no proof that there is none.
 
 ## Left open
 

@@ -32,6 +32,8 @@ A setback spends a finite budget, or waits for a named thing that one watcher re
 
 Its first version was weak. The job that was meant to fill some PCs got backups on the others, where it failed or could finish. The other PCs now can't host that job at all.
 
+With the fixes taken out, every scripted story failed, but none of 15 seeded nights did. Half of the nights are now full runs, and the base's holders are the first to go. Then 4 of 40 fail without the fixes.
+
 ## Left open
 
 A job whose only able PC goes away for good still fails after two minutes, on the other PCs' refusals. The leader can't tell it from a job that no PC can run.

@@ -97,16 +97,15 @@ class GuardedStepsTest {
 
   @Test
   void aMillionFilesAreWithinTheBudget() {
-    List<String> names =
-        IntStream.range(0, 100_000).mapToObj(at -> "claims-of-branch-" + at + ".csv").toList();
-    for (int year = 0; year < 10; year++) {
-      seat.have(ANN, commit(begun(seat, ANN, "/claims/" + year, names)));
-    }
-    var twice = new Plans("/claims/*/*.csv", 1);
-    twice.union(2, twice::scan);
 
-    seat.have(ANN, open("/claims/*/*.csv", 1));
-    long query = submitted(seat, twice.query());
+    for (int year = 0; year < 10; year++) {
+      Asks.putChunks(seat, "/claims/of-all-branches-in-" + year, 100_000);
+    }
+    var plan = new Plans("/claims/*/*", 1);
+    plan.union(4, plan::scan);
+
+    seat.have(ANN, open("/claims/*/*", 1));
+    long query = submitted(seat, plan.query());
     seat.loop.run(100);
 
     assertThat(status(seat, query).getFailure()).isEmpty();

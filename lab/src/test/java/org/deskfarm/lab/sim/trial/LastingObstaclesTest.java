@@ -60,9 +60,14 @@ class LastingObstaclesTest {
             : pcs.subList(0, 1 + random.nextInt(5)));
     Collections.shuffle(pcs, random);
 
-    long job = scene.submit(night(scene, reducers));
+    SubmitJob.Builder night = night(scene, reducers);
+    night.getIncrementalBuilder().setFull(seed % 2 == 0);
+    List<Pc> ofBase = holders(scene, baseRun(scene, 0));
+    long job = scene.submit(night);
     scene.office.runFor(random.nextInt(3_000));
-    pcs.removeIf(pc -> isSeat(scene, pc));
+    // The base's holders go first, but a majority of the five seats stays.
+    pcs.sort(Comparator.comparing(pc -> !ofBase.contains(pc)));
+    pcs.removeAll(pcs.stream().filter(pc -> isSeat(scene, pc)).skip(2).toList());
     pcs.subList(0, 3 + random.nextInt(6)).forEach(random.nextBoolean() ? Pc::crash : Pc::leave);
 
     for (int minute = 0; minute < 5 && scene.office.ledger.outcome(job) == null; minute++) {
