@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Releases;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -18,6 +21,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class KeptStateIT {
 
   @TempDir Path folder;
+
+  /** Two clusters from one archive have the same keys and addresses, and would join each other. */
+  private FileChannel turn;
+
+  @AfterEach
+  void endTurn() throws IOException {
+    if (turn != null) {
+      turn.close();
+    }
+  }
 
   /** Only a later release can open what this one kept, since its office has switched. */
   static List<Path> archives() throws IOException {
@@ -196,6 +209,9 @@ final class KeptStateIT {
 
   /** Returns the number of peers. */
   private int unpack(Path archive) throws Exception {
+    Path lock = Path.of(System.getProperty("java.io.tmpdir"), archive.getFileName() + ".lock");
+    turn = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    var _ = turn.lock();
     tool("tar", "-xzf", archive);
     try (Stream<Path> peers = Files.list(folder.resolve("cluster/peers"))) {
       return (int) peers.count();

@@ -14,11 +14,13 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDirDeletionStrategy;
 
 /**
- * Ends what a test started in a {@code @TempDir} before that is deleted, since a process that is on
- * its way out may still write there. {@code junit-platform.properties} applies it to every test.
+ * Waits for what a test started in a {@code @TempDir} before that is deleted. A process that
+ * doesn't end by itself is killed, and fails the test. {@code junit-platform.properties} applies it
+ * to every test.
  */
 public final class LeftoverProcesses implements TempDirDeletionStrategy {
   private static final String MARK = "STARTED_BY_TEST_IN";
+  private static final Duration GRACE = Duration.ofSeconds(20);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Duration PAUSE = Duration.ofMillis(20);
 
@@ -34,6 +36,23 @@ public final class LeftoverProcesses implements TempDirDeletionStrategy {
 
   @Override
   public DeletionResult delete(
+      Path folder, AnnotatedElementContext element, ExtensionContext context) throws IOException {
+    long graceEnds = System.nanoTime() + GRACE.toNanos();
+    while (!startedIn(folder).isEmpty() && System.nanoTime() - graceEnds < 0) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
+    List<String> outliving =
+        startedIn(folder).stream()
+            .flatMap(process -> process.info().commandLine().stream())
+            .toList();
+    DeletionResult result = killAndDelete(folder, element, context);
+    if (!outliving.isEmpty()) {
+      throw new IOException("these outlived the test: " + outliving);
+    }
+    return result;
+  }
+
+  private static DeletionResult killAndDelete(
       Path folder, AnnotatedElementContext element, ExtensionContext context) throws IOException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (true) {

@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.platform.testkit.engine.EngineTestKit;
 
+@Tag("slow")
 @EnabledOnOs(OS.LINUX)
 class LeftoverProcessesTest {
   private static final List<Path> folders = new ArrayList<>();
@@ -33,7 +35,7 @@ class LeftoverProcessesTest {
   }
 
   @Test
-  void anOrphanEndsWithItsFolderAndAnotherFoldersProcessDoesNot(@TempDir Path other)
+  void anOrphanIsKilledAndFailsItsTestButAnotherFoldersProcessIsSpared(@TempDir Path other)
       throws Exception {
     Process bystander =
         LeftoverProcesses.mark(new ProcessBuilder("sleep", "600").directory(other.toFile()))
@@ -45,9 +47,10 @@ class LeftoverProcessesTest {
         .selectors(selectClass(Untidy.class))
         .execute()
         .testEvents()
-        .assertStatistics(tests -> tests.succeeded(1));
+        .assertStatistics(tests -> tests.failed(1));
     assertThat(LeftoverProcesses.startedIn(folders.get(0))).isEmpty();
     assertThat(folders.get(0)).doesNotExist();
     assertThat(bystander.isAlive()).isTrue();
+    bystander.destroyForcibly().waitFor();
   }
 }
