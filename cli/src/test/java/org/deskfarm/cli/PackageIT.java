@@ -136,7 +136,8 @@ class PackageIT {
   }
 
   @Test
-  void aReleaseThatIsCutShortSaysSoAndLetsAWholeOneRun(@TempDir Path releases) throws Exception {
+  void aReleaseThatIsCutShortSaysSoAndLetsAWholeOneRun(@TempDir Path own) throws Exception {
+    Path releases = Files.createDirectory(own.resolve("releases"));
     String version = System.getProperty("deskfarm.version");
     shell(
         releases,
