@@ -1,6 +1,7 @@
 package org.deskfarm.engine.isolation;
 
 import java.io.IOException;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,6 +62,8 @@ public final class Isolator {
       Loaded job, Inventory shipped, TaskContext context, Function<ClassLoader, T> body)
       throws IOException {
     spent = true;
+    // The JDK would keep a zip open by its URL, which is the same for every task.
+    URLConnection.setDefaultUseCaches("jar", false);
     if (!adoptsOrphans) {
       Platform.CURRENT.adoptOrphans();
       adoptsOrphans = true;

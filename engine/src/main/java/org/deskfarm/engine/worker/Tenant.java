@@ -7,14 +7,15 @@ import org.deskfarm.format.wire.Task;
 /**
  * Tasks of equal tenants may use the same worker, whatever their code and parameters.
  *
- * @param owner a user; or one job, if workers are confined and its code can reach files, or if it
- *     ships a copy of stored files, which a busy worker would keep after they are purged. Python
- *     functions have workers of their own
+ * @param owner a user; or one job, if its Java code can reach the JDK's caches, if workers are
+ *     confined and its code can reach files, or if it ships a copy of stored files, which a busy
+ *     worker would keep after they are purged. Python functions have workers of their own
  */
 record Tenant(String owner, long memoryBytes) {
   static Tenant of(Task task, Launcher launcher) {
     boolean byJob =
-        (launcher.keepsApart() && !isSelfContained(task))
+        needsOwnWorker(task)
+            || (launcher.keepsApart() && !isSelfContained(task))
             || task.getShippedList().stream().anyMatch(file -> file.getCopiedFromCount() > 0);
     String kind = callsFunction(task) ? "functions" : "";
     return new Tenant(

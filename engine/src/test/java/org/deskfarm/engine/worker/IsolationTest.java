@@ -78,6 +78,17 @@ class IsolationTest {
         public static class Reading extends Probe {
           Object probe() throws Exception { return Files.readString(Path.of(parameter("p"))); }
         }
+        public static class Zipped extends Probe {
+          Object probe() throws Exception {
+            try (var zip = new java.util.zip.ZipOutputStream(new FileOutputStream("rates.zip"))) {
+              zip.putNextEntry(new java.util.zip.ZipEntry("rate"));
+              zip.write(parameter("p").getBytes());
+            }
+            try (var in = java.net.URI.create("jar:file:rates.zip!/rate").toURL().openStream()) {
+              return new String(in.readAllBytes());
+            }
+          }
+        }
         public static class Trying extends Reading {
           Object probe() { try { return super.probe(); } catch (Exception e) { return "none"; } }
         }
@@ -251,6 +262,18 @@ class IsolationTest {
     assertThat(output(run("Static", ""))).isEqualTo("1");
 
     assertThat(starts).hasValue(1);
+  }
+
+  @Test
+  void noTaskGetsAnEarlierOnesZipAndNoJobAnEarlierOnesWorker() throws Exception {
+    assertThat(output(run("Zipped", "1"))).isEqualTo("1");
+    assertThat(output(run("Zipped", "2"))).isEqualTo("2");
+    assertThat(starts).hasValue(1);
+
+    Workload.Builder later = task(inspect("Zipped"), "3").toBuilder();
+    later.getTaskBuilder().setJob(later.getTask().getJob() + 1);
+    assertThat(output(workers.run(later.build(), (_, _) -> {}))).isEqualTo("3");
+    assertThat(starts).hasValue(2);
   }
 
   @Test
