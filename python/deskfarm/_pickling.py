@@ -1,5 +1,6 @@
 """Pickles a call and its shares of items, so that a task has one copy of each module, class and variable."""
 
+import decimal
 import functools
 import io
 import random
@@ -39,7 +40,7 @@ def members(call: _task.Call, shares: Sequence[object], classes: list[type]) -> 
             raise ProgrammingError("Several items hold one random generator, so they would draw the same numbers."
                                    " Give each its own, as by rng.spawn(n).")
         whole = _Pickler(common)
-        whole.dump((call, common.objects, common.variables))
+        whole.dump((call, common.objects, common.variables, decimal.getcontext()))
         whole.dump((list(classes), list(whole.generators)))
         return made | {"call": whole.file.getvalue()}
 

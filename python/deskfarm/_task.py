@@ -1,5 +1,6 @@
 """What a task does on a PC. This module and _results are shipped with each function, and no other of ours."""
 
+import decimal
 import functools
 import importlib
 import io
@@ -56,7 +57,8 @@ class Task:
     def __init__(self, shipment: zipfile.ZipFile) -> None:
         self._shipment = shipment
         unpickler = pickle.Unpickler(io.BytesIO(shipment.read("call")))
-        self._call, self._common, variables_of_items = unpickler.load()
+        self._call, self._common, variables_of_items, rounding = unpickler.load()
+        decimal.setcontext(rounding)
         for holder, variables in variables_of_items.items():
             set_variables(holder, variables)
         self.classes, self._generators = unpickler.load()

@@ -12,7 +12,7 @@ import unittest.mock
 import venv
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date
-from decimal import Decimal
+from decimal import ROUND_HALF_UP, Decimal, localcontext
 from pathlib import Path
 from random import getrandbits
 from typing import Any
@@ -80,6 +80,11 @@ class Map(unittest.TestCase):
             return item()
 
         self.assertEqual(farm.map(apply, [lambda: LOADING, lambda: table["rate"], lambda: ways(80)]), [5, 5, ways(80)])
+
+    def test_decimals_are_rounded_as_the_caller_rounds_them(self) -> None:
+        with localcontext() as context:
+            context.rounding = ROUND_HALF_UP
+            self.assertEqual(farm.map(lambda amount: round(amount, 1), [Decimal("4.25")]), [Decimal("4.3")])
 
     def test_a_result_holds_no_code(self) -> None:
         self.assertRaisesRegex(deskfarm.DatabaseError, "can't hold a builtins.print", farm.map, lambda _: print, [1])

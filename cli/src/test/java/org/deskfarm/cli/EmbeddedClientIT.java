@@ -3,8 +3,12 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Random;
 import java.util.TimeZone;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -75,5 +79,58 @@ final class EmbeddedClientIT extends OnOneFarm {
     }
 
     assertThat(farm.lines("/claims")).containsExactly("june", "may");
+  }
+
+  @Test
+  void aShortageOfPcsIsNoFinalRefusal() throws Exception {
+    Path note = write("note", "a\n");
+    farm.peer((farm.leader() + 1) % 3).crash();
+    try (var client = org.deskfarm.client.Deskfarm.connect(farm.profile())) {
+      assertThat(catchThrowable(() -> client.put(note, "/short")))
+          .isInstanceOf(IOException.class)
+          .isNotInstanceOf(org.deskfarm.client.Deskfarm.RefusedException.class);
+    } finally {
+      farm.up();
+    }
+  }
+
+  @Test
+  void manyThreadsPutsFitInTheHeapThatOneNeeds() throws Exception {
+    byte[] noise = new byte[40_000_000];
+    new Random(1).nextBytes(noise);
+    Path large = Files.write(folder.resolve("noise"), noise);
+    Path program =
+        write(
+            "Puts.java",
+            """
+            void main(String[] given) throws Exception {
+              try (var farm = org.deskfarm.client.Deskfarm.connect(Path.of(given[0]));
+                  var threads = Executors.newCachedThreadPool()) {
+                List<Future<String>> puts = new ArrayList<>();
+                for (int thread = 0; thread < 8; thread++) {
+                  String name = "/noise" + thread;
+                  puts.add(threads.submit(() -> { farm.put(Path.of(given[1]), name); return name; }));
+                }
+                for (Future<String> put : puts) put.get();
+              }
+            }
+            """);
+    Path java = Path.of(System.getProperty("java.home"), "bin/java");
+
+    new Deskfarm(
+            java,
+            folder,
+            Map.of(),
+            "-Xmx384m",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-cp",
+            System.getProperty("java.class.path"),
+            program,
+            farm.profile(),
+            large)
+        .await()
+        .expect(0);
+
+    assertThat(farm.ok("ls", "/noise?").out().lines()).hasSize(8);
   }
 }

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutReadings;
 import org.deskfarm.client.put.PutSource;
@@ -38,6 +39,13 @@ public final class Deskfarm implements AutoCloseable {
       super(message, cause);
     }
   }
+
+  /**
+   * A put holds several times what it reads, up to a third of the heap. So large ones take turns.
+   */
+  private static final int PUT_BYTES_AT_ONCE = Crew.transferBudget() / 2;
+
+  private static final Semaphore PUT_BYTES = new Semaphore(PUT_BYTES_AT_ONCE, true);
 
   private final Cluster cluster;
   private final Calls calls;
@@ -145,7 +153,16 @@ public final class Deskfarm implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw new RefusedException(String.valueOf(e.getMessage()), e);
     }
-    ask(() -> cluster.store().put(source, name, options, Progress.IGNORED));
+    int weight = (int) Math.min(source.knownBytes(), PUT_BYTES_AT_ONCE);
+    ask(
+        () -> {
+          PUT_BYTES.acquire(weight);
+          try {
+            return cluster.store().put(source, name, options, Progress.IGNORED);
+          } finally {
+            PUT_BYTES.release(weight);
+          }
+        });
   }
 
   private void deliver(InterruptibleOutput.Writer writer, OutputStream out)
@@ -161,7 +178,11 @@ public final class Deskfarm implements AutoCloseable {
     try {
       return calls.run(call);
     } catch (Refused refused) {
-      throw new RefusedException(refused.toMessage().getMessage(), refused);
+      String why = refused.toMessage().getMessage();
+      throw switch (refused.reason()) {
+        case UNAVAILABLE, CHANGED -> new IOException(why, refused);
+        default -> new RefusedException(why, refused);
+      };
     }
   }
 }

@@ -80,6 +80,11 @@ public final class PutSource {
     return skippedLinks;
   }
 
+  /** A stream counts for nothing. */
+  public long knownBytes() {
+    return files.stream().mapToLong(file -> Math.max(0, file.size())).sum();
+  }
+
   public boolean isFolder() {
     return files.size() != 1 || !files.getFirst().name().isEmpty();
   }

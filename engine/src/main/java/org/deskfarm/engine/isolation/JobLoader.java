@@ -1,14 +1,18 @@
 package org.deskfarm.engine.isolation;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.URLConnection;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.deskfarm.api.Job;
+import org.jspecify.annotations.Nullable;
 
 /** Sees the JDK, the api and the job's jars, so a job may bring its own version of any library. */
 public final class JobLoader extends URLClassLoader {
@@ -61,6 +65,22 @@ public final class JobLoader extends URLClassLoader {
     Class<?> found = super.findClass(name);
     defined.add(name);
     return found;
+  }
+
+  /** The JDK's way shares one open jar among all loaders, and the first to close closes it. */
+  @Override
+  public @Nullable InputStream getResourceAsStream(String name) {
+    URL found = getResource(name);
+    if (found == null) {
+      return null;
+    }
+    try {
+      URLConnection connection = found.openConnection();
+      connection.setUseCaches(false);
+      return connection.getInputStream();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static String packageOf(String className) {

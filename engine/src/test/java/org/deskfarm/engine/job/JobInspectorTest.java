@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.deskfarm.engine.JobJars;
+import org.deskfarm.engine.isolation.JobCode;
 import org.deskfarm.format.wire.RecordKind;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -166,5 +167,18 @@ class JobInspectorTest {
   private static JobShape inspect(Path jar, String className, Map<String, String> parameters)
       throws InvalidJobException {
     return JobInspector.inspect(jar, className, parameters, JobInspector.Provider.NOTHING).shape();
+  }
+
+  @Test
+  void oneInspectionsEndDoesNotCloseTheJarUnderAnother() throws Exception {
+    try (var code = new JobCode(List.of(jar));
+        var loader = code.newLoader();
+        var reading = loader.getResourceAsStream("acme/Jobs.class")) {
+      try (var other = code.newLoader()) {
+        other.getResourceAsStream("acme/Jobs.class").close();
+      }
+
+      assertThat(reading.readAllBytes()).isNotEmpty();
+    }
   }
 }
