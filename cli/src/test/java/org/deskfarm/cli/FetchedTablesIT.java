@@ -3,18 +3,11 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** What {@code get --table} writes means what the table did. */
 final class FetchedTablesIT extends InOwnFolders {
   @Test
-  @KnownBug(
-      slug = "rows_of_nulls_are_dropped",
-      rank = Rank.MISREAD_INPUT,
-      summary = "Rows that are all NULL are lost when a table is fetched as CSV and put again.",
-      failsWith = "but was: \"2,2\"")
   void rowsOfNullsSurviveAFetchAndAPut() throws Exception {
     put("t.csv", "policy,lapsed,refund\n1,2023-03-09,85\n2,,\n3,2023-06-28,210\n");
     run("sql", "SELECT lapsed, refund FROM '~/t.csv' ORDER BY policy", "--output=~/refunds");
@@ -24,12 +17,6 @@ final class FetchedTablesIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "table_csv_swaps_null_and_empty_text",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "`get --table` writes a stored answer's empty text as an empty field, which means NULL.",
-      failsWith = "but was:.*1,\\s+2,\\s")
   void emptyTextIsQuotedAndNullIsNot() throws Exception {
     put("t.csv", "policy,tariff\n1,K\n2,\n3,Kx\n");
     run(

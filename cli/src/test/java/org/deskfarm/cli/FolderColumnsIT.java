@@ -1,7 +1,5 @@
 package org.deskfarm.cli;
 
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,13 +13,6 @@ final class FolderColumnsIT extends InOwnFolders {
         "schema.ini|'[policies.csv]\nFormat=CSVDelimited\nCharacterSet=ANSI\n'",
         "policies.ctl|'extract,rows_written\npolicies.csv,3\n'"
       })
-  @KnownBug(
-      slug = "side_file_counted_as_rows",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A file that shares no column with the rest of its folder, such as a control file, adds"
-              + " its lines to the table's rows.",
-      failsWith = "but was: \"[45]\"")
   void aFileOfOtherColumnsAddsNoRows(String name, String text) throws Exception {
     file("export/policies.csv", "policy,premium\n1,640\n2,85\n3,210\n");
     file("export/" + name, text);
@@ -34,13 +25,6 @@ final class FolderColumnsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "query_nulls_column_kept_in_folder_names",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A column that some files have, and others keep in a folder's name such as `town=Bath`,"
-              + " is NULL for the latter.",
-      failsWith = "but was: \"640\"")
   void aColumnInSomeFoldersNamesIsNotNull() throws Exception {
     put("t/old.csv", "policy,town,premium\n1,Bath,640\n2,Hull,85\n");
     put("t/new/town=Bath/rows.csv", "policy,premium\n3,210\n");
@@ -50,13 +34,6 @@ final class FolderColumnsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "query_reads_twin_of_column_in_other_case",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "If two columns' names differ only in case, as `cx` and `Cx` do, a query of the second"
-              + " gives the values of the first.",
-      failsWith = "but was: \"7\"")
   void namesThatDifferInCaseAreNotConfused() throws Exception {
     rightOrRefused(
         "Cx",
@@ -67,12 +44,6 @@ final class FolderColumnsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "minus_in_name_merges_two_columns",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Columns named like `shift_50` in one file and `shift_-50` in another are read as one.",
-      failsWith = "but was: \"725\"")
   void aMinusSignInANameIsNotIgnored() throws Exception {
     put("t/a.csv", "policy,shift_50\n1,640\n");
     put("t/b.csv", "policy,shift_-50\n2,85\n");

@@ -2,8 +2,6 @@ package org.deskfarm.cli;
 
 import java.io.IOException;
 import java.util.List;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,13 +9,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An odd value, file or part may get a query refused, but never changes how other rows compare. */
 final class MixedColumnsIT extends InOwnFolders {
   @Test
-  @KnownBug(
-      slug = "one_na_compares_as_text",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "One `NA` among amounts makes their column text in every file of the folder, so `max` and"
-              + " `ORDER BY` follow the alphabet.",
-      failsWith = "but was: \"3; 1; 2\"")
   void aWordForNoValueLeavesOtherFilesAmountsInOrder() throws Exception {
     put("t/a.csv", "policy,premium\n1,640\n2,1100\n3,85\n", "--types=premium BIGINT");
     rightOrRefused(
@@ -31,13 +22,6 @@ final class MixedColumnsIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(
-      slug = "one_placeholder_lifts_doubt_of_dates",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "One placeholder such as `00/00/0000` or `#N/A` makes day-first dates or decimal commas"
-              + " compare as text, with or without `--date-format` and `--decimal-mark`.",
-      failsWith = "but was: \"2; 3; 1\"")
   void aPlaceholderDoesNotMakeDatesOrAmountsText(boolean told) throws Exception {
     String[] options =
         told ? new String[] {"--date-format=dd/MM/yyyy", "--decimal-mark=,"} : new String[0];
@@ -59,13 +43,6 @@ final class MixedColumnsIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(strings = {"Sept", "Okt"})
-  @KnownBug(
-      slug = "september_turns_all_dates_into_text",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A file that spells a month `Sept` or `Okt` turns dates such as `9-Feb-23` into text in"
-              + " every file of its folder.",
-      failsWith = "but was: \"2; 3; 1\"")
   void anUnusualMonthLeavesOtherFilesDatesInOrder(String month) throws Exception {
     String statement = "SELECT policy FROM '~/t' WHERE policy < 4 ORDER BY renewal";
     put("t/a.csv", "policy,renewal\n1,9-Feb-23\n2,17-Apr-23\n3,28-Jul-23\n");
@@ -80,13 +57,6 @@ final class MixedColumnsIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(strings = {"1;85\n2;640\n3;11\u00a0500\n", "1;720-\n2;85\n3;640\n"})
-  @KnownBug(
-      slug = "spaced_thousands_compare_as_text",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Whole amounts such as `11 500` or `720-` make their column text, so `max` and `ORDER BY`"
-              + " follow the alphabet.",
-      failsWith = "but was: \"3; (2; 1|1; 2)\"")
   void spacedThousandsAndClosingSignsSortAsNumbers(String rows) throws Exception {
     rightOrRefused(
         "premium",
@@ -106,13 +76,6 @@ final class MixedColumnsIT extends InOwnFolders {
 """,
         "1,28JUN52\n2,04JAN23\n"
       })
-  @KnownBug(
-      slug = "doubt_of_dates_misses_common_spellings",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Dates that have two readings are compared as text, and not refused, if they are padded,"
-              + " have a comma before the time, or look like `28JUN52`.",
-      failsWith = "but was: \"2; 1\"")
   void doubtfulDatesInAnySpellingAreNotSortedAsText(String rows) throws Exception {
     rightOrRefused(
         "renewal",
@@ -123,13 +86,6 @@ final class MixedColumnsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "bare_date_makes_zoned_times_text",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "One date without a time makes a column of times with offsets text, so their order"
-              + " ignores the offsets.",
-      failsWith = "but was: \"1; 3; 2\"")
   void aDateAmongZonedTimesLeavesThemInOrder() throws Exception {
     rightOrRefused(
         "notified",
@@ -148,13 +104,6 @@ policy,notified
 
   @ParameterizedTest
   @ValueSource(strings = {"", "4,\n"})
-  @KnownBug(
-      slug = "stored_empty_day_makes_amounts_text",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "One stored answer with no rows, or no amounts, makes the amounts of a folder of answers"
-              + " text.",
-      failsWith = "but was: \"85\"")
   void aStoredAnswerWithNoValuesTakesTheTypeOfTheOthers(String quietRows) throws Exception {
     put("busy.csv", "policy,premium\n1,640\n2,1100\n3,85\n");
     put("quiet.csv", "policy,premium\n" + quietRows);
@@ -169,13 +118,6 @@ policy,notified
         "SELECT 0::BIGINT AS premium, NULL::DOUBLE AS remark",
         "SELECT '' AS premium, '' AS remark WHERE false"
       })
-  @KnownBug(
-      slug = "parquet_day_without_values_stops_queries",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A Parquet file with no rows, or with an empty column of another type, gets every query"
-              + " of its folder refused.",
-      failsWith = "Refusal.*(remark|premium)")
   void aParquetColumnWithNoValuesTakesTheTypeOfTheOthers(String quiet) throws Exception {
     put("t/busy.parquet", parquet("SELECT 640::BIGINT AS premium, 'renewed' AS remark"));
     put("t/quiet.parquet", parquet(quiet));
@@ -184,13 +126,6 @@ policy,notified
 
   @ParameterizedTest
   @ValueSource(strings = {"nan", "7.31002E+17"})
-  @KnownBug(
-      slug = "long_ids_merge_beside_one_nan",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "One `nan` or `7.31002E+17` among ids of 18 digits makes them floating-point numbers, so"
-              + " different ids become equal.",
-      failsWith = "but was: \"[12]\"")
   void longIdsStayApartBesideAFloatingPointValue(String odd) throws Exception {
     rightOrRefused(
         "contract",
@@ -206,13 +141,6 @@ policy,notified
   }
 
   @Test
-  @KnownBug(
-      slug = "long_ids_merge_in_large_output",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "In an output of over 32 MB, a long run of `nan` makes ids of 18 digits floating-point"
-              + " numbers, so different ids become equal.",
-      failsWith = "but was: \"\\d{1,3}\"")
   void longIdsStayApartInALargeOutputThatEndsInNan() throws Exception {
     commitLargeOutput("contract", "731002000000000001 + row", "nan");
     rightOrRefused(
@@ -223,13 +151,6 @@ policy,notified
   }
 
   @Test
-  @KnownBug(
-      slug = "run_of_na_lifts_doubt_in_large_output",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "In an output of over 32 MB, a long run of `NA` makes amounts such as `4,100` compare as"
-              + " text, where they would be refused.",
-      failsWith = "but was: \"1\"")
   void doubtfulAmountsStaySoInALargeOutputThatEndsInNa() throws Exception {
     commitLargeOutput("premium", "['31,500', '4,100'][row % 2]", "NA");
     rightOrRefused(
@@ -240,13 +161,6 @@ policy,notified
   }
 
   @Test
-  @KnownBug(
-      slug = "day_of_one_ratio_stops_every_query",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A file whose only value in a column is a long fraction, such as 0.8571428571428571, gets"
-              + " every query of its folder refused.",
-      failsWith = "Refusal.*quota")
   void aLoneLongFractionJoinsFloatingPointNumbers() throws Exception {
     put("t/a.csv", "treaty,quota\n1,0.25\n2,0.16666666666666666\n3,0.5555555555555556\n");
     put("t/b.csv", "treaty,quota\n4,0.8571428571428571\n");
@@ -254,13 +168,6 @@ policy,notified
   }
 
   @Test
-  @KnownBug(
-      slug = "part_with_one_word_stops_query_of_output",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "An output can't be queried if one of its parts has only a word in a column where the"
-              + " others have numbers.",
-      failsWith = "Refusal.*storeys")
   void howKeysFallIntoPartsDoesNotMatter() throws Exception {
     put("in/a.txt", "1\t310\n2\t45\n");
     put("in/b.txt", "other\t8\n");
@@ -276,13 +183,6 @@ policy,notified
   }
 
   @Test
-  @KnownBug(
-      slug = "round_day_stops_query_of_stored_totals",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A folder of stored sums can't be queried once one of them is a sum of whole amounts and"
-              + " another has decimals.",
-      failsWith = "Refusal.*premium")
   void storedSumsOfWholeAndFractionalAmountsAddUp() throws Exception {
     put("a.csv", "policy,premium\nP1,640.25\nP2,85.50\n");
     put("b.csv", "policy,premium\nP3,200\nP4,30\n");

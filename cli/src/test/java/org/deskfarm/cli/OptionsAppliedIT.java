@@ -3,8 +3,6 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,13 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every reader applies a file's options for reading, or refuses them. */
 final class OptionsAppliedIT extends InOwnFolders {
   @Test
-  @KnownBug(
-      slug = "date_columns_void_first_year",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "With `--date-columns`, queries ignore `--first-year` in the other columns, whose dates"
-              + " may be a century late.",
-      failsWith = "\"2022-04-09\"")
   void theFirstYearHoldsOutsideTheNamedDateColumns() throws Exception {
     rightOrRefused(
         "birth",
@@ -39,13 +30,6 @@ final class OptionsAppliedIT extends InOwnFolders {
   @CsvSource(
       delimiter = '|',
       value = {"--date-format=dd/MM/yyyy|28/06/2021|04/01/2023", "--decimal-mark=,|85,10|1.100,75"})
-  @KnownBug(
-      slug = "parquet_ignores_put_options_in_queries",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Queries ignore the `--date-format` and `--decimal-mark` of a Parquet file, and compare"
-              + " its text columns by the alphabet.",
-      failsWith = "but was: \"2; 1\"")
   void aParquetFilesTextFollowsItsOptions(String option, String less, String more)
       throws Exception {
     byte[] table =
@@ -60,12 +44,6 @@ final class OptionsAppliedIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(strings = {"DATE 'infinity'", "UUID '0b6f3c1e-52aa-4d07-9c41-7e8d20f5a913'"})
-  @KnownBug(
-      slug = "fetched_answer_cannot_be_put",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A stored answer that has a UUID or an infinite date can't be put again after `get`.",
-      failsWith = "Refusal.*--types")
   void aFetchedAnswerCanBePutAgain(String value) throws Exception {
     put("t.csv", "policy,premium\n1,640\n2,85\n");
     run("sql", "SELECT policy, " + value + " AS rare FROM '~/t.csv'", "--output=~/answer");
@@ -79,13 +57,6 @@ final class OptionsAppliedIT extends InOwnFolders {
     "ddMMyyyy, 28022023, 13032023, expiry > inception, true",
     "yyyyMMdd, 20230228, 20230303, expiry - inception, 3"
   })
-  @KnownBug(
-      slug = "query_ignores_format_of_digit_dates",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Without `--date-columns`, queries ignore a `--date-format` of digits alone, and treat"
-              + " those dates as text or numbers.",
-      failsWith = "but was: \"(false|75)\"")
   void aFormatOfDigitsAloneIsNotIgnored(
       String format, String from, String to, String expression, String right) throws Exception {
     rightOrRefused(
@@ -100,13 +71,6 @@ final class OptionsAppliedIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "query_ignores_number_columns",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Queries apply `--decimal-mark ,` to columns that `--number-columns` leaves out, and read"
-              + " 1.075 there as 1075.",
-      failsWith = "but was: \"1075\"")
   void theDecimalMarkHoldsOnlyInTheNamedColumns() throws Exception {
     rightOrRefused(
         "loading",
@@ -121,13 +85,6 @@ final class OptionsAppliedIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "options_lost_by_copy",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A fetched file loses its `--decimal-mark` if it is copied with plain `cp`, and `31.500`"
-              + " beside `640` is then read as a fraction.",
-      failsWith = "but was: \"2\"")
   void aCopyThatLostItsDecimalMarkIsNotReadAnotherWay() throws Exception {
     put("t.tsv", "policy\tpremium\n1\t4.100\n2\t640\n3\t31.500\n", "--decimal-mark=,");
     run("get", "~/t.tsv", local("fetched.tsv"));

@@ -50,7 +50,8 @@ final class SchemasIT extends OnOneFarm {
             "--types 'paid DECIMAL(14,2)'");
 
     farm.ok("put", write("c", "paid\n2024-01-01\n"), "/moved/");
-    assertThat(farm.refused("head", "/moved")).contains("in /moved/a", "DATE in /moved/c");
+    assertThat(farm.refused("sql", "SELECT max(paid) FROM '/moved'"))
+        .contains("in /moved/a", "DATE in /moved/c");
     assertThat(farm.ok("head", "/moved/[bx]", "-n", "0").out()).isEqualTo("Paid,policy,note\n");
   }
 

@@ -92,16 +92,14 @@ record TableReport(
   }
 
   private static String remark(Field field, int files) {
-    return switch (field.column().getText()) {
-      case UNMARKED_NUMBERS -> "numbers, if it is put with --decimal-mark";
-      case UNFORMATTED_DATES -> "dates, if it is put with --date-format";
-      default ->
-          field.column().getType() == ColumnType.NO_VALUES
-              ? "always NULL"
-              : field.files() < files
-                  ? "NULL in " + Units.count((long) files - field.files(), "file")
-                  : "";
-    };
+    if (field.doubt().isPresent()) {
+      return field.doubt().get().cause();
+    } else if (field.column().getType() == ColumnType.NO_VALUES) {
+      return "always NULL";
+    }
+    return field.files() < files
+        ? "NULL in " + Units.count((long) files - field.files(), "file")
+        : "";
   }
 
   private List<Field> fields() {

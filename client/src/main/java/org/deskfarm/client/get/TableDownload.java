@@ -57,8 +57,11 @@ public final class TableDownload {
     try (var draft = new Draft(local)) {
       Path fetched = draft.makeFile(draft.path().resolveSibling("fetched"));
       try (FileChannel out = FileChannel.open(draft.makeFile(draft.path()), WRITE)) {
-        write(fetched, Channels.newOutputStream(out), progress);
+        TextOptions reading = write(fetched, Channels.newOutputStream(out), progress);
         out.force(false);
+        if (OptionsInForce.any(reading)) {
+          var _ = ReadingNote.write(draft.path(), reading);
+        }
       }
       draft.publish();
     }
@@ -73,7 +76,7 @@ public final class TableDownload {
     }
   }
 
-  private void write(Path fetched, OutputStream out, Progress progress)
+  private TextOptions write(Path fetched, OutputStream out, Progress progress)
       throws IOException, InterruptedException {
     download.join(files, fetched, new byte[0], progress);
     List<Source> sources = new ArrayList<>();
@@ -86,6 +89,7 @@ public final class TableDownload {
       var table = new CsvExport(options, out);
       table.addAll(sources);
       table.finish();
+      return table.reading();
     } catch (TaskException e) {
       throw new NotATable(String.valueOf(e.getMessage()), e);
     } catch (UncheckedIOException e) {

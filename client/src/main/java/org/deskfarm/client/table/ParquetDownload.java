@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import org.deskfarm.client.get.Draft;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.RangeReader;
@@ -12,11 +13,8 @@ import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.input.TableFeed;
-import org.deskfarm.engine.output.HiveFolders;
 import org.deskfarm.format.schema.TableSchema;
-import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.QueryTable;
-import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.sql.plan.QueryTables;
 import org.deskfarm.sql.plan.RefusedStatementException;
 import org.deskfarm.sql.run.DuckDbException;
@@ -59,12 +57,9 @@ final class ParquetDownload {
           "the column %s can't be read; get the files as they are, without --table"
               .formatted(table.getUnreadable(0)));
     }
-    var folders = new HiveFolders();
-    for (TableSchema.TableFile each : schema.files()) {
-      List<String> own =
-          ColumnNames.withoutLayout(
-              each.own().getColumnsList().stream().map(TypedColumn::getName).toList());
-      folders.add(each.file().getPath(), name -> own.contains(ColumnNames.withoutLayout(name)));
+    Optional<String> problem = schema.folderColumns().problemOfWhole();
+    if (problem.isPresent()) {
+      throw new NotATable(problem.get());
     }
     return table;
   }

@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.query.StoredColumns;
+import org.deskfarm.sql.plan.DoubtfulColumns;
 import org.deskfarm.sql.plan.QueryPlanner;
 import org.deskfarm.sql.plan.QueryTables;
 
@@ -62,6 +63,7 @@ final class QueryDrafter {
             path -> requireNonNull(described.get(path)).table,
             limits(statement.limits(), read.stream().map(DescribedTable::table).toList()));
     if (!job.getOutput().isEmpty()) {
+      DoubtfulColumns.refuseStoring(plan);
       try {
         var _ = StoredColumns.of(plan);
       } catch (IllegalArgumentException e) {
@@ -87,7 +89,7 @@ final class QueryDrafter {
                 store::sections,
                 file -> new FetchedBytes(file, chunks));
         query.addSkipped(skipper.find());
-        skipping.getTablesBuilder(place).setSkippedBytes(skipper.skippedBytes());
+        skipping.getTablesBuilder(place).clearDoubts().setSkippedBytes(skipper.skippedBytes());
       }
     }
     return query.build();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.deskfarm.api.Column;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Names;
@@ -150,13 +151,15 @@ public final class Tables {
       throws IOException, InterruptedException {
     var input = InputFiles.of(opened);
     long version = OpenedVersion.of(opened);
+    Predicate<NamedFile> odd = OddAnswers.among(input.files());
     // A file that is no table is read again too, since the reason may quote it and isn't stored.
     List<NamedFile> unknown =
         input.files().stream()
             .filter(
                 file ->
                     file.getManifest().getColumns().isEmpty()
-                        || !Judgements.isCurrent(file.getManifest()))
+                        || !Judgements.isCurrent(file.getManifest())
+                        || odd.test(file))
             .toList();
     Map<String, FoundSchema> found = surveys.judge(path, version, unknown, watcher);
 

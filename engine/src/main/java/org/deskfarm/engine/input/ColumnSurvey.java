@@ -1,47 +1,48 @@
 package org.deskfarm.engine.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.Optional;
-import java.util.Set;
-import java.util.regex.Pattern;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.column.Sums;
+import org.deskfarm.format.schema.ColumnFacts;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.ValueRange;
 import org.deskfarm.format.table.Figures;
 import org.deskfarm.format.wire.ColumnType;
-import org.deskfarm.format.wire.TextKind;
 import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.format.wire.ValueTrait;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the type and the range of one column of text, from all its values. */
+/** Gathers the facts and the range of one column of text, from all its values. */
 final class ColumnSurvey {
-  /** R writes so many digits of a double, and others up to 17. */
-  private static final int DOUBLE_DIGITS = 15;
+  /** Past so many values with two readings, a column is in doubt whatever else it has. */
+  private static final int ENOUGH_DOUBTS = 10_000;
 
-  /** An amount or a rate has no more decimals, unless every value has as many. */
-  private static final int MOST_AMOUNT_DECIMALS = 6;
+  /** Programs write a double with up to so many digits. */
+  private static final int MOST_DOUBLE_DIGITS = 17;
 
-  private static final int TEXT_SAMPLE = 32;
-  private static final Pattern DAY_AND_MONTH =
-      Pattern.compile(
-          "(?i)(%1$s[-./](%2$s|%3$s)|%2$s[-./]%1$s)[-./]\\d\\d(\\d\\d)?( .*)?"
-              .formatted(
-                  "(0?[1-9]|[12]\\d|3[01])",
-                  "(0?[1-9]|1[0-2])",
-                  "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"));
+  private static final long LEAST_LONG_NUMBER = Math.powExact(10L, ColumnFacts.DOUBLE_DIGITS - 1);
 
   private final TypedValue value;
+  private final ValueJudge judge;
   private final @Nullable TypedColumn declared;
 
-  private final Set<ColumnType> seen = EnumSet.noneOf(ColumnType.class);
+  /** A query wrote it, in spellings that only {@link QuerySpellings} reads. */
+  private final boolean unread;
+
+  private final ColumnFacts facts = new ColumnFacts();
+  private final TextShapes texts = new TextShapes();
+  private int doubts;
+  private boolean hasValues;
+  private boolean hasTruths;
+  private boolean hasSureDecimals;
+  private boolean beyondDouble;
   private boolean isText;
 
   // Of exact numbers, by their scales; and of dates and times, with the scale 0.
@@ -57,34 +58,50 @@ final class ColumnSurvey {
   private double greatestReal = Double.NEGATIVE_INFINITY;
   private boolean allFinite = true;
 
-  private int leastScale = Integer.MAX_VALUE;
-  private int scale;
-  private boolean hasFullPrecision;
-
-  private final Set<TextKind> textKinds = EnumSet.noneOf(TextKind.class);
-  private int texts;
-
   ColumnSurvey(TypedValue value, @Nullable TypedColumn declared) {
     this.value = value;
     this.declared = declared;
-    isText = declared != null && declared.getType() == ColumnType.VARCHAR;
-    texts = declared != null ? TEXT_SAMPLE : 0;
+    judge = new ValueJudge(value);
+    unread =
+        declared != null
+            && value.options.getOutput().getFromQuery()
+            && !ColumnTypes.isExact(declared.getType());
+    isText = unread || (declared != null && declared.getType() == ColumnType.VARCHAR);
     Arrays.fill(least, Long.MAX_VALUE);
     Arrays.fill(greatest, Long.MIN_VALUE);
   }
 
   /** Whether no further value can change anything. */
   boolean isSettled() {
-    return isText && texts >= TEXT_SAMPLE;
+    return isText
+        && (declared != null ? hasValues : doubts >= ENOUGH_DOUBTS || texts.areFreeText());
   }
 
   /** Throws {@link BadRecordException} if the value isn't of the declared type. */
   void add(Text field) {
     if (declared == null) {
-      note(value.judge(field), field);
+      if (!texts.addIfKnown(field)) {
+        addJudged(field);
+      }
+    } else if (isText) {
+      hasValues |= !field.isEmpty();
     } else if (value.read(field, declared)) {
-      note(declared.getType(), field);
+      note(declared.getType());
     }
+  }
+
+  /** A query's output tells empty text from NULL. */
+  void addEmptyText() {
+    hasValues = true;
+  }
+
+  /** Takes ids that share a prefix, as P0012 does, by one of them. False if it isn't a letter. */
+  boolean addSerials(Text first) {
+    boolean codes = declared == null && Character.isLetter(first.byteAt(0));
+    if (codes) {
+      add(first);
+    }
+    return codes;
   }
 
   /** Takes the numbers of a stored table, or returns false if their text must be judged. */
@@ -92,19 +109,33 @@ final class ColumnSurvey {
     long high = Sums.largest(stored.values(), rows);
     long low = leastFilled(stored.values(), rows);
     int written = Math.max(stored.scale(), stored.leastDecimals());
+    var range =
+        new ValueRange(
+            BigDecimal.valueOf(low, stored.scale()), BigDecimal.valueOf(high, stored.scale()));
     if (declared != null
         ? !(ColumnTypes.isExact(declared.getType())
             && written <= declared.getScale()
-            && TypedValue.holds(declared, BigDecimal.valueOf(low, stored.scale()))
-            && TypedValue.holds(declared, BigDecimal.valueOf(high, stored.scale())))
-        : written > MOST_AMOUNT_DECIMALS || value.isDated()) {
+            && TypedValue.holds(declared, range.least())
+            && TypedValue.holds(declared, range.greatest()))
+        : written > ColumnFacts.MOST_AMOUNT_DECIMALS
+            || (written == 0 && !judge.takesDigitsForNumbers())
+            || (written > 0 && range.wholeDigits() + written > ColumnFacts.DOUBLE_DIGITS)
+            || (written == 3 && !hasSureDecimals)) {
       return false;
     }
     see(written == 0 ? ColumnType.BIGINT : ColumnType.DECIMAL);
     widen(stored.scale(), low);
     widen(stored.scale(), high);
-    leastScale = Math.min(leastScale, stored.leastDecimals());
-    scale = Math.max(scale, written);
+    facts.addScale(stored.leastDecimals());
+    facts.addScale(written);
+    facts.add(written == 0 ? ValueTrait.PLAIN_WHOLE : ValueTrait.PLAIN_FRACTION);
+    facts.addDigits(written == 0 ? ColumnFacts.digitsOf(range) : ColumnFacts.SEVERAL);
+    if (written > 0) {
+      facts.add(ValueTrait.SURE_DECIMALS);
+    } else if (range.wholeDigits() > ColumnFacts.DOUBLE_DIGITS) {
+      facts.add(ValueTrait.BEYOND_DOUBLE);
+    }
+    texts.addOthers(rows);
     return true;
   }
 
@@ -116,6 +147,9 @@ final class ColumnSurvey {
     }
     if (real) {
       see(ColumnType.DATE);
+      facts.add(ValueTrait.PLAIN_DATE);
+      facts.addDigits(ColumnFacts.SEVERAL);
+      texts.addOthers(rows);
       for (long date : new long[] {leastFilled(written, rows), Sums.largest(written, rows)}) {
         widen(0, Dates.epochDay(calendar.inCalendar(date)) * ValueRange.MICROS_PER_DAY);
       }
@@ -124,37 +158,28 @@ final class ColumnSurvey {
   }
 
   TypedColumn.Builder column() {
-    var column = TypedColumn.newBuilder();
-    if (declared != null || seen.isEmpty()) {
-      return declared != null ? declared.toBuilder() : column;
+    if (declared != null) {
+      return declared.toBuilder().setAllNull(!hasValues);
+    } else if (texts.areFreeText()) {
+      var text = new ColumnFacts();
+      text.add(ColumnType.VARCHAR);
+      text.add(ValueTrait.WORD);
+      return text.column();
     }
     ValueRange range = finiteRange();
-    ColumnType widest = Collections.max(seen);
-    if (isText) {
-      return text();
-    } else if (!ColumnTypes.isExact(widest) || range == null) {
-      return column.setType(widest);
+    if (range != null) {
+      facts.addRange(range);
     }
-    boolean tooLong = range.wholeDigits() + scale > ColumnTypes.LONG_PRECISION;
-    if (scale > 0) {
-      return tooLong || (hasFullPrecision && leastScale < scale)
-          ? column.setType(ColumnType.DOUBLE)
-          : ColumnTypes.decimal(range.wholeDigits(), scale);
-    }
-    TypedColumn whole = column.setType(ColumnType.BIGINT).build();
-    if (TypedValue.holds(whole, range.least()) && TypedValue.holds(whole, range.greatest())) {
-      return column;
-    }
-    return tooLong ? text() : ColumnTypes.decimal(range.wholeDigits(), 0);
+    return facts.column();
   }
 
   Optional<ValueRange> range() {
-    return Optional.ofNullable(allFinite ? finiteRange() : null);
+    return Optional.ofNullable(allFinite && !unread ? finiteRange() : null);
   }
 
   /** Whether every value so far has had its place in a range. */
   boolean hasRange() {
-    return allFinite && !isText && !seen.contains(ColumnType.BOOLEAN);
+    return allFinite && !isText && !hasTruths;
   }
 
   /** That of the values since the last call. */
@@ -175,7 +200,8 @@ final class ColumnSurvey {
       return null;
     }
     boolean plain =
-        !value.isDated() && (declared == null || ColumnTypes.isExact(declared.getType()));
+        judge.takesDigitsForNumbers()
+            && (declared == null || ColumnTypes.isExact(declared.getType()));
     for (int at = 0; at < field.length() && plain; at++) {
       plain = field.byteAt(at) >= (at == 0 ? '1' : '0') && field.byteAt(at) <= '9';
     }
@@ -184,7 +210,7 @@ final class ColumnSurvey {
           plain
               ? ColumnType.NO_VALUES
               : declared == null
-                  ? value.judge(field)
+                  ? judge.judge(field)
                   : value.read(field, declared) ? declared.getType() : ColumnType.NO_VALUES;
       return type == ColumnType.DATE
           ? BigDecimal.valueOf(value.micros())
@@ -194,46 +220,48 @@ final class ColumnSurvey {
     }
   }
 
-  private TypedColumn.Builder text() {
-    TextKind kind = textKinds.size() == 1 ? textKinds.iterator().next() : TextKind.MIXED_TEXT;
-    boolean typedToo = !EnumSet.of(ColumnType.VARCHAR, ColumnType.BOOLEAN).containsAll(seen);
-    return TypedColumn.newBuilder()
-        .setType(ColumnType.VARCHAR)
-        .setText(kind == TextKind.WORDS && typedToo ? TextKind.MIXED_TEXT : kind);
+  private void addJudged(Text field) {
+    ColumnType type = judge.judge(field);
+    if (type == ColumnType.NO_VALUES) {
+      return;
+    }
+    ValueTrait trait = judge.trait;
+    boolean plainText =
+        type == ColumnType.VARCHAR && (trait == ValueTrait.WORD || trait == ValueTrait.CODED);
+    Text bare = judge.bare();
+    facts.add(trait);
+    facts.addCurrency(judge.currency);
+    if (trait == ValueTrait.PLAIN_WHOLE
+        ? bare.byteAt(0) != '-'
+        : plainText && PlainValues.isDigitsAlone(bare)) {
+      facts.addDigits(bare.length());
+    } else if (!plainText || Numbers.mayBeNumber(bare)) {
+      facts.addDigits(ColumnFacts.SEVERAL);
+    }
+    BigDecimal large = type == ColumnType.BIGINT ? value.large : null;
+    note(
+        large != null && large.toBigInteger().bitLength() >= Long.SIZE ? ColumnType.DECIMAL : type);
+    if (ColumnTypes.isExact(type)) {
+      notePrecision();
+    }
+    if (plainText) {
+      texts.add(field, judge);
+    } else {
+      texts.addOthers(1);
+      doubts += type == ColumnType.VARCHAR ? 1 : 0;
+    }
   }
 
-  private void note(ColumnType type, Text field) {
+  private void note(ColumnType type) {
     switch (type) {
-      case NO_VALUES -> {
-        return;
-      }
-      case VARCHAR -> noteText(new String(field.bytes(), field.offset(), field.length(), UTF_8));
-      case BOOLEAN -> {}
+      case VARCHAR -> {}
+      case BOOLEAN -> hasTruths = true;
       case FLOAT, DOUBLE ->
           noteReal(type == ColumnType.FLOAT ? (float) value.real() : value.real());
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> widen(0, value.micros());
       default -> noteExact();
     }
     see(type);
-  }
-
-  private void noteText(String written) {
-    texts++;
-    if (written.chars().noneMatch(Character::isDigit)) {
-      if (!HeaderCheck.isNull(written.strip())) {
-        textKinds.add(TextKind.WORDS);
-      }
-    } else if (SpelledNumber.valueOf(written, ".") != null
-        || SpelledNumber.valueOf(written, ",") != null) {
-      textKinds.add(
-          written.matches("(?!-?0\\d).*[.,].*") ? TextKind.UNMARKED_NUMBERS : TextKind.MIXED_TEXT);
-    } else {
-      textKinds.add(
-          DAY_AND_MONTH.matcher(written).matches()
-              ? TextKind.UNFORMATTED_DATES
-              : TextKind.MIXED_TEXT);
-    }
-    texts = textKinds.size() > 1 || textKinds.contains(TextKind.MIXED_TEXT) ? TEXT_SAMPLE : texts;
   }
 
   private void noteReal(double real) {
@@ -252,12 +280,44 @@ final class ColumnSurvey {
     } else {
       others = union(others, large, large);
     }
-    leastScale = Math.min(leastScale, value.scale);
-    scale = Math.max(scale, value.scale);
-    if (!hasFullPrecision && value.scale > MOST_AMOUNT_DECIMALS) {
-      hasFullPrecision = value.decimal().precision() >= DOUBLE_DIGITS;
+  }
+
+  /** What the exact number at hand says of its column's type. */
+  private void notePrecision() {
+    facts.addScale(value.scale);
+    long size = value.large == null ? Math.abs(value.digits) : Long.MAX_VALUE;
+    if (value.scale == 3 && size >= 1_000 && size < 1_000_000 && !judge.knowsPoints()) {
+      if (size % 10 == 0) {
+        facts.add(ValueTrait.ROUND_THOUSANDS);
+      }
+    } else if (value.scale > 0) {
+      facts.add(ValueTrait.SURE_DECIMALS);
+      hasSureDecimals = true;
     }
-    value.expectsReal = hasFullPrecision && leastScale < scale;
+    if (size < LEAST_LONG_NUMBER) {
+      return;
+    }
+    BigDecimal number = value.decimal();
+    boolean fraction = value.scale > ColumnFacts.MOST_AMOUNT_DECIMALS;
+    if (fraction && number.precision() >= ColumnFacts.DOUBLE_DIGITS) {
+      facts.add(ValueTrait.LONG_FRACTION);
+    }
+    if (!beyondDouble
+        && number.precision() > (fraction ? MOST_DOUBLE_DIGITS : ColumnFacts.DOUBLE_DIGITS)
+        && !isDouble(number)) {
+      facts.add(ValueTrait.BEYOND_DOUBLE);
+      beyondDouble = true;
+    }
+  }
+
+  /** Whether a double, written with as many digits, is this number. A whole one may be an id. */
+  private static boolean isDouble(BigDecimal number) {
+    double real = number.doubleValue();
+    return number.scale() > 0
+        && Double.isFinite(real)
+        && new BigDecimal(real, new MathContext(number.precision(), RoundingMode.HALF_EVEN))
+                .compareTo(number)
+            == 0;
   }
 
   private void widen(int place, long digits) {
@@ -266,13 +326,9 @@ final class ColumnSurvey {
   }
 
   private void see(ColumnType type) {
-    if (seen.add(type) && declared == null) {
-      isText |=
-          type == ColumnType.VARCHAR
-              || !(seen.size() == 1
-                  || EnumSet.of(ColumnType.BIGINT, ColumnType.DECIMAL, ColumnType.DOUBLE)
-                      .containsAll(seen)
-                  || EnumSet.of(ColumnType.DATE, ColumnType.TIMESTAMP).containsAll(seen));
+    hasValues = true;
+    if (facts.add(type) && declared == null) {
+      isText |= facts.column().getType() == ColumnType.VARCHAR;
     }
   }
 

@@ -79,6 +79,15 @@ final class Dates {
             .map(DatePattern::new)
             .toList();
 
+    /** As Unix writes a time. */
+    static final DatePattern YEAR_LAST = CERTAIN.getLast();
+
+    /** With slashes between their parts, those whose order or century an option must settle. */
+    static final List<DatePattern> DOUBTFUL =
+        Stream.of("d/M/y", "M/d/y", "d/MMM/y", "MMM/d/y", "dMMMy", "d MMM y")
+            .map(DatePattern::new)
+            .toList();
+
     static final Pattern YEAR_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   }
 
@@ -214,6 +223,16 @@ final class Dates {
     return byLayout.computeIfAbsent(layout, _ -> new StoredDates.Learnt());
   }
 
+  /** Whether the given pattern has nothing between its numbers. */
+  boolean mayBeDigitsAlone() {
+    return allDigits;
+  }
+
+  /** Whether YYYY-MM-DD is read as just that. */
+  boolean readsIso() {
+    return plainIsIso;
+  }
+
   /** Whether a date of three numbers or words, before its time, has its day as one of them. */
   boolean haveDaysApart() {
     return dayMonthAndYear;
@@ -224,7 +243,7 @@ final class Dates {
     if (text.length() < SHORTEST - (readWhole ? 1 : 0) || text.length() > LONGEST) {
       return null;
     }
-    Text whole = readWhole ? respellWhole(column, text) : null;
+    Text whole = readWhole ? respellWhole(given, column, text) : null;
     if (whole != null || text.length() < SHORTEST || !startsAsGiven(text)) {
       return whole;
     }
@@ -245,13 +264,39 @@ final class Dates {
     return respelled.wrap(buffer, 0, Digits.DATE_LENGTH + rest);
   }
 
-  private @Nullable Text respellWhole(Column column, Text text) {
+  /** The same for a date whose time comes before its year. */
+  @Nullable Text respellYearLast(Column column, Text text) {
+    return respellWhole(Spellings.YEAR_LAST, column, text);
+  }
+
+  /** Whether some option would make a date of the text, or of what comes before its time. */
+  static boolean mayBeDate(Text text) {
+    int length = TimesOfDay.lengthBeforeAny(text);
+    if (length < SHORTEST || text.length() > LONGEST) {
+      return false;
+    }
+    String slashed = start(text, length).replace('-', '/').replace('.', '/');
+    String firstWord = slashed.split(" ", 2)[0];
+    return Spellings.DOUBTFUL.stream()
+            .anyMatch(each -> each.read(slashed) != null || each.read(firstWord) != null)
+        || Spellings.YEAR_LAST.read(start(text, text.length())) != null;
+  }
+
+  private @Nullable Text respellWhole(@Nullable DatePattern spelling, Column column, Text text) {
     String written = start(text, text.length());
-    DatePattern.Reading reading = given == null ? null : given.read(written);
+    DatePattern.Reading reading = spelling == null ? null : spelling.read(written);
     long date = reading == null ? NOT_PLAIN : inCentury(column, written, reading);
-    return reading == null || date == NOT_PLAIN
-        ? null
-        : Text.of(LocalDate.ofEpochDay(epochDay(date)) + reading.time());
+    if (reading == null || date == NOT_PLAIN) {
+      return null;
+    } else if (reading.time() == null) {
+      throw Numbers.bad(
+          column,
+          written,
+          "has a time that --date-format "
+              + pattern
+              + " doesn't settle; write the hour as HH, or as hh with an a for AM and PM");
+    }
+    return Text.of(LocalDate.ofEpochDay(epochDay(date)) + reading.time());
   }
 
   /** Most values that are no dates lack the separator that follows the first number. */

@@ -53,7 +53,9 @@ final class ParquetFeed implements FileFeed {
 
   private static void add(ParquetColumn stored, int from, int count, FedColumn target) {
     ParquetBatch batch = stored.batch;
-    if (stored.isText()) {
+    // A column that has no values may have any type.
+    ColumnType wanted = target.type.getType();
+    if (stored.isText() && (wanted == ColumnType.VARCHAR || wanted == ColumnType.BLOB)) {
       target.addStrings(batch, from, count);
       return;
     } else if (isAsStored(stored, target) && fit(stored, from, count, target.type)) {
@@ -103,6 +105,10 @@ final class ParquetFeed implements FileFeed {
   }
 
   private static void addConverted(ParquetColumn stored, int at, FedColumn target) {
+    if (target.type.getType() == ColumnType.VARCHAR || stored.isText()) {
+      throw new BadRecordException(
+          "there is a value, though the file's footer says that all are null");
+    }
     switch (target.type.getType()) {
       case TIME, TIMESTAMP, TIMESTAMPTZ -> target.add(stored.micros(at));
       case UUID -> target.add(stored.uuid(at));

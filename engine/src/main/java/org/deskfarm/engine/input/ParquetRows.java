@@ -42,6 +42,8 @@ final class ParquetRows implements RowInput {
 
   private final Dates textDates;
   private final NullWords nullWords;
+  private final TextOptions options;
+  private @Nullable PlainValues plainValues;
   private final Numbers typedNumbers = new Numbers(".", (byte) ',');
   private final Dates typedDates;
   private final long rowsBefore;
@@ -59,7 +61,7 @@ final class ParquetRows implements RowInput {
     places =
         new Places(new Header(names, true, names.size(), false, false, false, 0, 0, List.of()));
     columns = new ParquetValues[names.size()];
-    TextOptions options = readers.optionsOf(source);
+    options = readers.optionsOf(source);
     textNumbers = new Numbers(options.getDecimalMark(), (byte) ',');
     textDates = readers.dates(options);
     nullWords = new NullWords(options);
@@ -138,12 +140,23 @@ final class ParquetRows implements RowInput {
   @Override
   public Text plainField(int place) {
     ParquetValues values = at(place);
-    return values.text(values.seek(row));
+    Text value = values.text(values.seek(row));
+    if (plainValues == null) {
+      plainValues = new PlainValues(this, options, textNumbers, textDates);
+    }
+    return values.isText() ? plainValues.of(place, value) : value;
+  }
+
+  @Override
+  public boolean isEmptyText(int place) {
+    ParquetValues values = at(place);
+    return values.isText() && !values.isNull(values.seek(row));
   }
 
   @Override
   public Text peekText(Column column) {
-    return plainField(places.of(column)).asValue();
+    ParquetValues values = of(column);
+    return values.text(values.seek(row)).asValue();
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -64,7 +65,8 @@ public final class ParquetSchema {
     for (String name : file.names()) {
       try {
         ColumnSchema stored = file.column(ranges.size());
-        TypedColumn column = typeOf(stored, file).setName(name).build();
+        TypedColumn column =
+            typeOf(stored, file).setName(name).setAllNull(isAllNull(stored, groups)).build();
         columns.addColumns(column);
         ranges.add(file.ordersByValue(stored) ? range(stored, column, groups) : Optional.empty());
       } catch (TaskException unreadable) {
@@ -83,6 +85,15 @@ public final class ParquetSchema {
             .setRows(groups.stream().mapToLong(RowGroup::numRows).sum())
             .addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
     return new FileSchema(columns.build(), summary.build(), null);
+  }
+
+  private static boolean isAllNull(ColumnSchema stored, List<RowGroup> groups) {
+    return groups.stream()
+        .allMatch(
+            group -> {
+              Statistics known = group.columns().get(stored.columnIndex()).metaData().statistics();
+              return known != null && Objects.equals(known.nullCount(), group.numRows());
+            });
   }
 
   private static TypedColumn.Builder typeOf(ColumnSchema stored, ParquetFile file) {

@@ -1,11 +1,12 @@
 package org.deskfarm.engine.input;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
+import org.deskfarm.format.text.ColumnReading;
+import org.deskfarm.format.text.ColumnReading.Choice;
+import org.deskfarm.format.wire.TextOptions;
 
 /**
  * A row's values for readers that know no types, such as scripts. Those that are written in the
@@ -15,55 +16,61 @@ import org.deskfarm.api.Text;
  * has said which columns to rewrite.
  */
 final class PlainValues {
-  private final RowReader row;
+  private final Numbers numbers;
+  private final Dates dates;
+  private final TextOptions options;
+  private final List<ColumnReading> readings;
   private final Column[] columns;
-  private final boolean[] dated;
-  private final boolean[] numbered;
 
-  PlainValues(RowReader row) {
-    this.row = row;
-    dated = rewritten(row.options.getDateFormat(), row.options.getDateColumnsList());
-    numbered = rewritten(row.options.getDecimalMark(), row.options.getNumberColumnsList());
-    columns = new Column[dated.length];
-    for (int place = 0; place < dated.length; place++) {
-      if (dated[place] || numbered[place]) {
-        columns[place] = Column.named(row.columnNames().get(place));
+  PlainValues(RowInput rows, TextOptions options, Numbers numbers, Dates dates) {
+    this.numbers = numbers;
+    this.dates = dates;
+    this.options = options;
+    if (!options.getDateFormat().isEmpty()) {
+      options.getDateColumnsList().forEach(name -> rows.placeOf(Column.named(name)));
+    }
+    if (!options.getDecimalMark().isEmpty()) {
+      options.getNumberColumnsList().forEach(name -> rows.placeOf(Column.named(name)));
+    }
+    readings = ColumnReading.of(rows.columnNames(), options);
+    columns = new Column[readings.size()];
+    for (int place = 0; place < columns.length; place++) {
+      if (readings.get(place).takesDateFormat(options)
+          || readings.get(place).takesDecimalMark(options)) {
+        columns[place] = Column.named(rows.columnNames().get(place));
       }
     }
   }
 
-  /** By its place from 0, in the reader's current row. */
-  Text get(int place) {
-    Text value = row.field(place);
-    Text date = dated[place] ? row.dates.respell(columns[place], value) : null;
+  /** Of a value in the column at a place from 0. */
+  Text of(int place, Text value) {
+    Column column = columns[place];
+    if (column == null) {
+      return value;
+    }
+    ColumnReading reading = readings.get(place);
+    Text date = reading.takesDateFormat(options) ? dates.respell(column, value) : null;
     if (date != null) {
-      if (row.options.getDateColumnsCount() == 0 && isDigitsAlone(value)) {
-        throw doubt(
-            place, "may be a date or a number; name the columns of dates with --date-columns");
+      if (reading.dates() == Choice.OPEN && isDigitsAlone(value)) {
+        throw Numbers.bad(
+            column,
+            value.toString(),
+            "may be a date or a number; name the columns of dates with --date-columns");
       }
       return date;
     }
-    Text number = numbered[place] ? row.numbers.respell(value) : null;
-    if (number != null && row.options.getNumberColumnsCount() == 0 && isOpenEnded(value, number)) {
-      throw doubt(
-          place,
+    Text number = reading.takesDecimalMark(options) ? numbers.respell(value) : null;
+    if (number != null && reading.numbers() == Choice.OPEN && isOpenEnded(value, number)) {
+      throw Numbers.bad(
+          column,
+          value.toString(),
           "may be a negative amount or an open range; name the columns of amounts with"
               + " --number-columns");
     }
     return number != null ? number : value;
   }
 
-  /** By place: none if no spelling is declared, or else the named columns, or else all. */
-  private boolean[] rewritten(String spelling, List<String> named) {
-    boolean[] chosen = new boolean[row.fieldCount()];
-    if (!spelling.isEmpty()) {
-      Arrays.fill(chosen, named.isEmpty());
-      named.forEach(name -> chosen[row.placeOf(Column.named(name))] = true);
-    }
-    return chosen;
-  }
-
-  private static boolean isDigitsAlone(Text value) {
+  static boolean isDigitsAlone(Text value) {
     for (int at = 0; at < value.length(); at++) {
       byte next = value.byteAt(at);
       if (next > ' ' && !isDigit(next)) {
@@ -88,9 +95,5 @@ final class PlainValues {
 
   private static boolean isDigit(byte character) {
     return character >= '0' && character <= '9';
-  }
-
-  private BadRecordException doubt(int place, String problem) {
-    return Numbers.bad(columns[place], row.field(place).toString(), problem);
   }
 }

@@ -15,6 +15,9 @@ public interface RowInput extends RecordInput, Row {
   /** A value for a reader that knows no types, with dates and numbers in their plain spellings. */
   Text plainField(int place);
 
+  /** Whether an empty field is text of no length, in a format that tells that from NULL. */
+  boolean isEmptyText(int place);
+
   /** The rest of the rows, some at a time. */
   RowBatch batches();
 

@@ -14,6 +14,7 @@ import org.deskfarm.api.Text;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.table.Table;
 import org.deskfarm.format.text.Allowance;
+import org.deskfarm.format.text.ColumnReading;
 import org.deskfarm.format.text.Head;
 import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.Quoting;
@@ -50,6 +51,7 @@ public final class RowReader extends RecordReader implements RowInput {
   private final int fieldCount;
   private final TableRows tableRows;
   private @Nullable PlainValues plainValues;
+  private @Nullable List<ColumnReading> readings;
   private @Nullable UnprovenNames unproven;
 
   /** A row of so many fields, on one line, needs no further check. -1 if every row does. */
@@ -107,7 +109,9 @@ public final class RowReader extends RecordReader implements RowInput {
     this.readers = readers;
     dates = readers.dates(options);
     plainDates =
-        options.getDateFormat().isEmpty() ? dates : readers.dates(TextOptions.getDefaultInstance());
+        options.getDateFormat().isEmpty()
+            ? dates
+            : readers.dates(options.toBuilder().clearDateFormat().build());
     tableRows = new TableRows(this);
   }
 
@@ -228,16 +232,26 @@ public final class RowReader extends RecordReader implements RowInput {
 
   /** A reader of one column's fields, which are in this file's spellings, as typed values. */
   public TypedValue typedValue(int place) {
-    return new TypedValue(this, place, plainDates);
+    if (readings == null) {
+      readings = ColumnReading.of(columnNames(), options);
+    }
+    return new TypedValue(this, readings.get(place), plainDates);
   }
 
   /** As {@link #field}, with dates and numbers {@link PlainValues respelled}. */
   @Override
   public Text plainField(int index) {
     if (plainValues == null) {
-      plainValues = new PlainValues(this);
+      plainValues = new PlainValues(this, options, numbers, dates);
     }
-    return plainValues.get(index);
+    return plainValues.of(index, field(index));
+  }
+
+  @Override
+  public boolean isEmptyText(int place) {
+    return options.getOutput().getFromQuery()
+        && place < splitter.fields()
+        && splitter.quotes(place) == 1;
   }
 
   @Override

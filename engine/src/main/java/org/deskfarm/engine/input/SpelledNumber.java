@@ -25,9 +25,12 @@ record SpelledNumber(Column column, String written, BigDecimal value) {
    */
   private static final Pattern BOTH_MARKS = Pattern.compile("\\d,\\d{3}\\.\\d");
 
-  /** Excel's accounting format. A dash with no padding more often means that nothing is known. */
+  /**
+   * Excel's accounting format. A dash with no padding, or with none in front, more often means that
+   * nothing is known.
+   */
   private static final Pattern ACCOUNTING_ZERO =
-      Pattern.compile("\\h*\\p{Sc}?\\h*-\\h{2,}\\p{Sc}?\\h*");
+      Pattern.compile("(?!-\\h*$)\\h*\\p{Sc}?\\h*-\\h{2,}\\p{Sc}?\\h*");
 
   /**
    * Groups have three digits, or two as in India's 11,23,592. An accounting format pads after its
@@ -80,8 +83,7 @@ record SpelledNumber(Column column, String written, BigDecimal value) {
 
   /** Null if it is no number with this decimal mark. */
   static @Nullable BigDecimal valueOf(String written, String mark) {
-    // In a column of padded words, a dash has spaces only after it.
-    if (ACCOUNTING_ZERO.matcher(written).matches() && !written.matches("-\\h*")) {
+    if (ACCOUNTING_ZERO.matcher(written).matches()) {
       return BigDecimal.ZERO;
     }
     Matcher parts = written.length() > LONGEST ? null : parts(written, mark);

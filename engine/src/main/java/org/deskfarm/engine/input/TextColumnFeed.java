@@ -37,12 +37,7 @@ final class TextColumnFeed {
 
   /** That of the reader's current row. */
   void addField() {
-    RowSplitter row = reader.splitter;
-    int place = target.place;
-    add(
-        reader.field(place),
-        place < row.fields() && row.end(place) > row.start(place),
-        reader.window.ascii);
+    add(reader.field(target.place), reader.isEmptyText(target.place), reader.window.ascii);
   }
 
   /** A table's rows must be asked for in order. */

@@ -10,6 +10,7 @@ import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.ValueRanges;
+import org.deskfarm.format.table.Cells;
 import org.deskfarm.format.table.Figures;
 import org.deskfarm.format.table.TableColumn;
 import org.deskfarm.format.text.Allowance;
@@ -131,6 +132,9 @@ final class TextJudge {
       for (int place = 0; place < surveys.length; place++) {
         if (!surveys[place].isSettled()) {
           add(place, reader.rawField(place));
+          if (reader.isEmptyText(place)) {
+            surveys[place].addEmptyText();
+          }
         }
       }
     } catch (BadRecordException e) {
@@ -177,12 +181,21 @@ final class TextJudge {
     }
     Figures figures = stored.figures();
     long[] dates = stored.dates();
+    if (figures == null && dates == null && stored.parts() == 1) {
+      Cells first = stored.spellOne(stored.firstFilled());
+      return survey.addSerials(
+          reader.splitter.value(first.bytes(), first.start(0), first.end(0), new Text()));
+    }
     return figures != null
         ? reader.numbers.readsAsStored(figures, false) && survey.addNumbers(figures, count)
         : dates != null && survey.addDates(dates, count, reader.dates);
   }
 
   private void addFields(TableRows table, int place) {
+    if (reader.options.getOutput().getFromQuery()
+        && table.table.column(place).cells().totalLength(table.table.rows()) > 0) {
+      surveys[place].addEmptyText();
+    }
     try {
       for (int row = 0; row < table.table.rows() && !surveys[place].isSettled(); row++) {
         table.moveTo(row);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 
 import java.math.BigDecimal;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
@@ -12,61 +11,38 @@ import org.deskfarm.api.Text;
 import org.deskfarm.format.scan.Digits;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.ValueRange;
-import org.deskfarm.format.text.ColumnNames;
+import org.deskfarm.format.text.ColumnReading;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.TypedColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the fields of one column of text as typed values, and holds the last. The put judges types
- * with it, so it can read every field of a file as the type that its schema gives, or a wider one.
+ * Reads the fields of one column of text as typed values, and holds the last. The {@link
+ * ValueJudge} reads with it too, so it can read every field of a file as the type that its schema
+ * gives, or a wider one.
  */
 public final class TypedValue {
-  private static final Map<String, Double> NOT_FINITE =
-      Map.of(
-          "NaN",
-          Double.NaN,
-          "nan",
-          Double.NaN,
-          "inf",
-          Double.POSITIVE_INFINITY,
-          "Inf",
-          Double.POSITIVE_INFINITY,
-          "Infinity",
-          Double.POSITIVE_INFINITY,
-          "-inf",
-          Double.NEGATIVE_INFINITY,
-          "-Inf",
-          Double.NEGATIVE_INFINITY,
-          "-Infinity",
-          Double.NEGATIVE_INFINITY);
+  /** As DuckDB reads them. */
+  private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?(nan|inf|infinity)");
+
   private static final int LONGEST_WORD = "-Infinity".length();
+
+  private static final int SHORTEST_UNIX_TIME = "Tue May 7 13:45:10 2024".length();
 
   // Of a full-width character in UTF-8.
   private static final int WIDE_BYTES = 3;
   private static final byte FIRST_WIDE_BYTE = (byte) 0xEF;
 
-  /** A telephone number, an area code and an open range. */
-  private static final Pattern NO_AMOUNT =
-      Pattern.compile("\\+[\\d\\h]+|\\(0\\d+\\)|(?!.*[.,]\\d\\d-).*\\d-\\D*");
-
-  private static final Pattern SPACED_DIGITS = Pattern.compile("\\d+(\\h\\d+)+");
-
   /** A process remembers every name of a Column, and a put may meet millions. */
-  private static final Column VALUE = Column.named("the value");
+  static final Column VALUE = Column.named("the value");
 
-  private final Numbers numbers;
-  private final Dates dates;
+  final Numbers numbers;
+  final Dates dates;
+  final TextOptions options;
+  final ColumnReading reading;
+  final boolean hasFormat;
   private final Dates plainDates;
-  private final boolean hasMark;
-  private final boolean hasFormat;
-  private final boolean fromQuery;
-
-  /** The options name it as one of amounts, or of dates, so nothing else is suspected. */
-  private final boolean numbered;
-
-  private final boolean dated;
 
   private final ClockTime time = new ClockTime();
   private final Text bare = new Text();
@@ -76,29 +52,17 @@ public final class TypedValue {
   int scale;
   @Nullable BigDecimal large;
 
-  /** Its column is known to hold doubles, so no more digits need be counted. */
-  boolean expectsReal;
-
-  private double real;
+  double real;
   private long micros;
   private boolean truth;
-  private boolean wasMoment;
 
-  TypedValue(RowReader reader, int place, Dates plainDates) {
-    String name = reader.columnNames().get(place);
-    TextOptions options = reader.options;
+  TypedValue(RowReader reader, ColumnReading reading, Dates plainDates) {
+    this.reading = reading;
+    this.plainDates = plainDates;
+    options = reader.options;
     numbers = reader.numbers;
     dates = reader.dates;
-    this.plainDates = plainDates;
-    numbered =
-        ColumnNames.withoutLayout(options.getNumberColumnsList())
-            .contains(ColumnNames.withoutLayout(name));
-    dated =
-        ColumnNames.withoutLayout(options.getDateColumnsList())
-            .contains(ColumnNames.withoutLayout(name));
-    fromQuery = options.getOutput().getFromQuery();
-    hasMark = !options.getDecimalMark().isEmpty();
-    hasFormat = !options.getDateFormat().isEmpty() && (dated || options.getDateColumnsCount() == 0);
+    hasFormat = reading.takesDateFormat(options);
   }
 
   /**
@@ -138,7 +102,7 @@ public final class TypedValue {
 
   /** A field of any type in that type's plain spelling. NULL is empty. */
   public String spell(Text field, TypedColumn as) {
-    if (as.getType() == ColumnType.VARCHAR || fromQuery) {
+    if (as.getType() == ColumnType.VARCHAR || options.getOutput().getFromQuery()) {
       return string(field);
     } else if (!read(field, as)) {
       return "";
@@ -174,39 +138,6 @@ public final class TypedValue {
     return truth;
   }
 
-  /**
-   * Reads a field as what it can only be. A whole number with no mark is a BIGINT, however long.
-   */
-  ColumnType judge(Text written) {
-    Text field = narrowed(written);
-    if (strip(field).isEmpty()) {
-      return ColumnType.NO_VALUES;
-    } else if (readTruth("true", "false")) {
-      return ColumnType.BOOLEAN;
-    }
-    // No text but a row of digits is both a number and a date, so the likelier is tried first.
-    boolean momentFirst = dated || (wasMoment && numbers.scan(bare) == NOT_PLAIN);
-    ColumnType type = tryAs(momentFirst, field);
-    if (type == ColumnType.VARCHAR && (momentFirst || mayBeMoment())) {
-      type = tryAs(!momentFirst, field);
-      wasMoment = !momentFirst;
-    }
-    return type;
-  }
-
-  private ColumnType tryAs(boolean moment, Text field) {
-    try {
-      return moment ? readMoment() : judgeNumber(field);
-    } catch (BadRecordException noneOrDoubtful) {
-      return ColumnType.VARCHAR;
-    }
-  }
-
-  /** Whether digits alone are a date here. */
-  boolean isDated() {
-    return dated;
-  }
-
   /** Whether a type of exact numbers holds this one. */
   static boolean holds(TypedColumn type, BigDecimal value) {
     int bits = ColumnTypes.bits(type.getType());
@@ -240,62 +171,14 @@ public final class TypedValue {
         : digits / Math.powExact(10L, as.getPrecision()) == 0;
   }
 
-  private ColumnType judgeNumber(Text field) {
-    int first = bare.byteAt(0) == '-' ? 1 : 0;
-    if (bare.length() > first + 1
-        && bare.byteAt(first) == '0'
-        && Character.isDigit(bare.byteAt(first + 1))) {
-      return ColumnType.VARCHAR;
-    }
-    real = expectsReal && bare.length() > LONGEST_WORD ? numbers.fullPrecision(bare) : Double.NaN;
-    if (Double.isFinite(real)) {
-      return ColumnType.DOUBLE;
-    }
-    large = null;
-    digits =
-        bare.length() > 1 && bare.byteAt(0) == '(' && bare.byteAt(1) == '0'
-            ? NOT_PLAIN
-            : numbers.scanAmount(bare);
-    scale = numbers.scale();
-    if (digits != NOT_PLAIN && !numbers.isDoubtful(scale, false)) {
-      return scale == 0 ? ColumnType.BIGINT : ColumnType.DECIMAL;
-    } else if (readNotFinite()) {
-      return ColumnType.DOUBLE;
-    } else if (!Numbers.mayBeNumber(bare)) {
-      return ColumnType.VARCHAR;
-    }
-    String written = string(bare);
-    if (written.indexOf('e') >= 0 || written.indexOf('E') >= 0) {
-      real = numbers.toDouble(VALUE, bare);
-      // 12E3 is a part's number. No program writes a double so.
-      return written.chars().allMatch(Character::isLetterOrDigit) && written.contains("E")
-          ? ColumnType.VARCHAR
-          : ColumnType.DOUBLE;
-    } else if (digits == NOT_PLAIN && !Double.isNaN(numbers.fullPrecision(bare))) {
-      large = new BigDecimal(written);
-    } else if (!numbered
-        && (NO_AMOUNT.matcher(written).matches()
-            || (!hasMark && SPACED_DIGITS.matcher(written).matches()))) {
-      return ColumnType.VARCHAR;
-    } else {
-      large = numbers.toDecimal(VALUE, field);
-    }
-    scale = large.scale();
-    return scale == 0 ? ColumnType.BIGINT : ColumnType.DECIMAL;
-  }
-
-  /** Spares the formatters ids and words. Digits alone may be an amount or an id. */
-  private boolean mayBeMoment() {
-    String written = string(bare);
-    long figures = written.chars().filter(Character::isDigit).count();
-    return figures >= 3
-        && figures < written.length()
-        && (hasFormat || Character.isDigit(written.charAt(0)) || written.contains(" "));
-  }
-
-  /** A date, a time, or both. Otherwise VARCHAR. */
-  private ColumnType readMoment() {
+  /** Of the field that was last stripped: a date, a time, or both. Otherwise VARCHAR. */
+  ColumnType readMoment() {
     Text respelled = hasFormat ? dates.respell(VALUE, bare) : null;
+    if (respelled == null
+        && bare.length() >= SHORTEST_UNIX_TIME
+        && Character.isLetter(bare.byteAt(0))) {
+      respelled = plainDates.respellYearLast(VALUE, bare);
+    }
     Text written = respelled != null ? respelled : bare;
     Dates calendar = respelled != null || !hasFormat ? plainDates : dates;
     int length =
@@ -325,13 +208,21 @@ public final class TypedValue {
     return time.hasOffset ? ColumnType.TIMESTAMPTZ : ColumnType.TIMESTAMP;
   }
 
-  private boolean readNotFinite() {
-    Double value = bare.length() <= LONGEST_WORD ? NOT_FINITE.get(string(bare)) : null;
-    real = value == null ? 0 : value;
-    return value != null;
+  boolean readNotFinite() {
+    if (bare.length() > LONGEST_WORD
+        || bare.byteAt(bare.length() - 1) < 'A'
+        || !NOT_FINITE.matcher(string(bare)).matches()) {
+      return false;
+    }
+    boolean infinite = (bare.byteAt(bare.length() - 1) | ' ') != 'n';
+    real =
+        !infinite
+            ? Double.NaN
+            : bare.byteAt(0) == '-' ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+    return true;
   }
 
-  private boolean readTruth(String yes, String no) {
+  boolean readTruth(String yes, String no) {
     truth = isWord(yes);
     return truth || isWord(no);
   }
@@ -345,7 +236,7 @@ public final class TypedValue {
   }
 
   /** A field that ends in a full-width digit, as East Asian keyboards type them, in ASCII. */
-  private static Text narrowed(Text field) {
+  static Text narrowed(Text field) {
     int last = field.length() - WIDE_BYTES;
     if (last < 0 || field.byteAt(last) != FIRST_WIDE_BYTE) {
       return field;
@@ -360,11 +251,11 @@ public final class TypedValue {
         : field;
   }
 
-  private Text strip(Text field) {
+  Text strip(Text field) {
     return RowReader.withoutSpaces(bare.wrap(field));
   }
 
-  private static String string(Text text) {
+  static String string(Text text) {
     return new String(text.bytes(), text.offset(), text.length(), UTF_8);
   }
 }

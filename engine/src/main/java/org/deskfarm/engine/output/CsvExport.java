@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
@@ -13,6 +14,8 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Readers;
 import org.deskfarm.engine.input.RowInput;
 import org.deskfarm.engine.input.Source;
+import org.deskfarm.format.schema.FolderColumns;
+import org.deskfarm.format.text.Allowance;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TaskFailure.Blame;
@@ -24,11 +27,11 @@ import org.deskfarm.format.wire.TextOptions;
  */
 public final class CsvExport {
 
-  private final HiveFolders partitions = new HiveFolders();
   private final Readers readers;
   private final Lines out;
   private List<String> names = List.of();
   private String firstFile = "";
+  private boolean hasBlankRows;
 
   /** How many unnamed columns at the end of a header are written. */
   private int unnamedKept = Integer.MAX_VALUE;
@@ -41,13 +44,19 @@ public final class CsvExport {
   /** As {@link #add} for each. Unnamed last columns are kept only if every file has them. */
   public void addAll(List<Source> sources) throws IOException {
     List<Column> known = List.of();
+    var folder = new FolderColumns();
     for (Source source : sources) {
       try (RowInput rows = readers.rows(source, known)) {
         if (rows.fieldCount() > 0) {
           known = rows.columnNames().stream().map(Column::named).toList();
           unnamedKept = Math.min(unnamedKept, unnamed(rows));
+          folder.add(rows.file(), rows.columnNames(), rows.next());
         }
       }
+    }
+    Optional<String> problem = folder.problemOfWhole();
+    if (problem.isPresent()) {
+      throw new TaskException(Blame.INPUT, problem.get());
     }
     for (Source source : sources) {
       add(source);
@@ -66,13 +75,17 @@ public final class CsvExport {
         firstFile = source.path();
         IntStream.range(0, names.size()).forEach(i -> write(Text.of(names.get(i)), i));
       }
-      partitions.add(rows.file(), name -> rows.fieldCount() == 0 || rows.has(Column.named(name)));
+
       int[] places = rows.fieldCount() == 0 ? new int[0] : placesIn(rows);
       while (rows.next()) {
         try {
+          boolean blank = places.length > 1;
           for (int field = 0; field < places.length; field++) {
-            write(rows.plainField(places[field]), field);
+            Text value = rows.plainField(places[field]);
+            blank &= value.isEmpty();
+            write(value, field, value.isEmpty() && rows.isEmptyText(places[field]));
           }
+          hasBlankRows |= blank;
           for (int field = places.length; field < rows.fieldCount(); field++) {
             if (!rows.plainField(field).isEmpty()) {
               throw new BadRecordException(
@@ -93,6 +106,12 @@ public final class CsvExport {
     for (List<String> row : table) {
       IntStream.range(0, row.size()).forEach(field -> write(Text.of(row.get(field)), field));
     }
+  }
+
+  /** The options without which a put would not read back all that was written. */
+  public TextOptions reading() {
+    var options = TextOptions.newBuilder();
+    return (hasBlankRows ? options.addAllowed(Allowance.BLANKS.word()) : options).build();
   }
 
   public void finish() {
@@ -130,8 +149,12 @@ public final class CsvExport {
   }
 
   private void write(Text value, int field) {
-    if (value.isEmpty() && names.size() == 1) {
-      // An empty line would be taken for no row at all.
+    write(value, field, false);
+  }
+
+  private void write(Text value, int field, boolean emptyText) {
+    // An empty line would be taken for no row at all.
+    if (emptyText || (value.isEmpty() && names.size() == 1)) {
       out.append("\"\"");
     }
     out.appendCsv(value);

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.schema.ValueRange;
@@ -49,24 +51,49 @@ class TypesTest {
           0.5|0.30000000000000004     => DOUBLE 0.30000000000000004 0.5
           1e-05|2                     => DOUBLE 1.0E-5 2.0
           1.5|NaN                     => DOUBLE
-          10115|01067                 => VARCHAR MIXED_TEXT
+          10115|01067                 => VARCHAR SURE
           9|１２０|－３               => BIGINT -3 120
           9|１２．５                  => DECIMAL(18,1) 9.0 12.5
-          10115|０１０６７            => VARCHAR MIXED_TEXT
+          10115|０１０６７            => VARCHAR SURE
           ２０２４－０２－２９        => DATE 2024-02-29 2024-02-29
-          1|NA                        => VARCHAR MIXED_TEXT
-          +4420794609|+4930123        => VARCHAR MIXED_TEXT
-          12E3|45E1                   => VARCHAR MIXED_TEXT
-          65-|18                      => VARCHAR MIXED_TEXT
-          roof|pipe                   => VARCHAR WORDS
-          1,5|2                       => VARCHAR UNMARKED_NUMBERS
-          01/02/2024|31/12/2024       => VARCHAR UNFORMATTED_DATES
-          20-45-67|40-11-02           => VARCHAR MIXED_TEXT
-          12-AB-34                    => VARCHAR MIXED_TEXT
+          1|NA                        => VARCHAR MATCHING
+          +4420794609|+4930123        => VARCHAR SURE
+          12E3|45E1                   => VARCHAR SURE
+          65-|18                      => VARCHAR PRINTING
+          roof|pipe                   => VARCHAR SURE
+          1,5|2                       => VARCHAR PRINTING
+          01/02/2024|31/12/2024       => VARCHAR PRINTING
+          20-45-67|40-11-02           => VARCHAR SURE
+          12-AB-34                    => VARCHAR SURE
           true|FALSE                  => BOOLEAN
+          9.5|-nan|INF                => DOUBLE
+          202405070000000001|nan      => VARCHAR MATCHING
+          202405070000000001|2.02405E+17 => VARCHAR CASTING
+          1.123456789012345678|0.5    => DECIMAL(38,18) 0.500000000000000000 1.123456789012345678
+          12.5|NA                     => VARCHAR CASTING
+          900|12 000                  => VARCHAR PRINTING
+          18-24|65-                   => VARCHAR MATCHING
+          $100|100                    => BIGINT 100 100
+          $100|£100|¥100              => VARCHAR PRINTING
+          40    |-     |60            => VARCHAR MATCHING
+          $ 5.00 | $ -   |$1.00       => DECIMAL(18,2) 0.00 5.00
+          123|\u00a000123             => VARCHAR MATCHING
+          1.250|999|12.500            => VARCHAR PRINTING
+          1.250|1.035                 => DECIMAL(18,3) 1.035 1.250
+          31/01/2024|00/00/0000       => VARCHAR PRINTING
+          906,93|#N/A                 => VARCHAR PRINTING
+          9/30/2023, 1:45:00 PM       => VARCHAR PRINTING
+          | 31/01/2023                => VARCHAR PRINTING
+          25JAN45                     => VARCHAR PRINTING
+          2024.1.3|4000.10.15         => VARCHAR SURE
+          2024.05.07                  => DATE 2024-05-07 2024-05-07
+          2024-05-07 23:00-05:00|2024-05-01 => TIMESTAMPTZ 2024-05-01 00:00:00+00 2024-05-08 04:00:00+00
+          Tue May 07 13:45:10 UTC 2024 => TIMESTAMPTZ 2024-05-07 13:45:10+00 2024-05-07 13:45:10+00
+          Tue May  7 13:45:10 2024    => TIMESTAMP 2024-05-07 13:45:10 2024-05-07 13:45:10
+          Tue May 07 13:45:10 CST 2024 => VARCHAR PRINTING
           2024-02-29|1-Mar-1850       => DATE 1850-03-01 2024-02-29
-          2024-02-29|2023-02-29       => VARCHAR MIXED_TEXT
-          2024-02-29|7                => VARCHAR MIXED_TEXT
+          2024-02-29|2023-02-29       => VARCHAR MATCHING
+          2024-02-29|7                => VARCHAR MATCHING
           20240229|20240301           => BIGINT 20240229 20240301
           2024-02-29|2024-03-01T13:05:09.25 => TIMESTAMP 2024-02-29 00:00:00 2024-03-01 13:05:09.25
           2024-03-01 00:30:00+02:00   => TIMESTAMPTZ 2024-02-29 22:30:00+00 2024-02-29 22:30:00+00
@@ -91,7 +118,7 @@ class TypesTest {
       delimiterString = "=>",
       textBlock =
           """
-          v varchar       => 1|2         => VARCHAR DECLARED_TEXT
+          v varchar       => 1|2         => VARCHAR SURE
           V DECIMAL(4, 2) => 007|99.5    => DECIMAL(4,2) 7.00 99.50
           "v" DATE, n INT => 20240229    => DATE 2024-02-29 2024-02-29
           v DOUBLE        => 12.50       => DOUBLE 12.5 12.5
@@ -135,20 +162,64 @@ class TypesTest {
           999999999999999999 & 0.5       => DECIMAL(38,1) 0.5 999999999999999999.0
           1.25 & 1e+20                   => DOUBLE 1.25 1.0E20
           | & 7                          => BIGINT 7 7
-          1,5 & 2                        => VARCHAR UNMARKED_NUMBERS
-          1,5 & P7                       => VARCHAR MIXED_TEXT
-          1,5 & roof                     => VARCHAR MIXED_TEXT
-          10115 & 01067                  => VARCHAR MIXED_TEXT
+          1,5 & 2                        => VARCHAR PRINTING
+          1,5 & P7                       => VARCHAR PRINTING
+          1,5 & roof                     => VARCHAR PRINTING
+          10115 & 01067                  => VARCHAR SURE
           2024-01-01 & 2024-01-02 08:00  => TIMESTAMP 2024-01-01 00:00:00 2024-01-02 08:00:00
-          9007199254740993 & 1e+20       => no type holds them all
-          2024-01-01 & 7                 => no type holds them all
-          roof & 7                       => no type holds them all
-          2024-01-02 08:00 & 2024-01-02 08:00Z => no type holds them all
+          9007199254740993 & 1e+20       => VARCHAR CASTING
+          2024-01-01 & 7                 => VARCHAR MATCHING
+          roof & 7                       => VARCHAR MATCHING
+          2024-01-02 08:00 & 2024-01-02 08:00Z => VARCHAR CASTING
+          0.6666666666666666|0.5 & 0.3333333333333333 => DOUBLE
+          0.5 & 0.3333333333333333       => DOUBLE
+          30-Jan-24 & 3-Sept-24          => VARCHAR PRINTING
+          $100 & £100                    => VARCHAR PRINTING
+          1.250 & 999                    => VARCHAR PRINTING
+          1.250|999 & 0.5                => DECIMAL(18,3) 0.500 999.000
           """)
   void typesWidenWithoutLossOrConflict(String files, String expected) throws IOException {
     List<String> each = List.of(files.split(" & ", -1));
     assertThat(column(Records.DEFAULTS, each.toArray(String[]::new))).contains(expected);
     assertThat(column(Records.DEFAULTS, each.reversed().toArray(String[]::new))).contains(expected);
+  }
+
+  @Test
+  void aFormatLosesNoZoneAndNoTime() throws IOException {
+    var options = TextOptions.newBuilder().setDateFormat("dd.MM.yyyy HH.mm VV");
+    assertThat(
+            column(options.build(), "07.05.2024 13.45 EUROPE/BERLIN|07.05.2024 13.45 US/EASTERN"))
+        .isEqualTo("TIMESTAMPTZ 2024-05-07 11:45:00+00 2024-05-07 17:45:00+00");
+    assertThat(column(options.build(), "27.10.2024 02.30 Europe/Berlin"))
+        .isEqualTo("VARCHAR PRINTING");
+    assertThat(column(options.setDateFormat("dd.MM.yyyy hh.mm").build(), "07.05.2024 09.15"))
+        .isEqualTo("VARCHAR PRINTING");
+  }
+
+  @Test
+  void anOptionIsAppliedOrLeavesDoubt() throws IOException {
+    var digits = TextOptions.newBuilder().setDateFormat("ddMMyyyy").setFirstYear(1910);
+    assertThat(column(digits.build(), "31012023|01032024")).isEqualTo("VARCHAR PRINTING");
+    assertThat(column(digits.build(), "99999999")).startsWith("BIGINT");
+    assertThat(column(digits.addDateColumns("n").build(), "15-Jan-25"))
+        .isEqualTo("DATE 1925-01-15 1925-01-15");
+    var others = TextOptions.newBuilder().setDecimalMark(",").addNumberColumns("n").build();
+    assertThat(column(others, "1.035")).isEqualTo("VARCHAR MATCHING");
+    assertThat(column(others, "1035")).startsWith("BIGINT");
+    assertThat(
+            column(
+                TextOptions.newBuilder().addNullWords("NA").addNullWords("-999").build(),
+                "7|NA| NA|\"NA\"|-999|12"))
+        .isEqualTo("BIGINT 7 12");
+  }
+
+  @Test
+  void aNumberAmongNamesIsAName() throws IOException {
+    String names = IntStream.range(1, 40).mapToObj("a"::repeat).collect(Collectors.joining("|"));
+    assertThat(column(Records.DEFAULTS, "1664|" + names)).isEqualTo("VARCHAR SURE");
+    assertThat(column(Records.DEFAULTS, "1664|".repeat(50) + names)).isEqualTo("VARCHAR MATCHING");
+    assertThat(column(Records.DEFAULTS, "NA|".repeat(5_000) + "1,250"))
+        .isEqualTo("VARCHAR PRINTING");
   }
 
   @Test
@@ -280,13 +351,16 @@ class TypesTest {
                           + ValueRange.spell(column, range.least())
                           + " "
                           + ValueRange.spell(column, range.greatest()))
-              .orElse(column.getType() == ColumnType.VARCHAR ? " " + column.getText() : "");
+              .orElse(
+                  column.getType() == ColumnType.VARCHAR
+                      ? " " + field.doubt().map(doubt -> doubt.allowed().name()).orElse("SURE")
+                      : "");
     } catch (IllegalArgumentException refusal) {
       return String.valueOf(refusal.getMessage());
     }
   }
 
-  private static NamedFile judged(String text, TextOptions options) throws IOException {
+  static NamedFile judged(String text, TextOptions options) throws IOException {
     FileSchema schema = FileSchema.judge(Records.fetched("/a", text), options);
     if (schema.problem() != null) {
       throw new IllegalArgumentException(schema.problem());

@@ -30,8 +30,10 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
    * @param column with a type that holds its values in every file
    * @param range unless it has none, or that of some file isn't known
    * @param files how many files have it. It is NULL in the others
+   * @param doubt what its values keep a query from doing with it
    */
-  public record Field(TypedColumn column, Optional<ValueRange> range, int files) {}
+  public record Field(
+      TypedColumn column, Optional<ValueRange> range, int files, Optional<Doubt> doubt) {}
 
   /**
    * A file of the table, whose manifest has its schema.
@@ -42,6 +44,11 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
   public record TableFile(NamedFile file, ColumnList own, List<Integer> fields) {
     public FileSummary summary() {
       return file.getManifest().getSummary();
+    }
+
+    /** As its header has them. */
+    public List<String> names() {
+      return own.getColumnsList().stream().map(TypedColumn::getName).toList();
     }
 
     /** What to tell the user, if it is one of the {@link TableSchema#unproven} files. */
@@ -117,9 +124,9 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
         .getVerdictBuilder()
         .setHeaderUnproven(
             splits.stream().anyMatch(each -> each.getSummary().getVerdict().getHeaderUnproven()));
-    List<Field> fields = columns.stream().map(Widening::fieldOfParts).toList();
-    List<TypedColumn> types = fields.stream().map(Field::column).toList();
-    summary.addAllRanges(ValueRanges.pack(types, fields.stream().map(Field::range).toList()));
+    List<TypedColumn> types = columns.stream().map(Widening::column).toList();
+    summary.addAllRanges(ValueRanges.pack(types, columns.stream().map(Widening::range).toList()));
+
     return first.toBuilder()
         .setColumns(ColumnList.newBuilder().addAllColumns(types).build().toByteString())
         .setSummary(summary)
@@ -130,6 +137,14 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
   public static Manifest asRead(NamedFile file) {
     Manifest own = file.getManifest();
     return own.hasUnpacked() ? own.getUnpacked() : own;
+  }
+
+  public FolderColumns folderColumns() {
+    var folder = new FolderColumns();
+    for (TableFile each : files) {
+      folder.add(each.file.getPath(), each.names(), each.summary().getRows() > 0);
+    }
+    return folder;
   }
 
   public long rows() {

@@ -3,7 +3,9 @@ package org.deskfarm.format.text;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -14,8 +16,10 @@ import java.time.temporal.TemporalQueries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +34,19 @@ public final class DatePattern {
       Pattern.compile("'[^']*'|(?<![A-Za-z])(?:(d)d|(M)M)(?![A-Za-z])");
   private static final Pattern TIME_AT_END = Pattern.compile("(,? +|'T'|:)[Hhk][^yuMd]*$");
 
+  private static final Pattern WORD = Pattern.compile("[A-Za-z]+");
+  private static final DateTimeFormatter ZONE_NAME = formatter("z");
+
   private final List<DateTimeFormatter> fullYears = new ArrayList<>();
   private final List<DateTimeFormatter> shortYears = new ArrayList<>();
 
   /**
    * A date as it was written. A two-digit year is given as one from 2000 to 2099.
    *
-   * @param time if the pattern read one: a space, and then as in ISO 8601
+   * @param time if the pattern read one: a space, and then as in ISO 8601. A zone that has no one
+   *     offset stays as it was written. Null if what it read makes no time, as hh without AM or PM
    */
-  public record Reading(LocalDate date, boolean twoDigitYear, String time) {}
+  public record Reading(LocalDate date, boolean twoDigitYear, @Nullable String time) {}
 
   /**
    * @throws IllegalArgumentException if it is no pattern
@@ -82,7 +90,7 @@ public final class DatePattern {
         // Most misfits show here, without the cost of an exception.
         if (format.parseUnresolved(written, new ParsePosition(0)) != null) {
           TemporalAccessor parsed = format.parse(written);
-          return new Reading(LocalDate.from(parsed), twoDigitYear, time(parsed));
+          return new Reading(LocalDate.from(parsed), twoDigitYear, time(parsed, written));
         }
       } catch (DateTimeException e) {
         // The next form may fit.
@@ -91,12 +99,41 @@ public final class DatePattern {
     return null;
   }
 
-  private static String time(TemporalAccessor parsed) {
+  private static @Nullable String time(TemporalAccessor parsed, String written) {
     LocalTime time = parsed.query(TemporalQueries.localTime());
+    if (time == null) {
+      return Stream.of(ChronoField.values())
+              .anyMatch(field -> field.isTimeBased() && parsed.isSupported(field))
+          ? null
+          : "";
+    }
+    return " " + DateTimeFormatter.ISO_LOCAL_TIME.format(time) + zone(parsed, written);
+  }
+
+  private static String zone(TemporalAccessor parsed, String written) {
     ZoneOffset offset = parsed.query(TemporalQueries.offset());
-    return time == null
-        ? ""
-        : " " + DateTimeFormatter.ISO_LOCAL_TIME.format(time) + (offset == null ? "" : offset);
+    ZoneId zone = parsed.query(TemporalQueries.zoneId());
+    if (offset != null || zone == null) {
+      return offset == null ? "" : offset.toString();
+    }
+    // Java picks one of the places that call their time CST, and the autumn has an hour twice.
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(LocalDateTime.from(parsed));
+    if (written.toUpperCase(Locale.ROOT).contains(zone.getId().toUpperCase(Locale.ROOT))
+        && (zone.getId().contains("/") || zone.getRules().isFixedOffset())) {
+      return offsets.size() == 1 ? offsets.getFirst().toString() : " " + zone.getId();
+    }
+    return " "
+        + WORD.matcher(written)
+            .results()
+            .map(MatchResult::group)
+            .filter(DatePattern::isZoneName)
+            .findFirst()
+            .orElse(zone.getId());
+  }
+
+  private static boolean isZoneName(String word) {
+    var end = new ParsePosition(0);
+    return ZONE_NAME.parseUnresolved(word, end) != null && end.getIndex() == word.length();
   }
 
   private static String withYear(String pattern, String year) {

@@ -1,79 +1,316 @@
 package org.deskfarm.sql.plan;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.deskfarm.format.wire.ColumnDoubt;
+import org.deskfarm.format.wire.ColumnDoubt.Allowed;
+import org.deskfarm.format.wire.PlanColumn;
+import org.deskfarm.format.wire.PlanExpression;
+import org.deskfarm.format.wire.PlanExpression.Form;
 import org.deskfarm.format.wire.PlanNode;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
-import org.deskfarm.format.wire.SqlColumn;
-import org.deskfarm.query.NeededColumns;
+import org.deskfarm.format.wire.SortKey;
+import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.query.PlanExpressions;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Columns that their put left as text because their values have two readings, as 1,250 and
- * 01/02/2024 have. As text they would be sorted and compared wrongly.
+ * Follows each doubtful column through a plan, and refuses the uses that its doubt doesn't allow.
+ * None allows putting values in order.
  */
-final class DoubtfulColumns {
+public final class DoubtfulColumns {
   /** With these a statement says how the text is to be read. */
   private static final Set<String> READINGS =
       Set.of("replace", "strptime", "try_strptime", "concat");
 
-  private static final String DOUBT =
-      "The column %s of %s has %s. Put its files with %s, or with --types if it is text. Or read it"
-          + " in the query with %s(), or as text with concat().";
+  /** These give their first argument's values, or nearly, without comparing them. */
+  private static final Set<String> CARRIERS =
+      Set.of(
+          "first",
+          "last",
+          "any_value",
+          "arg_min",
+          "arg_max",
+          "arg_min_null",
+          "arg_max_null",
+          "min_by",
+          "max_by",
+          "first_value",
+          "last_value",
+          "nth_value",
+          "lag",
+          "lead",
+          "list",
+          "array_agg",
+          "string_agg",
+          "unnest",
+          "trim",
+          "ltrim",
+          "rtrim",
+          "upper",
+          "lower");
 
-  private DoubtfulColumns() {}
+  /** DuckDB turns an aggregate's ORDER BY into the last. */
+  private static final Set<String> COMPARERS = Set.of("least", "greatest", "create_sort_key");
 
-  static void refuseAsText(QueryPlan plan) {
-    var needed = new NeededColumns(plan, value -> READINGS.contains(value.getFunction()));
-    for (int place = 0; place < plan.getNodesCount(); place++) {
-      PlanNode node = plan.getNodes(place);
+  private static final Set<String> EQUALITIES =
+      Set.of("=", "<>", "!=", "IS DISTINCT FROM", PlanExpressions.NOT_DISTINCT);
+
+  private record Doubted(Allowed allowed, String refusal) {}
+
+  /** By the ids of the plan's columns. */
+  private final Map<Integer, Doubted> doubted = new HashMap<>();
+
+  private DoubtfulColumns(QueryPlan plan, String statement) {
+    for (PlanNode node : plan.getNodesList()) {
       if (node.hasScan()) {
-        QueryTable table = plan.getTables(node.getScan().getTable());
-        for (int at = 0; at < table.getColumnsCount(); at++) {
-          Optional<String> doubt = doubt(table, table.getColumns(at));
-          if (doubt.isPresent() && needed.above(place).test(node.getMade(at))) {
-            throw new RefusedStatementException(doubt.get());
-          }
-        }
+        scan(node, plan.getTables(node.getScan().getTable()), statement);
+      } else if (!doubted.isEmpty()) {
+        follow(node);
       }
     }
+    sort(plan.getOrderList());
+    plan.getResultsList().forEach(column -> require(Allowed.PRINTING, of(column)));
+  }
+
+  static void refuseMisuse(QueryPlan plan, String statement) {
+    var _ = new DoubtfulColumns(plan, statement);
+  }
+
+  /** Refuses an answer that has a doubtful column, since stored it would be text like any other. */
+  public static void refuseStoring(QueryPlan plan) {
+    var columns = new DoubtfulColumns(plan, "");
+    plan.getResultsList().forEach(column -> refuse(columns.of(column)));
   }
 
   /** DuckDB says that there is no sum(VARCHAR), but not why a column is one. */
   static RefusedStatementException explain(
-      RefusedStatementException refusal, List<QueryTable> tables) {
+      RefusedStatementException refusal, List<QueryTable> tables, String statement) {
     var message = new StringBuilder(String.valueOf(refusal.getMessage()));
     if (message.indexOf("VARCHAR") < 0) {
       return refusal;
     }
     for (QueryTable table : tables) {
-      for (SqlColumn column : table.getColumnsList()) {
-        doubt(table, column).ifPresent(doubt -> message.append('\n').append(doubt));
-      }
+      table.getDoubtsList().stream()
+          .filter(doubt -> isNamed(table, doubt, statement))
+          .forEach(doubt -> message.append('\n').append(refusal(table, doubt)));
     }
     return new RefusedStatementException(message.toString());
   }
 
-  private static Optional<String> doubt(QueryTable table, SqlColumn column) {
-    String name = column.getName();
-    if (table.getUnmarkedNumbersList().contains(name)) {
-      return Optional.of(
-          DOUBT.formatted(
-              name,
-              table.getPath(),
-              "numbers whose mark may start decimals or group thousands",
-              "--decimal-mark",
-              "replace"));
-    } else if (table.getUnformattedDatesList().contains(name)) {
-      return Optional.of(
-          DOUBT.formatted(
-              name,
-              table.getPath(),
-              "dates in a spelling that has two readings",
-              "--date-format",
-              "strptime"));
+  private void scan(PlanNode node, QueryTable table, String statement) {
+    for (ColumnDoubt doubt : table.getDoubtsList()) {
+      boolean byName = doubt.getAllowed() == Allowed.UNNAMED;
+      if (!byName || isNamed(table, doubt, statement)) {
+        mark(
+            node.getMade(doubt.getColumn()),
+            new Doubted(byName ? Allowed.NOTHING : doubt.getAllowed(), refusal(table, doubt)));
+      }
     }
-    return Optional.empty();
+  }
+
+  private void follow(PlanNode node) {
+    switch (node.getKindCase()) {
+      case SCAN, VALUES, SERIES, WORKING_TABLE, KIND_NOT_SET -> {}
+      case COMPUTE -> make(node, 0, node.getCompute().getItemsList(), this::of);
+      case REUSE -> make(node, 0, node.getReuse().getItemsList(), this::of);
+      case UNNEST -> make(node, 0, node.getUnnest().getItemsList(), this::of);
+      case WINDOW -> make(node, 0, node.getWindow().getItemsList(), this::ofManyRows);
+      case FILTER -> node.getFilter().getItemsList().forEach(this::of);
+      case AGGREGATE -> {
+        List<PlanColumn> keys = node.getAggregate().getKeysList();
+        match(keys);
+        make(node, 0, keys.stream().map(PlanExpressions::of).toList(), this::of);
+        make(node, keys.size(), node.getAggregate().getCallsList(), this::ofManyRows);
+      }
+      case DISTINCT -> {
+        match(node.getDistinct().getKeysList());
+        sort(node.getDistinct().getOrderList());
+      }
+      case JOIN -> {
+        for (PlanNode.Comparison each : node.getJoin().getComparisonsList()) {
+          compare(
+              each.getOperator(),
+              List.of(PlanExpressions.of(each.getLeft()), PlanExpressions.of(each.getRight())));
+        }
+        node.getJoin().getConditionsList().forEach(this::of);
+      }
+      case SET_OPERATION -> {
+        node.getSetOperation()
+            .getOperandsList()
+            .forEach(each -> make(node, 0, each.getItemsList(), this::of));
+        if (node.getSetOperation().getType() != PlanNode.SetOperation.Type.UNION) {
+          match(node.getMadeList());
+        }
+      }
+      // Its next round has been followed already, and may have done anything with them.
+      case RECURSION ->
+          node.getRecursion().getOperandsList().forEach(each -> refuse(ofAny(each.getItemsList())));
+      case LIMIT -> sort(node.getLimit().getOrderList());
+    }
+  }
+
+  private void make(
+      PlanNode node,
+      int first,
+      List<PlanExpression> values,
+      Function<PlanExpression, @Nullable Doubted> follower) {
+    for (int at = 0; at < values.size(); at++) {
+      mark(node.getMade(first + at), follower.apply(values.get(at)));
+    }
+  }
+
+  private void mark(PlanColumn column, @Nullable Doubted doubt) {
+    if (doubt != null) {
+      doubted.merge(column.getId(), doubt, DoubtfulColumns::graver);
+    }
+  }
+
+  private @Nullable Doubted of(PlanColumn column) {
+    return doubted.get(column.getId());
+  }
+
+  /** Checks what an expression does with doubtful values, and returns the doubt of its own. */
+  private @Nullable Doubted of(PlanExpression value) {
+    List<PlanExpression> arguments = value.getArgumentsList();
+    if (value.hasColumn()) {
+      return doubted.get(value.getColumn());
+    } else if (value.hasInfix() || value.getForm() == Form.IN || value.getForm() == Form.NOT_IN) {
+      compare(value.hasInfix() ? value.getInfix() : "=", arguments);
+      return null;
+    }
+    Doubted doubt = ofAny(arguments);
+    if (value.hasFunction()) {
+      return ofFunction(value, doubt);
+    }
+    switch (value.getForm()) {
+      case IS_NULL, IS_NOT_NULL -> require(Allowed.PRINTING, doubt);
+      case CAST, TRY_CAST -> {
+        if (value.getType().getKind() == Kind.VARCHAR || isNested(value)) {
+          return doubt;
+        }
+        require(Allowed.CASTING, doubt);
+      }
+      default -> {
+        return doubt;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Doubted ofFunction(PlanExpression call, @Nullable Doubted doubt) {
+    String name = call.getFunction();
+    if (READINGS.contains(name)) {
+      require(Allowed.PRINTING, doubt);
+    } else if (CARRIERS.contains(name)) {
+      return doubt;
+    } else if (COMPARERS.contains(name)
+        || call.getArgumentsList().stream().anyMatch(DoubtfulColumns::isNested)) {
+      refuse(doubt);
+    } else if (isNested(call) && !name.contains("split")) {
+      return doubt;
+    } else {
+      // The rest take text alone, so the statement means it as text.
+      require(Allowed.CASTING, doubt);
+    }
+    return null;
+  }
+
+  /** Of an aggregate or a window function. */
+  private @Nullable Doubted ofManyRows(PlanExpression call) {
+    sort(call.getOrderList());
+    sort(call.getOver().getOrderList());
+    match(call.getOver().getPartitionList());
+    refuse(of(call.getFilter()));
+    List<PlanExpression> arguments = call.getArgumentsList();
+    Doubted doubt = ofAny(arguments);
+    require(call.getDistinct() ? Allowed.MATCHING : Allowed.PRINTING, doubt);
+    if (doubt == null || call.getFunction().equals("count")) {
+      return null;
+    }
+    refuse(
+        CARRIERS.contains(call.getFunction())
+            ? ofAny(arguments.subList(1, arguments.size()))
+            : doubt);
+    return doubt;
+  }
+
+  private @Nullable Doubted ofAny(List<PlanExpression> values) {
+    return values.stream()
+        .map(this::of)
+        .filter(Objects::nonNull)
+        .reduce(DoubtfulColumns::graver)
+        .orElse(null);
+  }
+
+  private void compare(String operator, List<PlanExpression> sides) {
+    Doubted doubt = ofAny(sides);
+    if (!EQUALITIES.contains(operator)) {
+      refuse(doubt);
+      return;
+    }
+    // No number or date is spelled as 'NA' is.
+    long words =
+        sides.stream()
+            .filter(
+                side ->
+                    side.hasConstant() && side.getConstant().chars().noneMatch(Character::isDigit))
+            .count();
+    require(words == sides.size() - 1 ? Allowed.PRINTING : Allowed.MATCHING, doubt);
+    for (PlanExpression side : sides) {
+      // For paid = 13 DuckDB casts the text itself, and so rounds 12.6.
+      if (side.getForm() == Form.CAST
+          && side.getType().getKind() != Kind.DOUBLE
+          && side.getArguments(0).hasColumn()) {
+        require(Allowed.MATCHING, of(side.getArguments(0)));
+      }
+    }
+  }
+
+  private void match(List<PlanColumn> keys) {
+    keys.forEach(key -> require(Allowed.MATCHING, of(key)));
+  }
+
+  private void sort(List<SortKey> keys) {
+    keys.forEach(key -> refuse(of(key.getValue())));
+  }
+
+  private static void require(Allowed use, @Nullable Doubted doubt) {
+    if (doubt != null && doubt.allowed.getNumber() > use.getNumber()) {
+      refuse(doubt);
+    }
+  }
+
+  private static void refuse(@Nullable Doubted doubt) {
+    if (doubt != null) {
+      throw new RefusedStatementException(doubt.refusal);
+    }
+  }
+
+  private static Doubted graver(Doubted one, Doubted other) {
+    return other.allowed.getNumber() > one.allowed.getNumber() ? other : one;
+  }
+
+  private static boolean isNested(PlanExpression value) {
+    return value.getType().getMembersCount() > 0;
+  }
+
+  private static boolean isNamed(QueryTable table, ColumnDoubt doubt, String statement) {
+    String name = Pattern.quote(table.getColumns(doubt.getColumn()).getName());
+    return Pattern.compile("(?i)(?<!\\w)" + name + "(?!\\w)")
+        .matcher(statement.replace("'" + table.getPath() + "'", ""))
+        .find();
+  }
+
+  private static String refusal(QueryTable table, ColumnDoubt doubt) {
+    return "The column %s of %s %s"
+        .formatted(
+            table.getColumns(doubt.getColumn()).getName(), table.getPath(), doubt.getReason());
   }
 }

@@ -91,12 +91,12 @@ public final class QueryPlanner implements AutoCloseable {
       try {
         plan.addAllNames(select("column_name FROM (DESCRIBE FROM query(" + bound + "))"));
       } catch (RefusedStatementException e) {
-        throw DoubtfulColumns.explain(e, plan.getTablesList());
+        throw DoubtfulColumns.explain(e, plan.getTablesList(), statement);
       }
       OperatorReader.read(
           select("json_serialize_plan(" + bound + ", optimize := true)::VARCHAR").getFirst(), plan);
       LeafReader.refuseUnreadable(plan.build());
-      DoubtfulColumns.refuseAsText(plan.build());
+      DoubtfulColumns.refuseMisuse(plan.build(), statement);
       refuseNestedRounds(plan.build());
       return plan.build();
     } finally {

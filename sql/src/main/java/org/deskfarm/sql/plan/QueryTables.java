@@ -1,14 +1,23 @@
 package org.deskfarm.sql.plan;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.deskfarm.format.schema.Doubt;
+import org.deskfarm.format.schema.FolderColumns;
 import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.text.ColumnReading;
+import org.deskfarm.format.wire.ColumnDoubt.Allowed;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.TableHeader;
-import org.deskfarm.format.wire.TextKind;
+import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.TypedColumn;
 import org.deskfarm.query.SqlTypes;
 
@@ -25,6 +34,16 @@ public final class QueryTables {
     if (!schema.unproven().isEmpty()) {
       throw new RefusedStatementException(schema.unproven().getFirst().headerDoubt());
     }
+    FolderColumns folder = schema.folderColumns();
+    Optional<String> problem = folder.problem();
+    if (problem.isPresent()) {
+      throw new RefusedStatementException(problem.get());
+    }
+    Map<Integer, Doubt> unapplied = unappliedOptions(schema);
+    Map<String, List<String>> twins =
+        schema.fields().stream()
+            .map(field -> field.column().getName())
+            .collect(Collectors.groupingBy(QueryTables::folded));
     var table =
         QueryTable.newBuilder()
             .setPath(path)
@@ -33,23 +52,77 @@ public final class QueryTables {
                 schema.files().stream()
                     .mapToLong(each -> TableSchema.asRead(each.file()).getSize())
                     .sum());
-    for (TableSchema.Field field : schema.fields()) {
-      TypedColumn column = field.column();
-      if (column.getType() == ColumnType.UNSUPPORTED) {
-        table.addUnreadable(column.getName());
-      } else {
-        table.addColumnsBuilder().setName(column.getName()).setType(SqlTypes.of(column));
+    for (int place = 0; place < schema.fields().size(); place++) {
+      TableSchema.Field field = schema.fields().get(place);
+      String name = field.column().getName();
+      if (field.column().getType() == ColumnType.UNSUPPORTED) {
+        table.addUnreadable(name);
+        continue;
       }
-      if (column.getText() == TextKind.UNMARKED_NUMBERS) {
-        table.addUnmarkedNumbers(column.getName());
-      } else if (column.getText() == TextKind.UNFORMATTED_DATES) {
-        table.addUnformattedDates(column.getName());
-      }
+      Stream.of(
+              field.doubt(),
+              Optional.ofNullable(unapplied.get(place)),
+              folder.doubt(name),
+              twinDoubt(name, twins))
+          .flatMap(Optional::stream)
+          .forEach(
+              doubt ->
+                  table
+                      .addDoubtsBuilder()
+                      .setColumn(table.getColumnsCount())
+                      .setAllowed(doubt.allowed())
+                      .setReason(doubt.cause() + ". " + doubt.cure()));
+      table.addColumnsBuilder().setName(name).setType(SqlTypes.of(field.column()));
     }
     if (table.getColumnsCount() == 0) {
       throw new RefusedStatementException(path + " has no columns that a query can read.");
     }
     return table.addAllHeaders(headers(schema)).build();
+  }
+
+  /** SQL ignores case, so either spelling would give the first of dx and Dx. */
+  private static Optional<Doubt> twinDoubt(String name, Map<String, List<String>> twins) {
+    List<String> alike = twins.getOrDefault(folded(name), List.of());
+    return alike.size() < 2 || !alike.getFirst().equals(name)
+        ? Optional.empty()
+        : Optional.of(
+            new Doubt(
+                Allowed.UNNAMED,
+                "can't be told from %s by its name, since SQL ignores case".formatted(alike.get(1)),
+                "Give the columns other names, in their order, as in FROM '/table' AS t(a, b,"
+                    + " c)."));
+  }
+
+  private static String folded(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+
+  /** By field. A query reads a Parquet file's text as it is stored, though jobs respell it. */
+  private static Map<Integer, Doubt> unappliedOptions(TableSchema schema) {
+    Map<Integer, Doubt> doubts = new HashMap<>();
+    for (TableSchema.TableFile file : schema.files()) {
+      TextOptions options = file.file().getManifest().getReading();
+      List<ColumnReading> readings =
+          file.own().getParquet() ? ColumnReading.of(file.names(), options) : List.of();
+      for (int place = 0; place < readings.size(); place++) {
+        TypedColumn column = file.own().getColumns(place);
+        if (column.getType() == ColumnType.VARCHAR
+            && !column.getAllNull()
+            && (readings.get(place).takesDateFormat(options)
+                || readings.get(place).takesDecimalMark(options))) {
+          doubts.putIfAbsent(
+              file.fields().get(place),
+              new Doubt(
+                  Allowed.PRINTING,
+                  "is text in the Parquet file %s, to which a query can't apply --date-format or --decimal-mark"
+                      .formatted(file.file().getPath()),
+                  "Read it with strptime() or replace(), or as text with concat(). If the options"
+                      + " are for other columns, name those with --date-columns and"
+                      + " --number-columns."));
+        }
+      }
+    }
+    return doubts;
   }
 
   private static List<TableHeader> headers(TableSchema schema) {

@@ -3,16 +3,20 @@ package org.deskfarm.sql.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.ColumnDoubt.Allowed;
 import org.deskfarm.format.wire.ColumnList;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.QueryPlan;
-import org.deskfarm.format.wire.TextKind;
+import org.deskfarm.format.wire.ValueTrait;
 import org.deskfarm.query.QueryExplanation;
+import org.deskfarm.query.SqlTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +26,8 @@ class QueryTablesTest {
   @AutoClose private final QueryPlanner planner = new QueryPlanner(new JdbcDatabase());
   private final NamedFile.Builder file = NamedFile.newBuilder().setPath("/t/one");
   private final ColumnList.Builder columns =
-      ColumnList.newBuilder().addAllColumns(ColumnTypes.parse("code VARCHAR, Code VARCHAR"));
+      ColumnList.newBuilder().addAllColumns(ColumnTypes.parse("code VARCHAR"));
+  private final List<NamedFile> others = new ArrayList<>();
 
   @Test
   void aColumnThatCantBeReadIsRefusedOnlyIfItIsUsed() {
@@ -34,34 +39,125 @@ class QueryTablesTest {
         .hasMessageContaining("column tags of /t");
   }
 
+  /** Each statement is answered down to the doubt that is named, and refused for a graver one. */
   @ParameterizedTest
   @CsvSource(
-      delimiter = '|',
+      delimiterString = "=>",
+      quoteCharacter = '`',
       textBlock =
           """
-          UNMARKED_NUMBERS  | --decimal-mark | replace(v, ',', '.')::DECIMAL(18, 2)
-          UNFORMATTED_DATES | --date-format  | strptime(v, '%d/%m/%Y')
-          UNFORMATTED_DATES | --date-format  | concat(v)
+          FROM '/t'                                                  => PRINTING
+          SELECT v FROM '/t' UNION ALL SELECT code FROM '/t'         => PRINTING
+          SELECT count(v), arg_max(v, code) FROM '/t' WHERE v <> 'NA' => PRINTING
+          SELECT max(replace(v, ',', '.')::DOUBLE) FROM '/t'         => PRINTING
+          SELECT max(strptime(v, '%d/%m/%Y')), max(concat(v)) FROM '/t' => PRINTING
+          SELECT sum(TRY_CAST(v AS DOUBLE)) FROM '/t'                => CASTING
+          SELECT max(nullif(v, 'NA')::DOUBLE) FROM '/t'              => CASTING
+          SELECT code FROM '/t' WHERE v LIKE '1%'                    => CASTING
+          SELECT v, count(*) FROM '/t' GROUP BY 1                    => MATCHING
+          SELECT count(DISTINCT v) FROM '/t'                         => MATCHING
+          SELECT code FROM '/t' WHERE v = 13                         => MATCHING
+          SELECT code FROM '/t' WHERE v IN ('7', '12')               => MATCHING
+          SELECT a.code FROM '/t' a JOIN '/t' b USING (v)            => MATCHING
+          SELECT v FROM '/t' EXCEPT SELECT code FROM '/t'            => MATCHING
+          SELECT count(*) OVER (PARTITION BY v) FROM '/t'            => MATCHING
+          SELECT max(v) FROM '/t'                                    => UNNAMED
+          SELECT sum(v) FROM '/t'                                    => UNNAMED
+          SELECT max(trim(coalesce(v, '0'))) FROM '/t'               => UNNAMED
+          SELECT arg_max(code, v) FROM '/t'                          => UNNAMED
+          SELECT greatest(v, code) FROM '/t'                         => UNNAMED
+          SELECT list_sort(list(v ORDER BY code)) FROM '/t'          => UNNAMED
+          SELECT code FROM '/t' WHERE v > '2024-01-01'               => UNNAMED
+          SELECT code FROM '/t' WHERE v BETWEEN '1' AND '5'          => UNNAMED
+          SELECT concat(v) FROM '/t' ORDER BY v                      => UNNAMED
+          SELECT rank() OVER (ORDER BY v) FROM '/t'                  => UNNAMED
+          SELECT first(code ORDER BY v) FROM '/t'                    => UNNAMED
+          SELECT a.code FROM '/t' a JOIN '/t' b ON a.v < b.v         => UNNAMED
+          SELECT max(code) FROM (SELECT code FROM '/t' UNION ALL SELECT v FROM '/t') => UNNAMED
           """)
-  void valuesWithTwoReadingsAreNotComparedAsText(TextKind kind, String option, String read) {
-    columns.addColumnsBuilder().setName("v").setType(ColumnType.VARCHAR).setText(kind);
-    for (String statement :
-        List.of(
-            "FROM '/t'",
-            "SELECT max(v) FROM '/t'",
-            "SELECT sum(v) FROM '/t'",
-            "SELECT code FROM '/t' WHERE v > '2024-01-01'",
-            "SELECT " + read + " FROM '/t' ORDER BY v")) {
-      assertThatThrownBy(() -> plan(statement)).hasMessageContainingAll("column v of /t", option);
-    }
-    assertThat(plan("SELECT code, max(" + read + ") AS n FROM '/t' GROUP BY 1").getNamesList())
-        .containsExactly("code", "n");
+  void aDoubtfulColumnIsUsedOnlyAsItsDoubtAllows(String statement, Allowed gravest) {
+    var v = columns.addColumnsBuilder().setName("v").setType(ColumnType.VARCHAR);
+    Map.of(
+            Allowed.MATCHING,
+            ValueTrait.PLAIN_WHOLE,
+            Allowed.CASTING,
+            ValueTrait.PLAIN_FRACTION,
+            Allowed.PRINTING,
+            ValueTrait.NEEDS_DECIMAL_MARK)
+        .forEach(
+            (doubt, trait) -> {
+              v.setTraits((1 << trait.getNumber()) | (1 << ValueTrait.WORD_VALUE));
+              if (doubt.getNumber() <= gravest.getNumber()) {
+                assertThat(plan(statement).getNamesList()).isNotEmpty();
+              } else {
+                assertThatThrownBy(() -> plan(statement))
+                    .hasMessageContainingAll(
+                        "column v of /t", doubt == Allowed.PRINTING ? "--decimal-mark" : "--null");
+              }
+            });
+  }
+
+  @Test
+  void anOutputDoesNotEraseADoubt() {
+    columns
+        .addColumnsBuilder()
+        .setName("v")
+        .setType(ColumnType.VARCHAR)
+        .setTraits(1 << ValueTrait.NEEDS_DATE_FORMAT_VALUE);
+    assertThatThrownBy(() -> DoubtfulColumns.refuseStoring(plan("FROM '/t'")))
+        .hasMessageContaining("--date-format");
+    DoubtfulColumns.refuseStoring(plan("SELECT code, concat(v) FROM '/t'"));
   }
 
   @Test
   void namesThatDifferInCaseAreTwoColumns() {
+    columns.addAllColumns(ColumnTypes.parse("Code VARCHAR"));
     assertThat(plan("FROM '/t'").getNamesList()).containsExactly("code", "Code_1");
     assertThat(QueryExplanation.of(plan("SELECT Code_1 FROM '/t'"))).contains("/t (Code)");
+    assertThat(QueryExplanation.of(plan("SELECT a FROM '/t' t(a, b)"))).contains("/t (code)");
+    assertThatThrownBy(() -> plan("SELECT \"Code\" FROM '/t'"))
+        .hasMessageContaining("told from Code");
+  }
+
+  @Test
+  void aFileThatSharesNoColumnIsNotCounted() {
+    addFile("/t/control", "file_name VARCHAR, records BIGINT", 0);
+    assertThat(plan("SELECT count(*) FROM '/t'").getTables(0).getRows()).isEqualTo(2);
+    addFile("/t/control2", "file_name VARCHAR, records BIGINT", 1);
+    assertThatThrownBy(() -> plan("SELECT count(*) FROM '/t'"))
+        .hasMessageContainingAll("/t/control2", "/t/one");
+  }
+
+  @Test
+  void aColumnThatSomeFilesKeepInTheirFoldersNamesIsNotNull() {
+    columns.addAllColumns(ColumnTypes.parse("region VARCHAR"));
+    addFile("/t/region=north/data", "code VARCHAR", 1);
+    assertThat(plan("SELECT code FROM '/t'").getNamesList()).containsExactly("code");
+    for (String statement :
+        List.of(
+            "FROM '/t'",
+            "SELECT code FROM '/t' WHERE region = 'north'",
+            "SELECT count(region) FROM '/t'")) {
+      assertThatThrownBy(() -> plan(statement)).hasMessageContaining("/t/region=north/data");
+    }
+  }
+
+  @Test
+  void aMinusInANameIsNotLayout() {
+    columns.addAllColumns(ColumnTypes.parse("pv_100 DOUBLE, loss_date DATE"));
+    addFile("/t/two", "code VARCHAR, \"pv_-100\" DOUBLE, \"loss-date\" DATE", 1);
+    assertThat(plan("SELECT loss_date FROM '/t'").getNamesList()).hasSize(1);
+    assertThatThrownBy(() -> plan("SELECT sum(pv_100 + 1) FROM '/t'"))
+        .hasMessageContaining("pv_-100");
+  }
+
+  @Test
+  void storedAnswersJoinThoughOneIsEmptyOrRound() {
+    columns.addAllColumns(ColumnTypes.parse("paid DECIMAL(38,2)"));
+    addFile("/t/round", "code VARCHAR, paid DECIMAL(38,0)", 1);
+    addFile("/t/holiday", "code VARCHAR, paid VARCHAR", 0);
+    assertThat(SqlTypes.spell(plan("SELECT max(paid) FROM '/t'").getResults(0).getType()))
+        .isEqualTo("DECIMAL(38,2)");
   }
 
   @Test
@@ -82,12 +178,27 @@ class QueryTablesTest {
     assertThatThrownBy(() -> plan("FROM '/t' a, '/T' b")).hasMessageContaining("both /t and /T");
   }
 
+  private void addFile(String path, String types, int rows) {
+    var other = NamedFile.newBuilder().setPath(path);
+    other
+        .getManifestBuilder()
+        .setColumns(
+            ColumnList.newBuilder().addAllColumns(ColumnTypes.parse(types)).build().toByteString())
+        .getSummaryBuilder()
+        .setRows(rows);
+    others.add(other.build());
+  }
+
   private QueryPlan plan(String statement) {
+    file.getManifestBuilder().getSummaryBuilder().setRows(2);
     file.getManifestBuilder().setColumns(columns.build().toByteString());
     return planner.plan(
         statement,
         Map.of(),
-        path -> QueryTables.of(path, TableSchema.of(List.of(file.build()))),
+        path ->
+            QueryTables.of(
+                path,
+                TableSchema.of(Stream.concat(Stream.of(file.build()), others.stream()).toList())),
         Twins.Limits.MIXED.limits);
   }
 }

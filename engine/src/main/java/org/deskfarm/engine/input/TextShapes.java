@@ -1,0 +1,91 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.deskfarm.api.Text;
+import org.deskfarm.format.wire.ColumnType;
+import org.deskfarm.format.wire.ValueTrait;
+
+/**
+ * The kinds of text in one column. Texts that differ only in their digits are of one kind. A few
+ * kinds beside numbers may all stand for missing ones, however often they come; many kinds are
+ * names or notes, among which a number is just another text.
+ */
+final class TextShapes {
+  private static final int MOST_PLACEHOLDERS = 32;
+  private static final int REMEMBERED_BITS = 7;
+  private static final long MIXER = 0x9E3779B97F4A7C15L;
+
+  private final Set<Long> kinds = new HashSet<>();
+
+  /** The hashes of some shapes that are text whatever their digits. */
+  private long[] known = {};
+
+  /** How many more texts there are than numbers and dates. */
+  private long lead;
+
+  /** Counts the field, if its shape shows that it needs no judging. */
+  boolean addIfKnown(Text field) {
+    if (known.length == 0) {
+      return false;
+    }
+    long shape = hash(field, false);
+    boolean found = known[slot(shape)] == shape;
+    lead += found ? 1 : 0;
+    return found;
+  }
+
+  /** Counts a field that no option makes a number or a date of. It uses the judge again. */
+  void add(Text field, ValueJudge judge) {
+    lead++;
+    byte[] ones = field.toByteArray();
+    for (int at = 0; at < ones.length; at++) {
+      ones[at] = isDigit(ones[at]) ? (byte) '1' : ones[at];
+    }
+    boolean always =
+        judge.judge(Text.of(new String(ones, UTF_8))) == ColumnType.VARCHAR
+            && (judge.trait == ValueTrait.WORD || judge.trait == ValueTrait.CODED);
+    if (always) {
+      known = known.length == 0 ? new long[1 << REMEMBERED_BITS] : known;
+      known[slot(hash(field, false))] = hash(field, false);
+    }
+    if (kinds.size() <= MOST_PLACEHOLDERS) {
+      // Only its digits keep the sort code 20-45-67 from being a date, so each such is a kind.
+      kinds.add(
+          always || Numbers.mayBeNumber(field)
+              ? hash(field, true)
+              : Arrays.hashCode(field.toByteArray()));
+    }
+  }
+
+  /** Counts values that are, or may be, numbers or dates. */
+  void addOthers(int count) {
+    lead -= count;
+  }
+
+  boolean areFreeText() {
+    return lead > 0 && kinds.size() > MOST_PLACEHOLDERS;
+  }
+
+  private static long hash(Text field, boolean anyLength) {
+    long hash = 1;
+    int last = 0;
+    for (int at = 0; at < field.length(); at++) {
+      int next = isDigit(field.byteAt(at)) ? '1' : field.byteAt(at);
+      hash = anyLength && next == '1' && last == '1' ? hash : (hash + next) * MIXER;
+      last = next;
+    }
+    return hash | 1;
+  }
+
+  private static int slot(long hash) {
+    return (int) (hash >>> (Long.SIZE - REMEMBERED_BITS));
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
+  }
+}

@@ -1,0 +1,220 @@
+package org.deskfarm.engine.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.deskfarm.api.Column;
+import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.FoundSchema;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.TextOptions;
+import org.junit.jupiter.api.Test;
+
+/** What must hold of every column, tried on seeded random ones. */
+class TypeLawsTest {
+  private static final TextOptions HEADED =
+      TextOptions.newBuilder()
+          .setHasHeader(true)
+          .addAllowed("totals")
+          .addAllowed("lookalikes")
+          .build();
+
+  private static final List<String> BAD =
+      List.of("NA", "unknown", "#N/A", "-", "00/00/0000", "3-Sept-24", "P7");
+  private static final List<List<String>> FAMILIES =
+      Stream.of(
+              "7|12|-3|999|10115|01067|202405070000000001|99999999999999999999|nan|",
+              "7|999|0.5|12.50|1.250|1.035|0.3333333333333333|0.1234567|1e+20|-inf|",
+              "7|1,250|906,93|12 000|950-|$5|£5|($1,234.50)",
+              "2024-05-07|3-Jan-24|31/01/2024|2024-05-07 08:00|2024-05-07 08:00Z|9:05|true|")
+          .map(family -> List.of(family.split("\\|", -1)))
+          .toList();
+
+  private final Random random = new Random(1);
+
+  @Test
+  void howValuesFallIntoFilesAndSplitsChangesNeitherTypeNorDoubt() throws IOException {
+    for (int round = 0; round < 1_500; round++) {
+      List<String> values = someValues();
+      if (random.nextInt(4) == 0) {
+        values.add(any(BAD));
+      }
+      String whole = verdict(field(List.of(TypesTest.judged(text(values), HEADED))));
+      Collections.shuffle(values, random);
+      List<NamedFile> files = new ArrayList<>();
+      for (List<String> file : cut(values)) {
+        List<FoundSchema> splits = new ArrayList<>();
+        for (List<String> split : cut(file)) {
+          splits.add(FileSchema.judge(Records.fetched("/a", text(split)), HEADED).found("/a"));
+        }
+        FoundSchema joined = TableSchema.ofSplits(splits);
+        files.add(
+            NamedFile.newBuilder()
+                .setManifest(
+                    Manifest.newBuilder()
+                        .setColumns(joined.getColumns())
+                        .setSummary(joined.getSummary()))
+                .build());
+      }
+      assertThat(verdict(field(files))).as("%s", values).isEqualTo(whole);
+    }
+  }
+
+  @Test
+  void aBadValueOnlyAddsDoubt() throws IOException {
+    for (int round = 0; round < 1_000; round++) {
+      List<String> values = someValues();
+      TableSchema.Field before = field(List.of(TypesTest.judged(text(values), HEADED)));
+      String bad = any(BAD);
+      values.addAll(
+          random.nextInt(values.size() + 1), Collections.nCopies(random.nextInt(1, 60), bad));
+      TableSchema.Field after = field(List.of(TypesTest.judged(text(values), HEADED)));
+
+      assertThat(gravity(after)).as("%s", values).isGreaterThanOrEqualTo(gravity(before));
+      if (!ColumnTypes.spell(before.column()).equals("VARCHAR") && after.doubt().isEmpty()) {
+        List<String> numbers =
+            values.stream()
+                .filter(each -> !each.equals(bad) && !each.isEmpty() && !each.matches("-?[a-z]+"))
+                .sorted()
+                .toList();
+        assertThat(numbers).as("%s", values).map(BigDecimal::new).isSorted();
+      }
+    }
+  }
+
+  @Test
+  void valuesThatDifferInADigitACurrencyATimeOrAZoneStayApart() throws IOException {
+    List<String> spellings =
+        List.of(
+            "20240507000000000#",
+            "0.12345678901234567#",
+            "12345678901234567.#",
+            "¤100",
+            "100 ¤",
+            "(¤1.50)",
+            "Tue May 07 13:45:1# 2024",
+            "Tue May 07 1#:45:10 UTC 2024",
+            "Tue May 07 13:45:10 ZONE 2024",
+            "2024-05-07 13:45+0#:00",
+            "2024-05-07 13:45 ZONE",
+            "7 May 2024 13:4#",
+            "\u00a0ZEROS123",
+            "2024.1.ZEROS3");
+    for (int round = 0; round < 500; round++) {
+      String spelling = any(spellings);
+      int first = random.nextInt(3);
+      List<String> values = new ArrayList<>();
+      for (int choice : new int[] {first, (first + 1) % 3}) {
+        values.add(
+            spelling
+                .replace("#", "" + choice)
+                .replace('¤', "$£¥".charAt(choice))
+                .replace("ZONE", List.of("UTC", "CEST", "PDT").get(choice))
+                .replace("ZEROS", "0".repeat(choice)));
+      }
+      values.add(any(List.of("", "", "nan", "0.5", "1e+20", "2024-05-07")));
+      List<String> rows = FedRows.of(Records.fetched("/a", text(values)));
+      assertThat(rows.get(0)).as("%s", values).isNotEqualTo(rows.get(1));
+    }
+  }
+
+  @Test
+  void jobsScriptsAndQueriesAgreeWhateverTheOptions() throws IOException {
+    List<String> values =
+        List.of(
+            "1.035",
+            "1,035",
+            "12,5",
+            "1.250,50",
+            "-999",
+            "NA",
+            "20240507",
+            "01022024",
+            "01/02/24",
+            "15-Jan-25",
+            "950-",
+            "7");
+    var column = Column.named("v");
+    int compared = 0;
+    for (int round = 0; round < 2_000; round++) {
+      var given =
+          HEADED.toBuilder()
+              .setDecimalMark(any(List.of("", ".", ",")))
+              .setDateFormat(any(List.of("", "yyyyMMdd", "ddMMyyyy", "dd/MM/yy")))
+              .setFirstYear(any(List.of(0, 1910)))
+              .addAllNullWords(any(List.of(List.of(), List.of("NA", "-999"))));
+      List<List<String>> named = List.of(List.of(), List.of("n"), List.of("v"));
+      given.addAllDateColumns(
+          given.getDateFormat().isEmpty() ? List.of() : any(named.subList(0, 2)));
+      TextOptions options =
+          given
+              .addAllNumberColumns(given.getDecimalMark().isEmpty() ? List.of() : any(named))
+              .build();
+      String written = any(values);
+      String text = text(List.of(written));
+      TableSchema.Field field = field(List.of(TypesTest.judged(text, options)));
+      if (field.doubt().isPresent()) {
+        continue;
+      }
+      try (var row = new RowReader(Records.fetched("/a", text), options)) {
+        assertThat(row.next()).isTrue();
+        String ofQuery = row.typedValue(1).spell(row.field(1), field.column());
+        String ofJob =
+            switch (field.column().getType()) {
+              case DATE -> LocalDate.ofEpochDay(row.getEpochDay(column)).toString();
+              case BIGINT, DECIMAL -> row.getDecimal(column).toPlainString();
+              default -> row.peekText(column).toString();
+            };
+        assertThat(ofJob).as("%s %s", written, options).isEqualTo(ofQuery);
+        // A script gets a spelling that needs no option as it was written.
+        assertThat(row.plainField(1).toString())
+            .as("%s %s", written, options)
+            .isIn(ofQuery, "15-Jan-25");
+        compared++;
+      }
+    }
+    assertThat(compared).isGreaterThan(1_000);
+  }
+
+  private List<String> someValues() {
+    List<String> family = any(FAMILIES);
+    return new ArrayList<>(Stream.generate(() -> any(family)).limit(random.nextInt(1, 5)).toList());
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private List<List<String>> cut(List<String> values) {
+    int at = random.nextInt(values.size() + 1);
+    return List.of(values.subList(0, at), values.subList(at, values.size()));
+  }
+
+  private static String text(List<String> values) {
+    return values.stream()
+        .map(value -> "1\t" + value + "\n")
+        .collect(Collectors.joining("", "n\tv\n", ""));
+  }
+
+  private static TableSchema.Field field(List<NamedFile> files) {
+    return TableSchema.of(files).fields().getLast();
+  }
+
+  private static int gravity(TableSchema.Field field) {
+    return field.doubt().map(doubt -> doubt.allowed().getNumber()).orElse(0);
+  }
+
+  private static String verdict(TableSchema.Field field) {
+    return ColumnTypes.spell(field.column()) + " " + gravity(field);
+  }
+}
