@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** The Java client writes to a stream as its caller's own code would. */
@@ -29,6 +32,34 @@ final class CallersStreamsIT extends OnOneFarm {
       Thread caller = Thread.ofPlatform().daemon().start(read);
       assertThat(caller.join(Duration.ofSeconds(10))).as("the read has ended").isTrue();
       assertThat(read.get()).isEqualTo("renewed\n");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "java_read_deadlocks_on_wrapped_stream",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "The Java client's `read` never returns if its caller holds the lock of a stream that is"
+              + " inside the one that it writes to.",
+      failsWith = "the read has ended")
+  void orThatOfAStreamInsideIt() throws Exception {
+    farm.ok("put", write("memo", "lapsed\n"), "/memo");
+    try (var client = org.deskfarm.client.Deskfarm.connect(farm.profile())) {
+      client.read("/memo", OutputStream.nullOutputStream());
+      var inner = new ByteArrayOutputStream();
+      var read =
+          new FutureTask<>(
+              () -> {
+                synchronized (inner) {
+                  client.read("/memo", new DataOutputStream(inner));
+                  return inner.size();
+                }
+              });
+
+      assertThat(Thread.ofPlatform().daemon().start(read).join(Duration.ofSeconds(5)))
+          .as("the read has ended")
+          .isTrue();
     }
   }
 }

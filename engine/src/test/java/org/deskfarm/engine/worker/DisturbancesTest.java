@@ -23,6 +23,8 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -70,6 +72,18 @@ class DisturbancesTest {
 
     assertThat(result.hasOutput()).isTrue();
     assertThat(result.getDoubtsList()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "silenced_missing_tool_commits_short",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "If one PC lacks a program that a script calls in a pipeline, and the script discards its"
+              + " errors, the job commits without that PC's records.",
+      failsWith = "not to be empty")
+  void soIsAMissingToolThatNobodyComplainsOf() throws Exception {
+    assertThat(run(script("sh -c 'no-such-tool | sort' 2>/dev/null")).getDoubtsList()).isNotEmpty();
   }
 
   @Test

@@ -191,7 +191,7 @@ public final class DecommissionCheck {
   private void requireRoomWithout(PeerRecord leaver) {
     List<PeerRecord> staying =
         catalogue.peers.all().stream()
-            .filter(peer -> peer.stays() && !peer.lost && !peer.equals(leaver))
+            .filter(peer -> peer.takesCopies() && !peer.equals(leaver))
             .toList();
     long data = table.dataBytes();
     double roomOfEach =

@@ -272,6 +272,23 @@ class DeparturesTest {
     assertThat(office.awaitHandover(revocation, 5_000).getShortOfCopies()).isZero();
   }
 
+  @Test
+  void aWitnessThatIsAwayLendsADrainNoRoom() {
+    var office = new FakeOffice(6, 1);
+    office.peers.forEach(peer -> peer.diskBytes = 20 * FakeOffice.CHUNK_BYTES);
+    FakePeer witness = office.peer("5");
+    witness.diskBytes = 0;
+    witness.info = witness.info.toBuilder().setStoresNothing(true).build();
+    witness.join();
+    office.run(1_000);
+    office.put("/claims", 26);
+    witness.leave();
+    office.run(60_000);
+
+    assertThatThrownBy(() -> stillNeeded(office, office.peer("1")))
+        .hasMessageContaining("lack about 42 MB");
+  }
+
   private static void drain(FakeOffice office, FakePeer peer) {
     office.catalogue.departures().drain(peer.name);
     peer.info = peer.info.toBuilder().setDraining(true).build();
