@@ -180,6 +180,7 @@ policy,notified
         "--output=~/out",
         "--output-columns=storeys,houses");
     assertAnswer("SELECT count(DISTINCT storeys), sum(houses) FROM '~/out'", "3,363");
+    assertAnswer("PIVOT '~/out' ON storeys USING sum(houses)", "310,45,8");
   }
 
   @Test

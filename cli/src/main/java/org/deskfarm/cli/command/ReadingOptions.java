@@ -89,13 +89,13 @@ public final class ReadingOptions {
   @Option(
       names = "--date-columns",
       paramLabel = "A,B",
-      description = "Rewrite dates for a script only in these columns.")
+      description = "Only these columns have dates in the --date-format.")
   private @Nullable String dateColumns;
 
   @Option(
       names = "--number-columns",
       paramLabel = "A,B",
-      description = "Rewrite numbers for a script only in these columns.")
+      description = "Only these columns have amounts with the --decimal-mark.")
   private @Nullable String numberColumns;
 
   @Option(

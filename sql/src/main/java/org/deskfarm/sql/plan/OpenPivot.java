@@ -78,7 +78,7 @@ public record OpenPivot(String values, String before, String after) {
               hasIn
                   ? "SELECT coalesce(v::VARCHAR, error('A PIVOT''s subquery gives a NULL')) FROM %s t(v)"
                       .formatted(text(statement, List.of(column.getLast())))
-                  : "FROM (SELECT DISTINCT %s FROM %s) t(v) WHERE v IS NOT NULL ORDER BY v"
+                  : "FROM (SELECT DISTINCT %s FROM %s) t(v) WHERE v IS NOT NULL ORDER BY concat(v)"
                       .formatted(value, source);
           return Optional.of(
               new OpenPivot(
