@@ -7,6 +7,7 @@ import random
 import sys
 import threading
 import types
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -41,8 +42,18 @@ def members(call: _task.Call, shares: Sequence[object], classes: list[type]) -> 
                                    " Give each its own, as by rng.spawn(n).")
         whole = _Pickler(common)
         whole.dump((call, common.objects, common.variables, decimal.getcontext()))
-        whole.dump((list(classes), list(whole.generators)))
+        whole.dump((list(classes), _not_of_one_share(whole.generators, shares)))
         return made | {"call": whole.file.getvalue()}
+
+
+def _not_of_one_share(generators: list[object], shares: Sequence[object]) -> list[object]:
+    """No task may draw from these. One that only its own items hold is that task's."""
+    holders: Counter[int] = Counter()
+    for share in shares if generators else ():
+        pickler = _Pickler(_Common([]))
+        pickler.dump(share)
+        holders.update(map(id, pickler.generators))
+    return [generator for generator in generators if holders[id(generator)] != 1]
 
 
 class _Namespace:
@@ -114,7 +125,7 @@ class _SharePickler(_Pickler):
         if isinstance(value, (int, float, str, bytes, tuple)):
             return None
         is_definition = _is_own_class(value) or _is_own_module(value) or _is_own_cached_function(value)
-        is_calls = id(value) in self.common.of_call and not _is_generator(value)
+        is_calls = id(value) in self.common.of_call
         return self.common.number(value) if is_definition or is_calls or isinstance(value, _Namespace) else None
 
     def reducer_override(self, value: Any) -> Any:

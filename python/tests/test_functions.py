@@ -63,7 +63,8 @@ class Map(unittest.TestCase):
         kinds = [[date.min, 1200], [(1, 2), (3, 4)], [{"a": 1}, {"b": {2}}], ["a", b"a"], [False, True], [2024, "n"],
                  ["a", None], [1.5, None], [2**70, 1], [pandas.NA, days[0]], days, days.tz_localize("Europe/London"),
                  days.to_period("M"), days - days, pandas.array([1, None]), pandas.cut([1, 9], 2), [[1], [2]],
-                 pandas.Categorical([False, "a"]), pandas.interval_range(0, 2), [pandas.NaT, "a"]]
+                 pandas.Categorical([False, "a"]), pandas.interval_range(0, 2), [pandas.NaT, "a"],
+                 pa.array([["a", "b"], []]).to_pandas()]
         frame = pandas.DataFrame({number: pandas.Series(values) for number, values in enumerate(kinds)})
         frames = [frame, frame[:0], frame[[]], frame.set_index([4, 5]), frame.set_axis([0] * len(kinds), axis=1)]
         frames += [frame[[7]].set_axis(pandas.Index(frame[kind])) for kind in frame]
@@ -110,6 +111,8 @@ class Map(unittest.TestCase):
         self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: shared.random(), [1])
         self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda rng: rng.random(), [shared] * 2)
         self.assertEqual(len(set(farm.map(lambda rng: rng.random(), shared.spawn(3)))), 3)
+        own = shared.spawn(3)
+        self.assertEqual(farm.map(lambda rng: rng.random() * len(own), own), [rng.random() * 3 for rng in own])
 
 
 class Failures(unittest.TestCase):

@@ -13,15 +13,16 @@ public final class Notices {
   public static final Pattern NO_ROOM =
       Pattern.compile("No space left on device|Disk quota exceeded|not enough space on the disk");
 
-  /** From Bash, from dash and BusyBox, from env, from the loader, from Python and from cmd.exe. */
+  /**
+   * From Bash, from dash and BusyBox, from programs that start others, from the loader, from Python
+   * and from cmd.exe.
+   */
   private static final Pattern MISSING =
       Pattern.compile(
-          ": command not found|: bad interpreter|: cannot execute"
-              + "|: (line )?\\d+: [^:]+: (not found|No such file)"
-              + "|env: [^:]+: No such file"
-              + "|: error while loading shared libraries"
-              + "|^ModuleNotFoundError"
-              + "|is not recognized as an internal");
+          ": command not found|: bad interpreter|: cannot execute|: (line )?\\d+: [^:]+: (not"
+              + " found|No such file)|(env|xargs|nice): [^:]+: No such file|: failed to (run"
+              + " command|execute) |Can't exec \"|: error while loading shared libraries"
+              + "|^ModuleNotFoundError|is not recognized as an internal");
 
   private static final int LONGEST_LINE = 500;
   private static final int MOST_KEPT = 8;

@@ -63,6 +63,9 @@ class DisturbancesTest {
         "sh -c 'no-such-tool | sort'",
         "echo $(/opt/no-such-tool)",
         "env no-such-tool | cat",
+        "timeout 9 no-such-tool | cat",
+        "echo a | xargs no-such-tool | cat",
+        "nice no-such-tool | cat",
         "python3 -c 'import no_such_module' | sort",
         "set -o pipefail; exec > >({ cat; sleep 3; false; } | sort)",
         "exec > >(exec perl -e '<>; sleep 3; kill TERM => $$')"

@@ -23,14 +23,25 @@ final class SecondOpinions {
   /** While there is no such PC, so many must have doubted some task of its kind. */
   private static final int SURVEYED = 10;
 
+  /** A PC that has run none of the tasks by then may be busy for hours, or unable to. */
+  private static final long PATIENCE_MILLIS = 30_000;
+
   /** What is known of the job's maps, or of its reduces, which run other programs. */
-  private record Kind(Set<String> sound, Set<String> doubting) {}
+  private static final class Kind {
+    final Set<String> sound = new HashSet<>();
+    final Set<String> doubting = new HashSet<>();
+    long lastNewDoubter;
+
+    boolean hasHeard(String peer) {
+      return sound.contains(peer) || doubting.contains(peer);
+    }
+  }
 
   /** Of the outputs of one task, the last is kept in figures. */
   private record Case(Set<String> doubting, int doubts, long records) {}
 
-  private final Kind maps = new Kind(new HashSet<>(), new HashSet<>());
-  private final Kind reduces = new Kind(new HashSet<>(), new HashSet<>());
+  private final Kind maps = new Kind();
+  private final Kind reduces = new Kind();
   private final Map<Integer, Case> cases = new HashMap<>();
   private final Map<String, Long> nappingUntil = new HashMap<>();
 
@@ -67,16 +78,20 @@ final class SecondOpinions {
             result.getOutput().getOutputRecords());
     cases.put(Tasks.key(task), latest);
     latest.doubting.add(peer);
-    kind.doubting.add(peer);
+    if (kind.doubting.add(peer)) {
+      kind.lastNewDoubter = now;
+    }
     if (before == null || latest.doubts > before.doubts || latest.records < before.records) {
       return false;
     }
     nappingUntil.values().removeIf(until -> until <= now);
     Set<String> all = new HashSet<>(present);
+    if (now - kind.lastNewDoubter > PATIENCE_MILLIS) {
+      all.removeIf(any -> !kind.hasHeard(any));
+    }
     all.addAll(nappingUntil.keySet());
     List<String> witnesses = all.stream().filter(kind.sound::contains).toList();
-    boolean allHeard =
-        working.stream().allMatch(any -> kind.sound.contains(any) || kind.doubting.contains(any));
+    boolean allHeard = working.stream().allMatch(kind::hasHeard);
     return allHeard
         && (witnesses.isEmpty()
             ? includes(kind.doubting, SURVEYED, all) && includes(latest.doubting, 2, all)

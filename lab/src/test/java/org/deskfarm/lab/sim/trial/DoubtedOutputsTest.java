@@ -40,6 +40,18 @@ class DoubtedOutputsTest {
     }
   }
 
+  @EverySeed
+  void aPcThatIsBusyWithAnotherJobIsNotAwaitedForEver(long seed) {
+    var scene = new Scene(seed, 4);
+    long other = scene.submit(scene.generator(3_000_000, 1));
+    scene.office.timeline.runFor(5_000);
+    scene.office.pcs.forEach(pc -> pc.doubts = _ -> MISSING);
+
+    assertCommitsUnblamed(scene, scene.generator(500, 1));
+
+    assertThat(scene.winners(other, false)).isEmpty();
+  }
+
   private static void assertCommitsUnblamed(Scene scene, SubmitJob.Builder job) {
     assertThat(scene.awaitCommit(scene.submit(job)).getFailedAttempts()).isZero();
   }
