@@ -88,7 +88,7 @@ All 446 files are now judged rightly, but the rule was made with their kinds in 
 
 ## Not found
 
-A total with an unknown word that is no sum, stands above its rows or is sorted past row 256; and totals in a file of one column or in Parquet.
+A total with an unknown word that is no sum, stands above its rows or is sorted past row 256; and totals in Parquet. [Later rules](evidence-both-ways.md) find control totals, labelled subtotals above their groups, and a large sum in a single column.
 Filtered totals are also missed if their label comes straight after itself twice, as in a report of three levels that calls each `Total`.
 
 ## Headers

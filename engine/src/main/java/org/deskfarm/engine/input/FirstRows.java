@@ -25,6 +25,7 @@ record FirstRows(
     int start, long line, Dialect dialect, boolean trailingTabs, @Nullable String doubt) {
   private static final Pattern BLANK = Pattern.compile("[\\s,;|\"]*+");
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
+  private static final Pattern NO_DECIMAL_COMMA = Pattern.compile("(?<!\\d),|,(?!\\d)");
   private static final Pattern OPENING = Pattern.compile("^\"? *");
 
   /** The last is Hive's. */
@@ -104,35 +105,33 @@ record FirstRows(
   }
 
   /**
-   * The delimiters that give each of the first rows as many fields as the header. If none does, the
-   * header's commonest, by which a reader can name the row that doesn't fit.
+   * The header's commonest delimiter, and any other that splits the first rows as it does the
+   * header.
    */
   private static String underHeader(List<String> rows, TextOptions options) {
     String commonest = commonestIn(rows);
-    String header = rows.isEmpty() ? "" : rows.getFirst();
+    if (rows.isEmpty()) {
+      return commonest;
+    }
+    String header = rows.getFirst();
+    List<String> body = rows.subList(1, rows.size());
     int ending = endInTabs(rows) ? "\t\n".length() : 0;
-    var fitting = new StringBuilder();
-    for (char candidate : (commonest + DELIMITERS.replace(commonest, "")).toCharArray()) {
-      int count = count(header, candidate, ending);
-      long fit =
-          count == 0
-              ? 0
-              : rows.stream().filter(row -> count(row, candidate, ending) == count).count();
-      // A footer or a broken row must not decide it.
-      if (fit > 0 && 2 * (fit - 1) >= rows.size() - 1) {
-        fitting.append(candidate);
+    var fitting = new StringBuilder(commonest);
+    for (char other : DELIMITERS.replace(commonest, "").toCharArray()) {
+      int count = count(header, other, ending);
+      // Half is enough, or a footer or a broken row would decide it.
+      if (count > 0
+          && 2 * body.stream().filter(row -> count(row, other, ending) == count).count() >= body.size()) {
+        fitting.append(other);
       }
     }
-    if (fitting.isEmpty() || (options.getShortRows() && fitting.indexOf(commonest) < 0)) {
-      fitting.insert(0, commonest);
-    }
-    // "Gross, EUR" is a name, unless the file has a space after each delimiter.
+    // As in "Gross, EUR" above 1250,50.
     boolean commasAreText =
-        header.contains(", ")
-            && (!commonest.equals(",")
-                || rows.stream().skip(1).noneMatch(row -> row.contains(", ")));
-    return Delimiters.likeliest(
-        fitting.toString(), commasAreText || options.getDecimalMark().equals(","));
+        options.getDecimalMark().equals(",")
+            || (header.contains(", ")
+                && (!commonest.equals(",") || body.stream().noneMatch(NO_DECIMAL_COMMA.asPredicate())));
+    String likely = Delimiters.likeliest(fitting.toString(), commasAreText);
+    return commonest.equals(",") || likely.contains(commonest) ? likely : commonest + likely;
   }
 
   /** The job that wrote it has seen all its lines, so nothing is guessed from the first. */

@@ -1,5 +1,7 @@
 package org.deskfarm.engine.totals;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +13,11 @@ import java.util.function.Supplier;
  * text only where such a sum has just been reached.
  */
 final class LeadingTotals {
-  private final int column;
+  private static final int LONGEST_LABEL = 30;
+ private static final int MOST_KNOWN = 256;
+
+ private final int column;
+ private final Map<String, Boolean> known = new HashMap<>();
   private final RunningSum[] sums;
   private final List<Long> lines = new ArrayList<>();
 
@@ -19,7 +25,8 @@ final class LeadingTotals {
   private double[] open = {};
   private List<RunningSum.Mark> marks = List.of();
 
-  private int labelsInARow;
+  private long rows;
+ private int labelsInARow;
   private long groups;
   private long matches;
   private double evidence;
@@ -41,7 +48,7 @@ final class LeadingTotals {
     }
     String value = Double.isNaN(figures[column]) ? row.get().value(column) : "0";
     boolean missing = MissingValues.include(value);
-    if (!missing && !value.equals(ClosingRow.MARGIN) && !RowLabel.hasWord(value)) {
+    if (!missing && !saysTotal(value, rows++ < TotalFinder.MOST_LEVELS || !lines.isEmpty())) {
       labelsInARow = 0;
       return true;
     }
@@ -65,6 +72,13 @@ final class LeadingTotals {
             ? evidence >= TotalFinder.BEYOND_DOUBT / 2
             : evidence >= TotalFinder.BEYOND_DOUBT && matches > 1;
     return enough && 2 * matches > groups ? lines : List.of();
+  }
+
+  /** Seeking the word is slow, so ids and free text are searched only where a label is expected. */
+  private boolean saysTotal(String value, boolean expected) {
+    return (expected || (value.length() <= LONGEST_LABEL && value.chars().noneMatch(Character::isDigit)))
+        && (value.equals(ClosingRow.MARGIN)
+            || (known.size() < MOST_KNOWN ? known.computeIfAbsent(value, RowLabel::hasWord) : RowLabel.hasWord(value)));
   }
 
   private boolean isDue(double[] figures) {

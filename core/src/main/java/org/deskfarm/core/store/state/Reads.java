@@ -66,7 +66,7 @@ public final class Reads {
       opened.setBase(base).setFolder(requireNonNull(names.findReadable(base)).isFolder());
     }
     FileList found =
-        request.getOutdated() ? renewable(files.build(), names.clearance(user)) : files.build();
+        request.getOutdated() ? renewable(files.build(), names, names.clearance(user)) : files.build();
     Set<Long> starts = Set.copyOf(request.getStartsList());
     boolean outlines = request.getOutlines() && found.chunks() > FEW_CHUNKS;
     return new FilePages(
@@ -120,11 +120,11 @@ public final class Reads {
     };
   }
 
-  private static FileList renewable(FileList files, Clearance clearance) {
+  private static FileList renewable(FileList files, Namespace names, Clearance clearance) {
     return files.only(
         file ->
             Judgements.hasOutdatedVerdict(files.manifest(file).head())
-                && clearance.writes(clearance.audienceAt(files.path(file))));
+                && (names.snapshots.holding(files.path(file)) != null ? clearance.governs(files.node(file).owner) : clearance.writes(clearance.audienceAt(files.path(file)))));
   }
 
   /** The files under a folder, without their keys. There are none if nothing has the name. */
