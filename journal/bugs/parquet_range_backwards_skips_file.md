@@ -1,0 +1,11 @@
+# A backward range skipped a Parquet file
+
+**Found by** a model, as tester of tables. fastparquet takes the least and greatest of categories in their own order.
+
+**Cause.** The footer was believed, though no rows could have that range.
+
+**Fix.** A backward range is unknown, and so is any of fastparquet's categories.
+
+**Test.** `SkippingFactsIT`, for the backward range. The categories have no test.
+
+**Cost.** Those columns skip nothing.
