@@ -6,6 +6,6 @@
 
 **Fix.** A backward range is unknown, and so is any of fastparquet's categories.
 
-**Test.** `SkippingFactsIT`, for the backward range. The categories have no test.
+**Test.** `SkippingFactsIT`, for the backward range. `FrameTypesTest` has fastparquet's note, but no test has a file that it wrote.
 
 **Cost.** Those columns skip nothing.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Releases;
+import org.deskfarm.format.schema.Judgements;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,8 @@ final class KeptStateIT {
       assertThat(farm.lines("/again")).isEqualTo(farm.lines("/risk"));
       if (!Files.exists(folder.resolve("expected/table"))) {
         requireOldFilesOpenUntilClosed(farm);
+      } else {
+        requireJudgedAgain(farm, "/files/claims");
       }
     }
   }
@@ -156,6 +159,17 @@ final class KeptStateIT {
       tool("diff", "-r", "expected/" + name, copy);
     }
     assertThat(farm.ok("describe", "/table").out()).contains("DECIMAL(9,2)");
+    farm.ok("describe", "/table@before");
+    requireJudgedAgain(farm, "/table");
+    requireJudgedAgain(farm, "/table@before");
+  }
+
+  private static void requireJudgedAgain(Farm farm, String path) throws Exception {
+    try (var cluster = farm.connect()) {
+      assertThat(cluster.names().open(path).getFilesList())
+          .isNotEmpty()
+          .allMatch(file -> Judgements.isCurrent(file.getManifest()));
+    }
   }
 
   private void requireQueries(Farm farm) throws Exception {

@@ -50,10 +50,7 @@ public final class OutdatedVerdicts {
     }
     try {
       List<NamedFile> outdated = names.outdated(job.getInputsList()).getFilesList();
-      if (outdated.isEmpty()
-          || outdated.size() > MOST_FILES
-          || outdated.stream().mapToLong(file -> TableSchema.asRead(file).getSize()).sum()
-              > SurveyJob.WHOLE_FILE_BYTES) {
+      if (outdated.isEmpty() || !areFew(outdated)) {
         return;
       }
       Set<String> paths = outdated.stream().map(NamedFile::getPath).collect(Collectors.toSet());
@@ -62,6 +59,8 @@ public final class OutdatedVerdicts {
         List<NamedFile> files =
             InputFiles.of(opened).files().stream()
                 .filter(file -> paths.contains(file.getPath()))
+                // A survey of more would read all the input. Later jobs renew the rest.
+                .limit(areFew(opened.getFilesList()) ? MOST_FILES : SurveyJob.MOST_NAMED)
                 .toList();
         var _ = surveys.judge(input, OpenedVersion.of(opened), files, new Impatience());
       }
@@ -70,6 +69,12 @@ public final class OutdatedVerdicts {
     } catch (IOException | Refused notNow) {
       // The submit says what is wrong with the input, if anything is.
     }
+  }
+
+  private static boolean areFew(List<NamedFile> files) {
+    return files.size() <= MOST_FILES
+        && files.stream().mapToLong(file -> TableSchema.asRead(file).getSize()).sum()
+            <= SurveyJob.WHOLE_FILE_BYTES;
   }
 
   private final class Impatience implements Jobs.Watcher {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -28,7 +29,7 @@ import org.deskfarm.format.wire.SubmitJob;
 /** Has the peers find the schemas of files that are too large, or too many, to fetch. */
 record SurveyJob(Names names, Store store, Jobs jobs) {
   /** With more files the job reads all of the path, since a submit must be small. */
-  private static final int MOST_NAMED = 100;
+  static final int MOST_NAMED = 100;
 
   /** One task must see all of a file to find its totals, and has it on its disk meanwhile. */
   static final long WHOLE_FILE_BYTES = 4_000_000_000L;
@@ -48,7 +49,11 @@ record SurveyJob(Names names, Store store, Jobs jobs) {
             .setWholeFileBytes(WHOLE_FILE_BYTES)
             .setOutput(output)
             .setReducers(0);
-    job.getProgramBuilder().setSurvey(true).setRecords(RecordKind.CSV_ROWS);
+    // A task reports only between files.
+    job.getProgramBuilder()
+        .setTimeoutMillis(Duration.ofHours(1).toMillis())
+        .setSurvey(true)
+        .setRecords(RecordKind.CSV_ROWS);
     JobStatus ended = jobs.submit(job.build());
     try (var _ = new AnswerClaim(jobs, ended.getJob())) {
       ended = jobs.await(ended, watcher);

@@ -121,7 +121,8 @@ record FirstRows(
       int count = count(header, other, ending);
       // Half is enough, or a footer or a broken row would decide it.
       if (count > 0
-          && 2 * body.stream().filter(row -> count(row, other, ending) == count).count() >= body.size()) {
+          && 2 * body.stream().filter(row -> count(row, other, ending) == count).count()
+              >= body.size()) {
         fitting.append(other);
       }
     }
@@ -129,7 +130,8 @@ record FirstRows(
     boolean commasAreText =
         options.getDecimalMark().equals(",")
             || (header.contains(", ")
-                && (!commonest.equals(",") || body.stream().noneMatch(NO_DECIMAL_COMMA.asPredicate())));
+                && (!commonest.equals(",")
+                    || body.stream().noneMatch(NO_DECIMAL_COMMA.asPredicate())));
     String likely = Delimiters.likeliest(fitting.toString(), commasAreText);
     return commonest.equals(",") || likely.contains(commonest) ? likely : commonest + likely;
   }

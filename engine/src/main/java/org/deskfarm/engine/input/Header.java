@@ -39,17 +39,9 @@ record Header(
     List<List<String>> sample) {
   private static final int NAMES_SHOWN = 30;
 
-  Header(
-      List<String> names,
-      boolean declared,
-      int width,
-      boolean padded,
-      boolean quoted,
-      boolean ruled,
-      long line,
-      long bodyLine,
-      List<List<String>> sample) {
-    this(names, declared, width, padded, quoted, false, ruled, line, bodyLine, sample);
+  /** Of a file that names its columns apart from its rows. */
+  static Header of(List<String> names) {
+    return new Header(names, true, names.size(), false, false, false, false, 0, 0, List.of());
   }
 
   static Header read(byte[] head, FirstRows first, TextOptions options) throws IOException {

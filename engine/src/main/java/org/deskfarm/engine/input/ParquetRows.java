@@ -58,8 +58,7 @@ final class ParquetRows implements RowInput {
     indexes = file.indexes();
     storedColumns = file.names().size();
     names = Stream.concat(file.names().stream(), indexes.stream().map(RangeIndex::name)).toList();
-    places =
-        new Places(new Header(names, true, names.size(), false, false, false, 0, 0, List.of()));
+    places = new Places(Header.of(names));
     columns = new ParquetValues[names.size()];
     options = readers.optionsOf(source);
     textNumbers = new Numbers(options.getDecimalMark(), (byte) ',');

@@ -1,10 +1,10 @@
 package org.deskfarm.engine.totals;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -14,10 +14,10 @@ import java.util.function.Supplier;
  */
 final class LeadingTotals {
   private static final int LONGEST_LABEL = 30;
- private static final int MOST_KNOWN = 256;
+  private static final int MOST_KNOWN = 256;
 
- private final int column;
- private final Map<String, Boolean> known = new HashMap<>();
+  private final int column;
+  private final Map<String, Boolean> known = new HashMap<>();
   private final RunningSum[] sums;
   private final List<Long> lines = new ArrayList<>();
 
@@ -26,7 +26,7 @@ final class LeadingTotals {
   private List<RunningSum.Mark> marks = List.of();
 
   private long rows;
- private int labelsInARow;
+  private int labelsInARow;
   private long groups;
   private long matches;
   private double evidence;
@@ -76,9 +76,12 @@ final class LeadingTotals {
 
   /** Seeking the word is slow, so ids and free text are searched only where a label is expected. */
   private boolean saysTotal(String value, boolean expected) {
-    return (expected || (value.length() <= LONGEST_LABEL && value.chars().noneMatch(Character::isDigit)))
+    return (expected
+            || (value.length() <= LONGEST_LABEL && value.chars().noneMatch(Character::isDigit)))
         && (value.equals(ClosingRow.MARGIN)
-            || (known.size() < MOST_KNOWN ? known.computeIfAbsent(value, RowLabel::hasWord) : RowLabel.hasWord(value)));
+            || (known.size() < MOST_KNOWN
+                ? known.computeIfAbsent(value, RowLabel::hasWord)
+                : RowLabel.hasWord(value)));
   }
 
   private boolean isDue(double[] figures) {

@@ -7,6 +7,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,5 +39,17 @@ class FrameTypesTest {
         "{\"columns\": [{\"name\": \"loss\", \"metadata\": {\"timezone\": \"%s\"}}]}"
             .formatted(zone);
     return new FrameTypes(Map.of("pandas", note)).zone("loss");
+  }
+
+  @Test
+  void fastparquetsCategoriesAreKnownByItsNote() {
+    String note =
+        """
+        {"columns": [{"name": "excess", "pandas_type": "categorical"},
+                     {"name": "paid", "pandas_type": "int64"}]}
+        """;
+    var types = new FrameTypes(Map.of("pandas", note));
+    assertThat(types.isCategorical("excess")).isTrue();
+    assertThat(types.isCategorical("paid")).isFalse();
   }
 }

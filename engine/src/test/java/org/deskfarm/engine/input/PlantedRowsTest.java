@@ -100,7 +100,13 @@ final class PlantedRowsTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '=',
-      value = {"a;b,c/1;2,5/3;4,5", "Name, first;age/Ames, Al;41/Bell, Bo;17", "a|b;c/1|2;5/3|4;5", "id, town, a;b/1,Bath,x;y/2,Hull,x;z", "a;\tb;c/1;\t07;3/2;\t08;4"})
+      value = {
+        "a;b,c/1;2,5/3;4,5",
+        "Name, first;age/Ames, Al;41/Bell, Bo;17",
+        "a|b;c/1|2;5/3|4;5",
+        "id, town, a;b/1,Bath,x;y/2,Hull,x;z",
+        "a;\tb;c/1;\t07;3/2;\t08;4"
+      })
   void twoDelimitersThatBothFitAreRefused(String rows) {
     assertThatThrownBy(() -> Records.rows(Records.local(rows.replace('/', '\n')), Records.DEFAULTS))
         .hasMessageContaining("--delimiter ';'");

@@ -66,7 +66,9 @@ public final class Reads {
       opened.setBase(base).setFolder(requireNonNull(names.findReadable(base)).isFolder());
     }
     FileList found =
-        request.getOutdated() ? renewable(files.build(), names, names.clearance(user)) : files.build();
+        request.getOutdated()
+            ? renewable(files.build(), names, names.clearance(user))
+            : files.build();
     Set<Long> starts = Set.copyOf(request.getStartsList());
     boolean outlines = request.getOutlines() && found.chunks() > FEW_CHUNKS;
     return new FilePages(
@@ -124,7 +126,9 @@ public final class Reads {
     return files.only(
         file ->
             Judgements.hasOutdatedVerdict(files.manifest(file).head())
-                && (names.snapshots.holding(files.path(file)) != null ? clearance.governs(files.node(file).owner) : clearance.writes(clearance.audienceAt(files.path(file)))));
+                && (names.snapshots.holding(files.path(file)) != null
+                    ? clearance.governs(files.node(file).owner)
+                    : clearance.writes(clearance.audienceAt(files.path(file)))));
   }
 
   /** The files under a folder, without their keys. There are none if nothing has the name. */
