@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.RetryJob;
 import org.deskfarm.format.wire.RightsChange;
+import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
@@ -58,6 +59,7 @@ class LateStartsTest {
   }
 
   private final LoneSeat seat = new LoneSeat(0);
+  private String shipped = "/tables/0";
 
   @BeforeEach
   void share() {
@@ -109,6 +111,23 @@ class LateStartsTest {
     assertThat(seat.ask(CAT, store(open)).hasRefusal()).isEqualTo(closed);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void butNotToWhoeverStillReadsItsFilesInASnapshot(boolean retried) {
+    var snapshot = SnapshotChange.newBuilder().setPath("/tables").setName("Q4");
+    seat.have(ANN, store(StoreRequest.newBuilder().setChangeSnapshot(snapshot)));
+    rights(RightsChange.Kind.UNSHARE, "/tables", CAT);
+    rights(RightsChange.Kind.SHARE, "/tables@Q4", CAT);
+    shipped = "/tables@Q4/0";
+    assertThat(startedAfter(retried, () -> {})).isEmpty();
+    long job = seat.coordinator.jobs().running().iterator().next().id();
+    IntStream.range(0, 2).forEach(split -> seat.append(won(job, split), _ -> {}));
+    seat.loop.run(1_000);
+
+    var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath("/team/out"));
+    assertThat(seat.ask(CAT, store(open)).getRefusal().getMessage()).isEmpty();
+  }
+
   private static void expect(Change change, String refusal) {
     assertThat(refusal).contains(change.refusal);
     assertThat(refusal.isEmpty()).as(refusal).isEqualTo(change.refusal.isEmpty());
@@ -157,7 +176,7 @@ class LateStartsTest {
   }
 
   private SubmitJob.Builder bobsJob() {
-    var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath("/tables/0"));
+    var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath(shipped));
     OpenedFiles table = seat.have(BOB, store(open)).getStore().getOpened();
     var put = BeginPut.newBuilder().setPath("/.code/bob/table").setCode(true);
     int lease = seat.have(BOB, Asks.begin(put)).getStore().getPutBegun().getLease();
@@ -165,7 +184,7 @@ class LateStartsTest {
         BOB,
         Asks.commit(CommitPut.newBuilder().setLease(lease).addFiles(PutFile.getDefaultInstance())));
     SubmitJob.Builder job =
-        job("/team/out").addInputs("/claims").putRead("/tables/0", OpenedVersion.of(table));
+        job("/team/out").addInputs("/claims").putRead(shipped, OpenedVersion.of(table));
     job.addShippedBuilder()
         .setPath(put.getPath())
         .addCopiedFrom(PackedManifest.startOf(table.getFiles(0).getManifest()));

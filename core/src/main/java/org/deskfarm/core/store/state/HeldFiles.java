@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.state;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
@@ -19,7 +21,7 @@ final class HeldFiles {
   private final Clearance clearance;
   private final LongSet unread;
   private final LongSet closed = new LongOpenHashSet();
-  private final Set<Audience> audiences = new HashSet<>();
+  private final Long2ObjectMap<Audience> audiences = new Long2ObjectOpenHashMap<>();
 
   private HeldFiles(Clearance clearance, LongStream starts) {
     this.clearance = clearance;
@@ -36,10 +38,18 @@ final class HeldFiles {
       }
     }
     var rights = new SnapshotRights(names);
+    Set<Audience> found = Set.copyOf(held.audiences.values());
     names
         .snapshots
         .atOrBelow(Paths.ROOT)
-        .forEach(kept -> held.search(kept.node(), rights.audience(kept)));
+        .forEach(
+            kept -> {
+              Audience audience = rights.audience(kept);
+              if (!held.unread.isEmpty()
+                  || found.stream().anyMatch(other -> isWider(audience, other))) {
+                held.search(kept.node(), audience);
+              }
+            });
     if (held.unread.longStream().anyMatch(held.closed::contains)) {
       throw new Refused(
           Refusal.Reason.FORBIDDEN,
@@ -49,7 +59,7 @@ final class HeldFiles {
       throw new Refused(
           Refusal.Reason.NOT_FOUND, "a file that the job reads or ships has been purged");
     }
-    return Audience.commonReaders(held.audiences);
+    return Audience.commonReaders(new HashSet<>(held.audiences.values()));
   }
 
   /** As if it were restored, so that a job whose input was only replaced can still be retried. */
@@ -60,7 +70,7 @@ final class HeldFiles {
   }
 
   private void search(Inode node, Audience audience) {
-    if (unread.isEmpty()) {
+    if (unread.isEmpty() && !audience.frozen()) {
       return;
     }
     if (node.isFolder()) {
@@ -68,14 +78,20 @@ final class HeldFiles {
       return;
     }
     long start = node.packed().start();
-    if (!unread.contains(start)) {
+    Audience known = audiences.get(start);
+    if (known == null ? !unread.contains(start) : !isWider(audience, known)) {
       return;
     }
     if (clearance.reads(audience)) {
       unread.remove(start);
-      audiences.add(audience);
+      audiences.put(start, audience);
     } else {
       closed.add(start);
     }
+  }
+
+  /** As a snapshot is that has been shared by name. */
+  private static boolean isWider(Audience one, Audience other) {
+    return other.readsNoMoreThan(one) && !one.readsNoMoreThan(other);
   }
 }
