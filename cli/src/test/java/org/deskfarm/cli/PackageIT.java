@@ -155,6 +155,17 @@ class PackageIT {
         .contains("is not whole");
     assertThat(new Deskfarm(launcher, releases, Map.of(), "--help").await().expect(0).out())
         .contains("Usage");
+
+    shell(
+        releases,
+        """
+        mkdir -p 98.0.0/bin && cd 98.0.0 && touch installed
+        printf '#!/bin/sh\\nexec %s "$@"\\n' >bin/deskfarm && chmod +x bin/deskfarm
+        """
+            .formatted(launcher));
+    assertThat(new Deskfarm(launcher, releases, Map.of(), "ls").await().expect(1).err())
+        .as("when the whole one hands back")
+        .contains("is not whole");
   }
 
   /** Builds and tests the package's example project, and compiles its job on the API alone. */

@@ -141,6 +141,16 @@ final class SourceChoiceTest {
     assertThat(survey().rightfulRelease()).contains("99.0.0");
   }
 
+  @Test
+  void noRecoveryIsHandedToAReleaseThatTheOfficeHasLeft() {
+    seat("a", 1, 20).setRelease("0.4.0");
+    assertThat(survey().rightfulRelease()).contains("0.4.0");
+
+    seating.getLastSwitchBuilder().setRelease(Releases.own().getVersion());
+
+    assertThat(survey().rightfulRelease()).isEmpty();
+  }
+
   private String founder() throws Exception {
     return SourceChoice.founder(survey(), choose(null, 0)).getName();
   }

@@ -67,7 +67,11 @@ public final class OwnCopies implements AutoCloseable {
 
   private void unlink(Copy copy) {
     try {
-      installed.unlink(copy.original, copy.path);
+      // The task may have put a link to somebody's folder in place of ours.
+      if (copy.path.toRealPath().startsWith(workingFolder.toRealPath())
+          && Files.isSameFile(copy.original, copy.path)) {
+        installed.unlink(copy.original, copy.path);
+      }
     } catch (IOException goneOrLocked) {
       // It goes with the working folder.
     }

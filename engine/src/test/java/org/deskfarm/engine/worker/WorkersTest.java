@@ -377,6 +377,22 @@ class WorkersTest {
   }
 
   @Test
+  void aLinkInPlaceOfALargeFolderCostsItsTargetNothing() throws Exception {
+    var zipped = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(zipped)) {
+      zip.putNextEntry(new ZipEntry("table"));
+      zip.write(new byte[17 << 20]);
+    }
+    shipment.add(ShippedFile.newBuilder().setName("lib").setArchive(true), zipped.toByteArray());
+    Path newer =
+        Files.writeString(Files.createDirectory(folder.resolve("share")).resolve("table"), "5%");
+
+    run(script("mv lib old; ln -s %s lib; cat lib/table".formatted(newer.getParent())));
+
+    assertThat(newer).hasContent("5%");
+  }
+
+  @Test
   void aJobThatAlwaysChangesItsCopyRunsOnlyOneTaskTwiceAndIsStillGuarded() throws Exception {
     Path runs = folder.resolve("runs");
     String edit = "echo >>%s; echo ' more' >>rates.txt; cat rates.txt".formatted(runs);

@@ -28,12 +28,14 @@ final class SecondOpinions {
 
   /** What is known of the job's maps, or of its reduces, which run other programs. */
   private static final class Kind {
-    final Set<String> sound = new HashSet<>();
+    /** A doubt that all PCs share must not hide one that only some have. */
+    final Map<String, Integer> fewestDoubts = new HashMap<>();
+
     final Set<String> doubting = new HashSet<>();
     long lastNewDoubter;
 
     boolean hasHeard(String peer) {
-      return sound.contains(peer) || doubting.contains(peer);
+      return fewestDoubts.containsKey(peer);
     }
   }
 
@@ -52,7 +54,7 @@ final class SecondOpinions {
 
   /** The PC has run the task with no doubt. */
   void sound(TaskName task, String peer) {
-    kindOf(task).sound.add(peer);
+    kindOf(task).fewestDoubts.put(peer, 0);
     cases.remove(Tasks.key(task));
   }
 
@@ -76,8 +78,18 @@ final class SecondOpinions {
             before == null ? new HashSet<>() : before.doubting,
             result.getDoubtsCount(),
             result.getOutput().getOutputRecords());
-    cases.put(Tasks.key(task), latest);
+    // Or a second worse output would be measured against the first.
+    boolean worse =
+        before != null
+            && latest.doubts > before.doubts
+            && present.stream()
+                .anyMatch(
+                    any -> kind.fewestDoubts.getOrDefault(any, latest.doubts) < latest.doubts);
+    if (!worse) {
+      cases.put(Tasks.key(task), latest);
+    }
     latest.doubting.add(peer);
+    kind.fewestDoubts.merge(peer, latest.doubts, Math::min);
     if (kind.doubting.add(peer)) {
       kind.lastNewDoubter = now;
     }
@@ -90,7 +102,10 @@ final class SecondOpinions {
       all.removeIf(any -> !kind.hasHeard(any));
     }
     all.addAll(nappingUntil.keySet());
-    List<String> witnesses = all.stream().filter(kind.sound::contains).toList();
+    List<String> witnesses =
+        all.stream()
+            .filter(any -> kind.fewestDoubts.getOrDefault(any, latest.doubts) < latest.doubts)
+            .toList();
     boolean allHeard = working.stream().allMatch(kind::hasHeard);
     return allHeard
         && (witnesses.isEmpty()

@@ -268,7 +268,7 @@ public record Survey(
         .filter(Releases::isVersion)
         .filter(
             theirs ->
-                noneOfOurs || (awaitsLaterRelease() && !Releases.isAfter(officeRelease, theirs)))
+                (noneOfOurs || awaitsLaterRelease()) && !Releases.isAfter(officeRelease, theirs))
         .reduce((one, other) -> Releases.isAfter(one, other) ? one : other);
   }
 

@@ -52,6 +52,22 @@ class DoubtedOutputsTest {
     assertThat(scene.winners(other, false)).isEmpty();
   }
 
+  @EverySeed
+  void aDoubtThatAllShareExcusesNoOther(long seed) {
+    var scene = new Scene(seed, 3);
+    Pc best = scene.office.pcs.get((int) (seed % 3));
+    for (Pc pc : scene.office.pcs) {
+      pc.doubts = _ -> pc.equals(best) ? List.of("locale") : List.of("locale", MISSING.getFirst());
+    }
+    best.slowness = 5;
+
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 2));
+
+    scene.awaitWinners(job, true, 1);
+    assertThat(scene.winners(job, false)).extracting(Winner::getPeer).containsOnly(best.name());
+    scene.awaitCommit(job);
+  }
+
   private static void assertCommitsUnblamed(Scene scene, SubmitJob.Builder job) {
     assertThat(scene.awaitCommit(scene.submit(job)).getFailedAttempts()).isZero();
   }
