@@ -63,7 +63,7 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--unended",
-      description = "Take a last row with no line break to be whole, though it may be cut short.")
+      description = "Take text to be whole, though it ends with no line break, in quotes or in zero bytes.")
   private boolean unended;
 
   @Option(

@@ -1,5 +1,7 @@
 package org.deskfarm.client.put;
 
+import org.deskfarm.engine.input.Ending;
+import org.deskfarm.engine.input.TextEdges;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -63,6 +65,8 @@ final class Judges implements AutoCloseable {
     if (start.length < Upload.POOLED_BYTES && !needsIndex(file, start)) {
       if (start.length > 0) {
         judgeLater(gather(file, start));
+      } else {
+        reportEnding(file, new TextEdges(), null);
       }
       return true;
     } else if (FileKind.of(start, start.length) != FileKind.PARQUET) {
@@ -143,11 +147,11 @@ final class Judges implements AutoCloseable {
 
   private void judge(int file, Source whole, ChunkIndexer indexer) throws IOException {
     String name = source.files.get(file).name();
-    TextOptions reading =
-        Objects.requireNonNullElse(options.readings().of(name), TextOptions.getDefaultInstance());
+    TextOptions reading = readingOf(name);
+    var seen = new TextEdges();
     FileSchema schema;
     try {
-      schema = FileSchema.judge(whole, reading, indexer);
+      schema = FileSchema.judge(source.merging == null ? whole : whole.watchedBy(seen), reading, indexer);
     } catch (TaskException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -164,12 +168,28 @@ final class Judges implements AutoCloseable {
     if (reading.getIndexColumnsCount() > 0 && schema.columns().getParquet()) {
       refuse(file, nameOf(file) + " is a Parquet file, and only text can have an --index");
     }
-    if (source.merging != null && schema.problem() != null) {
-      source.merging.isNoTable(source.files.get(file));
-    }
+    reportEnding(file, seen, schema.problem());
     requireNoRefusal();
     columns[file] = distinct.computeIfAbsent(schema.storedColumns(), stored -> stored);
     summaries[file] = schema.summary();
+  }
+
+  private TextOptions readingOf(String name) {
+    return Objects.requireNonNullElse(
+        options.readings().of(name), TextOptions.getDefaultInstance());
+  }
+
+  private void reportEnding(int number, TextEdges seen, @Nullable String problem) {
+    if (source.merging != null && source.files.get(number) instanceof SourceFile.Rereadable file) {
+      var whole =
+          new Ending.File(
+              file.name(), file.bytes(), file::open, readingOf(file.name()), Crew.transferBudget());
+      try {
+        source.merging.ended(file, Ending.of(whole, seen, problem));
+      } catch (IOException e) {
+        source.merging.failed(file, e);
+      }
+    }
   }
 
   private void refuse(int file, String problem) {

@@ -1,5 +1,6 @@
 package org.deskfarm.client.put;
 
+import org.deskfarm.engine.input.Ending;
 import java.io.IOException;
 import java.util.OptionalLong;
 import org.deskfarm.format.wire.CommitPut;
@@ -19,8 +20,8 @@ public interface Merging {
 
   void failed(SourceFile file, IOException why);
 
-  /** The file's judge could not read it through as a table. */
-  void isNoTable(SourceFile file);
+  /** What the file's judge saw of its end. */
+  void ended(SourceFile file, Ending ending);
 
   /** Called once all has been sent. Gives the commit's {@code removed} and {@code kept}. */
   CommitPut.Builder settle() throws IOException, InterruptedException;

@@ -1,5 +1,6 @@
 package org.deskfarm.client.put;
 
+import org.deskfarm.engine.input.TextEdges;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -30,7 +31,7 @@ final class SealedText extends BulkInputStream implements TableSource {
   /**
    * A table that ends this near to its chunk's end is given as text, as a file's last row must be.
    */
-  private static final int TEXT_AT_END = 16 << 10;
+  private static final int TEXT_AT_END = TextEdges.BYTES;
 
   /** One chunk's place in the queue. Closing it waits until the judge is done with its memory. */
   static final class Turn implements AutoCloseable {

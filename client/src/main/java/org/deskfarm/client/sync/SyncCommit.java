@@ -1,5 +1,6 @@
 package org.deskfarm.client.sync;
 
+import org.deskfarm.engine.input.Ending;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -30,7 +31,7 @@ final class SyncCommit implements Merging {
 
   private final List<SourceFile.Rereadable> due = new ArrayList<>();
   private final Map<SourceFile, SyncStep> stepOf = new HashMap<>();
-  private final Set<SourceFile> noTables = ConcurrentHashMap.newKeySet();
+  private final Map<SourceFile, Ending> flawed = new ConcurrentHashMap<>();
 
   // What is committed.
   private final Map<SourceFile, Long> stamps = new HashMap<>();
@@ -78,8 +79,12 @@ final class SyncCommit implements Merging {
   }
 
   @Override
-  public void isNoTable(SourceFile file) {
-    noTables.add(file);
+  public void ended(SourceFile file, Ending ending) {
+    if (!ending.equals(Ending.WHOLE)
+        && (ending.certain() || !run.options.unended())
+        && !SyncStep.isLitter(file.name())) {
+      flawed.put(file, ending);
+    }
   }
 
   @Override
@@ -94,13 +99,8 @@ final class SyncCommit implements Merging {
     }
     for (SourceFile.Rereadable file : due) {
       try {
-        if (noTables.contains(file)) {
-          Truncation.requireWhole(file);
-        }
-        if (!run.options.unended() && !same.contains(file)) {
-          LastRow.requireWhole(file, !noTables.contains(file));
-        }
         file.requireUnchanged(file.size());
+        requireWhole(file);
       } catch (IOException e) {
         failed(file, e);
       }
@@ -133,6 +133,17 @@ final class SyncCommit implements Merging {
         run.tally.stored++;
         run.tally.storedBytes += file.size();
       }
+    }
+  }
+
+  private void requireWhole(SourceFile.Rereadable file) throws IOException {
+    Ending ending = flawed.get(file);
+    if (ending != null) {
+      throw new IOException(
+          ending.certain()
+              ? file.origin() + ": " + ending.flaw()
+              : "%s may be cut short: %s. If it is whole, give --unended"
+                  .formatted(file.origin(), ending.flaw()));
     }
   }
 

@@ -10,7 +10,7 @@ import org.deskfarm.format.Digests;
  * How to sync.
  *
  * @param verify files are compared byte for byte, whatever their stamps say
- * @param unended a last row with no line break is taken to be whole
+ * @param unended text that may be cut short is taken to be whole
  * @param settle for so long a file must have stayed as it is
  */
 public record SyncOptions(

@@ -12,6 +12,8 @@ import org.deskfarm.format.wire.Quoting;
  * inside them are squeezed out.
  */
 final class RowSplitter {
+  static final String NEVER_CLOSED = " opens a quote that is never closed; ";
+
   private static final String ADVICE =
       "if the file doesn't quote its fields, give --quotes none; if it writes \\\" inside them,"
           + " --quotes backslash";
@@ -49,7 +51,7 @@ final class RowSplitter {
     } while (window.refill());
     if (window.hasUnfinishedRecord()) {
       throw new BadRecordException(
-          "field " + fields + " opens a quote that is never closed; " + ADVICE);
+          "field " + fields + NEVER_CLOSED + ADVICE);
     }
     return false;
   }

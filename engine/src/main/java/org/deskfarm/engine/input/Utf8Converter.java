@@ -19,7 +19,13 @@ import org.deskfarm.format.BulkInputStream;
 final class Utf8Converter extends BulkInputStream {
   private static final int BLOCK_CHARACTERS = 16 << 10;
 
+  /** The cause of a refusal that only the text's last bytes brought about. */
+  static final class HalfACharacter extends CharacterCodingException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final Charset charset;
+  private final CountingStream bytes;
   private final Reader reader;
   private final CharsetEncoder encoder = UTF_8.newEncoder();
   private final CharBuffer characters = CharBuffer.allocate(BLOCK_CHARACTERS);
@@ -27,9 +33,10 @@ final class Utf8Converter extends BulkInputStream {
 
   Utf8Converter(InputStream bytes, Charset charset) {
     this.charset = charset;
+    this.bytes = new CountingStream(bytes);
     // Given a decoder rather than a charset, the reader reports bad bytes instead of replacing
     // them.
-    this.reader = new InputStreamReader(bytes, charset.newDecoder());
+    this.reader = new InputStreamReader(this.bytes, charset.newDecoder());
   }
 
   @Override
@@ -47,8 +54,10 @@ final class Utf8Converter extends BulkInputStream {
         converted.flip();
       }
     } catch (CharacterCodingException e) {
-      throw new BadRecordException(
+      var invalid = new BadRecordException(
           "here or further on, the file is not valid " + charset + "; check --encoding");
+      invalid.initCause(bytes.hasEnded() ? new HalfACharacter() : e);
+      throw invalid;
     }
     int count = Math.min(length, converted.remaining());
     converted.get(into, offset, count);

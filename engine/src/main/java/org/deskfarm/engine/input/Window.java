@@ -140,8 +140,8 @@ final class Window {
       ended = count < 0;
       limit += Math.max(count, 0);
     }
-    while (ended && dropsFiller && limit > FRONT && isFiller(bytes[limit - 1])) {
-      limit--;
+    if (ended && dropsFiller) {
+      dropFiller();
     }
     heldReturn = !ended && bytes[limit - 1] == '\r';
     if (heldReturn) {
@@ -155,6 +155,19 @@ final class Window {
     cursor = 0;
     checksum = checksum();
     return true;
+  }
+
+  private void dropFiller() {
+    int padded = limit;
+    while (limit > FRONT && isFiller(bytes[limit - 1])) {
+      limit--;
+    }
+    boolean unended = limit > FRONT && bytes[limit - 1] != '\n' && bytes[limit - 1] != '\r';
+    if (unended && limit < padded && bytes[limit] == 0) {
+      throw new BadRecordException(
+          "here or further on, a row runs into zero bytes, as in a copy that was interrupted. Copy"
+              + " the file again, or remove the zeros if it is whole");
+    }
   }
 
   /** NUL and Ctrl-Z, which DOS and some mainframe transfers end a file with. */

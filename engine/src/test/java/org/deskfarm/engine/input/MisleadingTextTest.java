@@ -146,8 +146,17 @@ class MisleadingTextTest {
             "id,paid\r\n--,----\r\nA,1\r\n".repeat(2),
             table + "\u001a" + table,
             table + "A,1\u001a",
-            table + "A,1\0\0\0")) {
+            table + "A,1\u001a\0\0",
+            table + "A,1\r\n\0\0\0")) {
       assertReadOrRefused(() -> rows(file, options()), List.of("A|1", "A|1"), "data.csv");
+    }
+  }
+
+  @Test
+  void aRowThatRunsIntoZerosIsRefused() {
+    for (int zeros : new int[] {3, 3_000_000}) {
+      assertThatThrownBy(() -> rows("id,paid\nA,1250\nB,12" + "\0".repeat(zeros), options()))
+          .hasMessageContaining("zero bytes");
     }
   }
 

@@ -185,7 +185,7 @@ class PackedFilesTest {
     return pack(codec, TEXT.getBytes(UTF_8));
   }
 
-  private static byte[] pack(String codec, byte[] plain) throws IOException {
+  static byte[] pack(String codec, byte[] plain) throws IOException {
     var packed = new ByteArrayOutputStream();
     try (OutputStream out =
         codec.equals("hadoop")
@@ -201,7 +201,7 @@ class PackedFilesTest {
     return framed.toByteArray();
   }
 
-  private static byte[] zip(String... names) throws IOException {
+  static byte[] zip(String... names) throws IOException {
     var zip = new ByteArrayOutputStream();
     try (var out = new ZipOutputStream(zip)) {
       for (String name : names) {

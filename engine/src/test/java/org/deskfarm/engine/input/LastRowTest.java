@@ -1,4 +1,4 @@
-package org.deskfarm.client.sync;
+package org.deskfarm.engine.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,56 @@
+package org.deskfarm.engine.input;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.deskfarm.format.BulkInputStream;
+
+/** The start and the end of a file's unpacked, decoded text, with a character for each byte. */
+public final class TextEdges {
+  /** So much of the end of a judge's source must come as text, and not as tables. */
+  public static final int BYTES = 16 << 10;
+
+  String head = "";
+  String tail = "";
+
+  /** Whether the text has been read to its end. */
+  boolean ended;
+
+  /** Of a file whose bytes are its text. */
+  static TextEdges of(FileBytes plain) throws IOException {
+    int length = (int) Math.min(plain.size(), BYTES);
+    var edges = new TextEdges();
+    edges.head = new String(plain.read(0, length), ISO_8859_1);
+    edges.tail = new String(plain.read(plain.size() - length, length), ISO_8859_1);
+    edges.ended = true;
+    return edges;
+  }
+
+  InputStream watching(InputStream text) {
+    return new BulkInputStream() {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        int count = text.read(into, offset, length);
+        ended |= count < 0;
+        add(into, offset, Math.max(0, count));
+        return count;
+      }
+
+      @Override
+      public void close() throws IOException {
+        text.close();
+      }
+    };
+  }
+
+  private void add(byte[] bytes, int offset, int count) {
+    int some = Math.min(count, BYTES);
+    if (head.isEmpty()) {
+      head = new String(bytes, offset, some, ISO_8859_1);
+    }
+    tail =
+        tail.substring(Math.max(0, tail.length() + some - BYTES))
+            + new String(bytes, offset + count - some, some, ISO_8859_1);
+  }
+}
