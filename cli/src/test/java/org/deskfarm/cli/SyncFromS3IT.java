@@ -126,7 +126,7 @@ class SyncFromS3IT {
   @Test
   void anObjectThatIsReplacedAfterTheListingIsNotRead() throws Exception {
     python("put('replaced/a', b'old')");
-    var listed = new S3Folder("s3://claims/replaced", variables(port, SECRET)).list((_, _) -> {});
+    var listed = new S3Folder("s3://claims/replaced", variables(port, SECRET)).list().files;
     python("put('replaced/a', b'new')");
 
     assertThatThrownBy(() -> listed.getFirst().open().readAllBytes())

@@ -39,6 +39,7 @@ final class CommitParts {
         .getRemovedList()
         .forEach(file -> cut.withRoomFor(file.getSerializedSize()).addRemoved(file));
     whole.getKeptList().forEach(file -> cut.withRoomFor(file.getSerializedSize()).addKept(file));
+    whole.getDaysList().forEach(day -> cut.withRoomFor(day.getSerializedSize()).addDays(day));
     cut.parts.add(cut.part.build());
     return cut.parts;
   }

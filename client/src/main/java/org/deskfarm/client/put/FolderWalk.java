@@ -42,8 +42,11 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
   private static final String STORED_ICON = "Icon\uF00D";
 
   public final List<SourceFile.Rereadable> files = new ArrayList<>();
-  final SortedSet<String> emptyFolders = new TreeSet<>();
+  public final SortedSet<String> emptyFolders = new TreeSet<>();
   final SortedSet<Path> skippedLinks = new TreeSet<>();
+
+  /** The links that lead to nothing new, whether they are skipped or faults. */
+  public final Set<Path> repeats = new HashSet<>();
 
   private final Path root;
   private final Links links;
@@ -119,6 +122,9 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
 
   @Override
   public FileVisitResult visitFileFailed(Path path, IOException failure) throws IOException {
+    if (failure instanceof FileSystemLoopException) {
+      repeats.add(path);
+    }
     if (!(failure instanceof FileSystemLoopException) || links != Links.SKIP) {
       return fault(path, failure);
     }
@@ -148,6 +154,7 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
   }
 
   private void skip(Met met, Path first) throws IOException {
+    repeats.add(met.path);
     if (links == Links.REFUSE) {
       fault(
           met.path,

@@ -216,8 +216,12 @@ final class Judges implements AutoCloseable {
   /** Waits for the judges. */
   void finish() throws IOException, InterruptedException {
     crew.finish();
-    if (source.merging == null || !source.merging.optionsProven()) {
-      requireDeclaredColumns();
+    if (source.merging == null && !distinct.isEmpty()) {
+      var declared = new DeclaredColumns(options.readings());
+      distinct.keySet().stream()
+          .flatMap(stored -> ColumnTypes.unpack(stored).getColumnsList().stream())
+          .forEach(column -> declared.found(column.getName()));
+      declared.requireFound();
     }
   }
 
@@ -241,32 +245,6 @@ final class Judges implements AutoCloseable {
   @Override
   public void close() {
     crew.close();
-  }
-
-  /** Older files may lack a column, but a name that no file has is a slip. */
-  private void requireDeclaredColumns() throws IOException {
-    TextOptions given = options.readings().given();
-    if (given == null || distinct.isEmpty()) {
-      return;
-    }
-    Set<String> known =
-        distinct.keySet().stream()
-            .flatMap(stored -> ColumnTypes.unpack(stored).getColumnsList().stream())
-            .map(column -> ColumnNames.withoutLayout(column.getName()))
-            .collect(Collectors.toSet());
-    requireAmong(
-        known, "--types", given.getTypesList().stream().map(TypedColumn::getName).toList());
-    requireAmong(known, "--index", given.getIndexColumnsList());
-  }
-
-  private static void requireAmong(Set<String> known, String option, List<String> names)
-      throws IOException {
-    for (String name : names) {
-      if (!known.contains(ColumnNames.withoutLayout(name))) {
-        throw new IOException(
-            option + " names " + name + ", but no file has such a column. Nothing was stored");
-      }
-    }
   }
 
   private String nameOf(int file) {

@@ -13,9 +13,6 @@ public interface Merging {
   /** Equal for a merge and one that is to resume it, whatever files each has. */
   String identity();
 
-  /** Whether the options for reading are known to name real columns. */
-  boolean optionsProven();
-
   UploadBuffers buffers();
 
   void failed(SourceFile file, IOException why);
@@ -23,7 +20,7 @@ public interface Merging {
   /** What the file's judge saw of its end. */
   void ended(SourceFile file, Ending ending);
 
-  /** Called once all has been sent. Gives the commit's {@code removed} and {@code kept}. */
+  /** Called once all has been sent. Gives the commit's {@code removed}, {@code kept} and {@code days}. */
   CommitPut.Builder settle() throws IOException, InterruptedException;
 
   /** After that: the stamp of a file that is to be committed. */

@@ -46,6 +46,11 @@ public interface SourceFile {
     /** As {@link #stamp}, but the same on every PC that has the file. */
     String version();
 
+    /** Whether its content may change while its {@link #version} stays. */
+    default boolean mayChangeUnseen() {
+      return false;
+    }
+
     Rereadable named(String name);
 
     /** Whether opening it takes a round trip, so that many are best opened at once. */
@@ -82,6 +87,14 @@ public interface SourceFile {
     @Override
     public String version() {
       return inode + " " + size + " " + times;
+    }
+
+    /** SFTP and FAT keep no time of change, and give the modification time, in seconds, for it. */
+    @Override
+    public boolean mayChangeUnseen() {
+      String modified = times.substring(0, times.indexOf(' '));
+      return (modified.endsWith("000000000") || modified.equals("0"))
+          && times.endsWith(" " + modified);
     }
 
     @Override

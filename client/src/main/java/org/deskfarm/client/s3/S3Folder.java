@@ -1,5 +1,6 @@
 package org.deskfarm.client.s3;
 
+import org.deskfarm.client.sync.SourceListing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -46,7 +47,7 @@ public final class S3Folder implements SyncSource {
   }
 
   @Override
-  public List<SourceFile.Rereadable> list(BiConsumer<String, IOException> faults)
+  public SourceListing list()
       throws IOException {
     List<SourceFile.Rereadable> files = new ArrayList<>();
     Map<String, String> query =
@@ -69,12 +70,22 @@ public final class S3Folder implements SyncSource {
     if (!exists) {
       throw new IOException("there are no objects under " + this);
     }
-    return files;
+    // Many programs make an empty object to stand for a folder, with or without its slash.
+    var listing = new SourceListing();
+    listing.folders.addAll(SourceListing.foldersOf(files.stream().map(SourceFile::name)));
+    files.stream()
+        .filter(file -> file.size() > 0 || !isMarker(file.name(), listing))
+        .forEach(listing.files::add);
+    return listing;
   }
 
   @Override
   public String toString() {
     return bucket.origin(prefix);
+  }
+
+  private static boolean isMarker(String name, SourceListing listing) {
+    return name.isEmpty() || name.endsWith("/") || listing.folders.contains(name);
   }
 
   private void add(Element object, boolean encoded, List<SourceFile.Rereadable> files)
@@ -85,17 +96,14 @@ public final class S3Folder implements SyncSource {
       if (!key.startsWith(prefix)) {
         throw notAListing(null);
       }
-      // Consoles make such an object to stand for a folder.
-      if (size > 0 || !key.endsWith("/")) {
-        files.add(
-            new S3Object(
-                bucket,
-                key,
-                key.substring(prefix.length()),
-                size,
-                text(object, "ETag"),
-                text(object, "LastModified")));
-      }
+      files.add(
+          new S3Object(
+              bucket,
+              key,
+              key.substring(prefix.length()),
+              size,
+              text(object, "ETag"),
+              text(object, "LastModified")));
     } catch (IllegalArgumentException e) {
       throw notAListing(e);
     }

@@ -95,6 +95,12 @@ record S3Object(S3Bucket bucket, String key, String name, long size, String tag,
       int count =
           S3Bucket.patiently(() -> readOn(into, offset, (int) Math.min(length, end - position)));
       position += count;
+      if (position == end && body != null && body.read() >= 0) {
+        throw new IOException(
+            origin()
+                + ": the server sent more bytes than it lists, as some do for an object with"
+                + " `Content-Encoding: gzip`. Clear that, or sync a local copy");
+      }
       return count;
     }
 

@@ -24,50 +24,65 @@ public record LocalFolder(Path root, Links links) implements SyncSource {
   private static final File PROCESSES = new File("/proc");
 
   @Override
-  public List<SourceFile.Rereadable> list(BiConsumer<String, IOException> faults)
+  public SourceListing list()
       throws IOException {
     if (!Files.readAttributes(root, BasicFileAttributes.class).isDirectory()) {
       throw new NotDirectoryException(root.toString());
     }
-    return new FolderWalk(
+    var listing = new SourceListing();
+    var walk = new FolderWalk(
             root,
             links,
             (name, fault) -> {
               if (name.isEmpty()) {
                 throw fault;
               }
-              faults.accept(name, fault);
-            })
-        .files;
+              listing.faults.put(name, fault);
+            });
+    listing.files.addAll(walk.files);
+    listing.folders.addAll(walk.emptyFolders);
+    for (String name : listing.faults.keySet()) {
+      // Unlike a Path, a File takes a name that isn't valid in this locale.
+      var bad = new File(root.toFile(), name);
+      if ((bad.isDirectory() && !walk.repeats.contains(bad.toPath())) || !bad.exists()) {
+        listing.unseen.add(name);
+      }
+    }
+    return listing;
   }
 
   /** It sees this user's programs on this PC, or everyone's if the user is root. */
   @Override
   public List<SourceFile.Rereadable> beingWritten(List<SourceFile.Rereadable> files) {
-    Map<Path, List<SourceFile.Rereadable>> byName =
-        files.stream().collect(Collectors.groupingBy(file -> Path.of(file.origin()).getFileName()));
-    List<SourceFile.Rereadable> open = new ArrayList<>();
+    Set<Object> written = new HashSet<>();
     for (File process : entriesOf(PROCESSES)) {
       for (File descriptor : entriesOf(new File(process, "fd"))) {
         try {
           Path link = descriptor.toPath();
-          for (var file :
-              byName.getOrDefault(Files.readSymbolicLink(link).getFileName(), List.of())) {
-            if (isWritable(link) && Files.isSameFile(link, Path.of(file.origin()))) {
-              open.add(file);
-            }
+          if (isWritable(link)) {
+            written.add(inodeOf(link));
           }
         } catch (IOException _) {
           // It has just been closed.
         }
       }
     }
-    return open;
+    return files.stream().filter(file -> written.contains(inodeOf(Path.of(file.origin())))).toList();
   }
 
   @Override
   public String toString() {
     return root.toString();
+  }
+
+  /** Equal for all links to one file. What is gone equals nothing. */
+  private static Object inodeOf(Path path) {
+    try {
+      return Objects.requireNonNullElseGet(
+          Files.readAttributes(path, BasicFileAttributes.class).fileKey(), Object::new);
+    } catch (IOException _) {
+      return new Object();
+    }
   }
 
   private static boolean isWritable(Path link) throws IOException {

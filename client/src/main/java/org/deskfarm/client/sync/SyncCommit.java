@@ -61,14 +61,6 @@ final class SyncCommit implements Merging {
   }
 
   @Override
-  public boolean optionsProven() {
-    return run.tally.stored > 0
-        || run.stored.files.values().stream()
-            .map(StampedFile::getReading)
-            .anyMatch(run.options.put().readings()::areAmong);
-  }
-
-  @Override
   public UploadBuffers buffers() {
     return run.buffers;
   }
@@ -105,9 +97,7 @@ final class SyncCommit implements Merging {
         failed(file, e);
       }
     }
-    // Listing takes a while, so it is spared a batch of old days.
-    if (steps.stream().filter(SyncStep::isDay).count() == 1
-        || steps.stream().anyMatch(step -> !step.removed.isEmpty())) {
+    if (steps.stream().anyMatch(step -> step.isDay() || !step.removed.isEmpty())) {
       var now = new SyncPlan(run.source, run.stored, run.options);
       steps.forEach(step -> compare(step, now));
     }
@@ -153,6 +143,7 @@ final class SyncCommit implements Merging {
     if (step.isDay()) {
       SyncStep later = now.steps.getOrDefault(step.key, new SyncStep(step.key));
       later.faults.forEach(step.faults::putIfAbsent);
+      now.faultsOfEveryDay.forEach(step.faults::putIfAbsent);
       Stream.concat(notAmong(step.listed, later.listed), notAmong(later.listed, step.listed))
           .filter(file -> !SyncStep.isLitter(file.name()))
           .forEach(
@@ -170,14 +161,14 @@ final class SyncCommit implements Merging {
   }
 
   private void include(SyncStep step, boolean faultless) {
+    if (step.isDay()) {
+      commit.addDaysBuilder().setDay(SyncUnit.dayOf(step.key)).setDigest(step.storedDigest);
+    }
     step.due.stream()
         .filter(file -> !step.faults.containsKey(file.name()))
         .forEach(file -> stamps.put(file, SyncStep.stampOf(file)));
-    for (SourceFile.Rereadable file : step.listed) {
-      // The rest of a day must still be there, or this commit would leave a part of it.
-      boolean stays =
-          stepOf.containsKey(file) ? same.contains(file) && stamps.containsKey(file) : step.isDay();
-      if (stays) {
+    for (SourceFile.Rereadable file : step.due) {
+      if (same.contains(file) && stamps.containsKey(file)) {
         commit.addKept(reference(file.name()).setStamp(SyncStep.stampOf(file)));
       }
     }

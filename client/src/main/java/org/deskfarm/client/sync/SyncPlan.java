@@ -1,5 +1,8 @@
 package org.deskfarm.client.sync;
 
+import org.deskfarm.engine.input.Ending;
+import org.deskfarm.core.store.state.Days;
+import java.util.Map;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +28,9 @@ final class SyncPlan {
   /** How many files are another part's only because they have no date to share them by. */
   final int undatedElsewhere;
 
+  /** By name: the folders that weren't seen whole, and that may have files of any day. */
+  final Map<String, IOException> faultsOfEveryDay = new TreeMap<>();
+
   private final StoredFolder stored;
   private final SyncOptions options;
 
@@ -36,7 +42,16 @@ final class SyncPlan {
     this.stored = stored;
     this.options = options;
     Set<String> composed = new HashSet<>();
-    for (SourceFile.Rereadable found : source.list(this::fault)) {
+    SourceListing listing = source.list();
+    listing.faults.forEach(
+        (name, why) -> {
+          if (listing.unseen.contains(name) && mayBeFolder(stored.spelling(name))) {
+            unseenFolder(name, why);
+          } else {
+            fault(name, why);
+          }
+        });
+    for (SourceFile.Rereadable found : listing.files) {
       SourceFile.Rereadable file = found.named(stored.spelling(found.name()));
       String objection =
           composed.add(Spellings.composed(file.name()))
@@ -49,13 +64,24 @@ final class SyncPlan {
         fault(file.name(), new IOException(file.origin() + " can't be stored: " + objection));
       }
     }
+    Set<String> folders = listing.allFolders();
+    findUnfinished(source, folders);
     if (options.missing() == SyncOptions.Missing.DELETE) {
       requireSameSource(source);
+      findUnmounted(source, folders);
+    }
+    for (StampedFile file : stored.files.values()) {
+      stepOf(file.getName()).storedDigest += Days.digest(file.getName(), file.getStart());
     }
     stored.files.values().stream().filter(file -> isGone(file.getName())).forEach(this::addMissing);
     SyncStep undated = steps.get(SyncUnit.UNDATED);
     undatedElsewhere = undated == null || options.part().has(undated.key) ? 0 : undated.due.size();
     steps.keySet().removeIf(key -> !options.part().has(key));
+    // Every part reports these, since another PC may see the folder.
+    faultsOfEveryDay.forEach((name, why) -> stepOf(name).faults.put(name, why));
+    steps.values().stream()
+        .filter(SyncStep::isDay)
+        .forEach(day -> day.faults.putAll(faultsOfEveryDay));
   }
 
   /** Whether the source surely has nothing of this name. */
@@ -69,7 +95,7 @@ final class SyncPlan {
     SyncStep step = stepOf(file.name());
     step.listed.add(file);
     StampedFile twin = possibleTwin(file);
-    if (twin == null || options.verify() || twin.getStamp() != SyncStep.stampOf(file)) {
+    if (twin == null || options.verify() || file.mayChangeUnseen() || twin.getStamp() != SyncStep.stampOf(file)) {
       step.due.add(file);
     }
   }
@@ -89,7 +115,7 @@ final class SyncPlan {
                   + " was stored, and the source's day now lacks it. Bring it back, or remove it"
                   + " with `deskfarm rm`"));
     } else {
-      step.onlyStored++;
+      step.onlyStored.add(file);
     }
   }
 
@@ -107,6 +133,63 @@ final class SyncPlan {
   private void fault(String name, IOException why) {
     unlisted.add(stored.spelling(name));
     stepOf(name).faults.put(name, why);
+  }
+
+  private void unseenFolder(String name, IOException why) {
+    fault(name, why);
+    if (isData(name) && !isDated(name)) {
+      faultsOfEveryDay.put(name, why);
+    }
+  }
+
+  /** A broken link doesn't say what it led to. */
+  private boolean mayBeFolder(String name) {
+    return name.equals(StoredFolder.clash(name, stored.files.navigableKeySet()))
+        || !(stored.files.containsKey(name) || Ending.isNameOfTable(name));
+  }
+
+  /** Hadoop and Spark move a folder's files out of this one by one, and remove it last. */
+  private void findUnfinished(SyncSource source, Set<String> folders) {
+    for (String folder : folders) {
+      String output = StoredFolder.parentOf(folder);
+      if (("/" + folder).endsWith("/_temporary") && isData(output)) {
+        unseenFolder(
+            output,
+            new IOException(
+                "%s in %s shows that Hadoop or Spark has not finished writing there. If it has, remove that folder"
+                    .formatted(folder, source)));
+      }
+    }
+  }
+
+  /** A mount point is there without its share, but has none of its files, and no day's. */
+  private void findUnmounted(SyncSource source, Set<String> folders) {
+    List<String> data = names.stream().filter(SyncPlan::isData).toList();
+    List<String> gone =
+        stored.files.keySet().stream().filter(name -> isGone(name) && isData(name)).toList();
+    if (gone.isEmpty()) {
+      return;
+    }
+    Set<String> bare = SourceListing.foldersOf(gone.stream());
+    bare.removeAll(SourceListing.foldersOf(data.stream()));
+    Set<String> dayless = SourceListing.foldersOf(gone.stream().filter(this::isDated));
+    dayless.removeAll(
+        SourceListing.foldersOf(
+            data.stream().filter(name -> stored.files.containsKey(name) || isDated(name))));
+    bare.addAll(dayless);
+    for (String folder : folders) {
+      if (bare.contains(stored.spelling(folder))) {
+        unseenFolder(
+            folder,
+            new IOException(
+                "the folder %s in %s has none of its stored files. Is it mounted? If they are meant to go, remove the folder too"
+                    .formatted(folder, source)));
+      }
+    }
+  }
+
+  private boolean isDated(String name) {
+    return Days.of(Paths.join(stored.path, name)) != Days.UNDATED;
   }
 
   private SyncStep stepOf(String name) {
@@ -142,7 +225,7 @@ final class SyncPlan {
     }
   }
 
-  private static boolean isData(String name) {
+  static boolean isData(String name) {
     return Paths.names(name).stream().allMatch(InputNames::isInput);
   }
 }

@@ -38,12 +38,9 @@ public final class SyncRun {
 
   private final Requests requests;
   private final Transfers transfers;
-  private final Names names;
+  private final StoredTwins twins;
   private final SyncPlan plan;
   private final long listedAt;
-
-  /** By name: the stored files that may have to be compared. They are opened when the first is. */
-  private @Nullable Map<String, NamedFile> opened;
 
   /** Lists both sides, and changes nothing. */
   public SyncRun(
@@ -56,7 +53,6 @@ public final class SyncRun {
       throws IOException, InterruptedException {
     this.requests = requests;
     this.transfers = transfers;
-    this.names = names;
     this.source = source;
     this.options = options;
     // In this order, what another PC stores meanwhile is never taken for a file that the source has
@@ -64,6 +60,7 @@ public final class SyncRun {
     stored = new StoredFolder(Paths.tidy(remote), names.stamps(remote));
     plan = new SyncPlan(source, stored, options);
     listedAt = System.nanoTime();
+    twins = new StoredTwins(names, transfers, stored.path, plan);
   }
 
   /**
@@ -72,12 +69,19 @@ public final class SyncRun {
    */
   public SyncTally run(Progress progress, Consumer<IOException> faults)
       throws IOException, InterruptedException {
+    for (SyncStep step : plan.steps.values()) {
+      twins.holdBackIfRenamed(step);
+    }
     List<List<SyncStep>> batches = SyncBatches.of(plan.steps.values());
     List<SourceFile.Rereadable> due = dueOf(batches.stream().flatMap(List::stream).toList());
     PutOptions put =
         due.isEmpty()
             ? options.put()
             : options.put().readAs(options.put().readings().settled(due, stored.readings()));
+    if (stored.files.values().stream()
+        .noneMatch(file -> put.readings().areAmong(file.getReading()))) {
+      new DeclaredColumns(put.readings()).requireAmong(dueOf(plan.steps.values()));
+    }
     Set<String> told = new HashSet<>();
     Consumer<SyncStep> tell =
         step ->
@@ -93,7 +97,7 @@ public final class SyncRun {
     long done = 0;
     for (List<SyncStep> steps : batches) {
       long before = done;
-      var commit = new SyncCommit(this, steps, sameAsStored(dueOf(steps)));
+      var commit = new SyncCommit(this, steps, twins.sameAsStored(dueOf(steps)));
       PutResult result =
           Upload.run(
               requests,
@@ -124,46 +128,6 @@ public final class SyncRun {
   /** Returns once a file that is still as it was listed has been so for long enough. */
   void awaitSettling() throws InterruptedException {
     Thread.sleep(options.settle().minusNanos(System.nanoTime() - listedAt));
-  }
-
-  /**
-   * A file that was only touched, or that a put stored, keeps its place in kept states and tokens.
-   */
-  private Set<SourceFile> sameAsStored(List<SourceFile.Rereadable> files)
-      throws IOException, InterruptedException {
-    Map<SourceFile, NamedFile> pairs = new LinkedHashMap<>();
-    for (SourceFile file : files) {
-      StampedFile twin = plan.possibleTwin(file);
-      NamedFile now = twin == null ? null : opened().get(file.name());
-      if (twin != null
-          && now != null
-          && PackedManifest.startOf(now.getManifest()) == twin.getStart()) {
-        pairs.put(file, now);
-      }
-    }
-    return pairs.isEmpty() ? Set.of() : new HashSet<>(Comparison.same(pairs, transfers));
-  }
-
-  private Map<String, NamedFile> opened() throws IOException, InterruptedException {
-    if (opened == null) {
-      List<String> wanted =
-          dueOf(plan.steps.values()).stream()
-              .filter(file -> plan.possibleTwin(file) != null)
-              .map(file -> Paths.join(stored.path, file.name()))
-              .toList();
-      String common = wanted.getFirst();
-      for (String path : wanted) {
-        while (!Paths.within(path, common)) {
-          common = Paths.parent(common);
-        }
-      }
-      opened = new HashMap<>();
-      int depth = Paths.names(stored.path).size();
-      for (NamedFile file : names.open(common).getFilesList()) {
-        opened.put(Paths.names(file.getPath()).stream().skip(depth).collect(joining("/")), file);
-      }
-    }
-    return opened;
   }
 
   private static List<SourceFile.Rereadable> dueOf(Collection<SyncStep> steps) {

@@ -26,8 +26,11 @@ final class SyncStep {
   /** By name. Any thread may add one. */
   final Map<String, IOException> faults = new ConcurrentSkipListMap<>();
 
-  /** How many stay in the store, though the source lacks them. */
-  int onlyStored;
+  /** They stay in the store, though the source lacks them. */
+  final List<StampedFile> onlyStored = new ArrayList<>();
+
+  /** For {@code ListedDay.digest}. */
+  long storedDigest;
 
   SyncStep(String key) {
     this.key = key;

@@ -1,5 +1,6 @@
 package org.deskfarm.client.sync;
 
+import org.deskfarm.core.store.state.Days;
 import java.text.Normalizer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,16 +15,6 @@ public enum SyncUnit {
   ALL,
   NONE;
 
-  private static final Pattern DATE =
-      Pattern.compile(
-          """
-          (?<!\\d) ((?:19|20)\\d\\d)
-          (?: [-_./]? (0[1-9]|1[0-2]) [-_./]? (0[1-9]|[12]\\d|3[01])
-            | /month= 0? (\\d\\d?) /day= 0? (\\d\\d?) )
-          (?!\\d)
-          """,
-          Pattern.COMMENTS);
-
   /** No name has a slash, and days sort after all else. */
   private static final String DAY = Character.MAX_VALUE + "/";
 
@@ -35,13 +26,11 @@ public enum SyncUnit {
       case ALL -> DAY;
       case NONE -> Normalizer.normalize(name, Normalizer.Form.NFC);
       case DAYS, FOLDERS -> {
-        Matcher date = DATE.matcher(Paths.join(folder, name));
-        if (!date.find()) {
+        int day = Days.of(Paths.join(folder, name));
+        if (day == Days.UNDATED) {
           yield this == DAYS ? UNDATED : NONE.keyOf(folder, name.split("/", 2)[0]);
         }
-        int month = date.group(2) != null ? 2 : 4;
-        yield DAY
-            + (10_000 * number(date, 1) + 100 * number(date, month) + number(date, month + 1));
+        yield DAY + day;
       }
     };
   }
@@ -51,7 +40,11 @@ public enum SyncUnit {
     return key.startsWith(DAY);
   }
 
-  private static int number(Matcher date, int group) {
-    return Integer.parseInt(date.group(group));
+  /** Of such a key, as {@link Days} counts them. */
+  static int dayOf(String key) {
+    if (key.equals(DAY)) {
+      return Days.ALL;
+    }
+    return key.equals(UNDATED) ? Days.UNDATED : Integer.parseInt(key.substring(DAY.length()));
   }
 }

@@ -106,6 +106,11 @@ public final class Put {
     return whole;
   }
 
+  /** Whether a commit with this last part gives the chunk up. */
+  public boolean abandons(PutChunk chunk, CommitPut last) {
+    return finish(last).isAbandoned(chunk);
+  }
+
   /** For a merge, which takes the tree apart, so that it can't be used again. */
   PutTree takeTree(CommitPut last) {
     PutTree whole = finish(last);

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import org.deskfarm.format.wire.ListedDay;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import com.google.protobuf.ByteString;
@@ -34,6 +35,7 @@ final class PutTree {
   // Of a merge.
   final List<StampedFile> removed = new ArrayList<>();
   final List<StampedFile> kept = new ArrayList<>();
+  final List<ListedDay> days = new ArrayList<>();
 
   PutTree(BeginPut request, NavigableSet<PutChunk> chunks) {
     this.request = request;
@@ -62,6 +64,7 @@ final class PutTree {
     }
     removed.addAll(part.getRemovedList());
     kept.addAll(part.getKeptList());
+    days.addAll(part.getDaysList());
     for (String name : part.getEmptyFoldersList()) {
       if (!name.isEmpty()) {
         attach(name, Inode.folder(Inode.SHARED, 0));

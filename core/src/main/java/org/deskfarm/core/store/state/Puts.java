@@ -182,6 +182,7 @@ public final class Puts {
     }
     long date = clock.dateOf(preparation);
     if (put.request.getMerge()) {
+      Days.requireAsListed(whole.days, put.path(), names);
       var merge = new FolderMerge(names, put.path(), whole, user);
       return new Assembly(
           whole, merge.draft(put.owner, date, preparation.getNumber()), merge::apply);

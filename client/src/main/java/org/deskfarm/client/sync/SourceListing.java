@@ -1,0 +1,44 @@
+package org.deskfarm.client.sync;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.deskfarm.client.put.SourceFile;
+
+/** What one look at a sync's source found. Names are relative to its top. */
+public final class SourceListing {
+  public final List<SourceFile.Rereadable> files = new ArrayList<>();
+
+  /** At least those that are empty. */
+  public final Set<String> folders = new HashSet<>();
+
+  /** Each file or folder that is there, but can't be stored. */
+  final Map<String, IOException> faults = new TreeMap<>();
+
+  /** Those of the faults that may be folders, with files that haven't been seen. */
+  final Set<String> unseen = new HashSet<>();
+
+  Set<String> allFolders() {
+    return foldersOf(
+        Stream.concat(
+            files.stream().map(SourceFile::name), folders.stream().map(folder -> folder + "/")));
+  }
+
+  /** All that lie on the way to these names, but for the top. */
+  public static Set<String> foldersOf(Stream<String> names) {
+    Set<String> folders = new HashSet<>();
+    names.forEach(
+        name -> {
+          String above = StoredFolder.parentOf(name);
+          while (!above.isEmpty() && folders.add(above)) {
+            above = StoredFolder.parentOf(above);
+          }
+        });
+    return folders;
+  }
+}

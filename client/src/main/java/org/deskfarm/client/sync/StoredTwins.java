@@ -1,0 +1,119 @@
+package org.deskfarm.client.sync;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.deskfarm.client.Names;
+import org.deskfarm.client.put.Comparison;
+import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.StampedFile;
+import org.deskfarm.transfer.Transfers;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the files of a sync whose bytes are stored already, under their own names or others. */
+final class StoredTwins {
+  private final Names names;
+  private final Transfers transfers;
+  private final String folder;
+  private final SyncPlan plan;
+
+  /** By name: the stored files that may have to be compared. They are opened when the first is. */
+  private @Nullable Map<String, NamedFile> opened;
+
+  StoredTwins(Names names, Transfers transfers, String folder, SyncPlan plan) {
+    this.names = names;
+    this.transfers = transfers;
+    this.folder = folder;
+    this.plan = plan;
+  }
+
+  /**
+   * A file that was only touched, or that a put stored, keeps its place in kept states and tokens.
+   */
+  Set<SourceFile> sameAsStored(List<SourceFile.Rereadable> files)
+      throws IOException, InterruptedException {
+    Map<SourceFile, NamedFile> pairs = new LinkedHashMap<>();
+    for (SourceFile file : files) {
+      StampedFile twin = plan.possibleTwin(file);
+      NamedFile now = twin == null ? null : opened().get(file.name());
+      if (twin != null
+          && now != null
+          && PackedManifest.startOf(now.getManifest()) == twin.getStart()) {
+        pairs.put(file, now);
+      }
+    }
+    return pairs.isEmpty() ? Set.of() : new HashSet<>(Comparison.same(pairs, transfers));
+  }
+
+  /** A day would have such a file's rows twice, since its old name stays in the store. */
+  void holdBackIfRenamed(SyncStep day) throws IOException, InterruptedException {
+    Map<Long, List<StampedFile>> bySize = leftBehind(day).collect(groupingBy(StampedFile::getSize));
+    for (SourceFile.Rereadable file : day.due) {
+      List<StampedFile> likely = bySize.get(file.size());
+      if (likely == null || !SyncPlan.isData(file.name())) {
+        continue;
+      }
+      List<NamedFile> stored =
+          likely.stream()
+              .map(StampedFile::getName)
+              .map(opened()::get)
+              .filter(Objects::nonNull)
+              .toList();
+      NamedFile old = Comparison.twinAmong(file, stored, transfers);
+      if (old != null && sameAsStored(List.of(file)).isEmpty()) {
+        day.faults.put(
+            file.name(),
+            new IOException(
+                "%s has just the bytes of %s, which the source now lacks. If it was renamed, remove that with `deskfarm rm`; if both count, store this one with `put`"
+                    .formatted(file.origin(), old.getPath())));
+      }
+    }
+  }
+
+  private static Stream<StampedFile> leftBehind(SyncStep step) {
+    return step.isDay() && !step.due.isEmpty()
+        ? step.onlyStored.stream()
+            .filter(file -> file.getSize() > 0 && SyncPlan.isData(file.getName()))
+        : Stream.empty();
+  }
+
+  private Map<String, NamedFile> opened() throws IOException, InterruptedException {
+    if (opened == null) {
+      List<String> wanted =
+          plan.steps.values().stream()
+              .flatMap(this::toCompare)
+              .map(name -> Paths.join(folder, name))
+              .toList();
+      String common = wanted.getFirst();
+      for (String path : wanted) {
+        while (!Paths.within(path, common)) {
+          common = Paths.parent(common);
+        }
+      }
+      opened = new HashMap<>();
+      int depth = Paths.names(folder).size();
+      for (NamedFile file : names.openWithText(common).getFilesList()) {
+        opened.put(Paths.names(file.getPath()).stream().skip(depth).collect(joining("/")), file);
+      }
+    }
+    return opened;
+  }
+
+  private Stream<String> toCompare(SyncStep step) {
+    return Stream.concat(
+        step.due.stream().filter(file -> plan.possibleTwin(file) != null).map(SourceFile::name),
+        leftBehind(step).map(StampedFile::getName));
+  }
+}

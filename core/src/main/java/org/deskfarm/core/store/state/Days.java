@@ -1,0 +1,91 @@
+package org.deskfarm.core.store.state;
+
+import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.ListedDay;
+
+/** Which files of a synced folder are one day's. A client and the seats must agree on this. */
+public final class Days {
+  /** The day of all files whose paths have no date. */
+  public static final int UNDATED = 0;
+
+  /** One day that has every file of the folder. */
+  public static final int ALL = 1;
+
+  private static final Pattern DATE =
+      Pattern.compile(
+          """
+          (?<!\\d) ((?:19|20)\\d\\d)
+          (?: [-_./]? (0[1-9]|1[0-2]) [-_./]? (0[1-9]|[12]\\d|3[01])
+            | /month= 0? (\\d\\d?) /day= 0? (\\d\\d?) )
+          (?!\\d)
+          """,
+          Pattern.COMMENTS);
+
+  /** By day: what is left of its digest once the files that have been found are taken off. */
+  private final Map<Integer, Long> differences = new TreeMap<>();
+
+  private Days(List<ListedDay> listed) {
+    listed.forEach(day -> differences.put(day.getDay(), day.getDigest()));
+  }
+
+  /** A path's first date, such as 20260501, or {@link #UNDATED}. */
+  public static int of(String path) {
+    Matcher date = DATE.matcher(path);
+    if (!date.find()) {
+      return UNDATED;
+    }
+    int month = date.group(2) != null ? 2 : 4;
+    return 10_000 * number(date, 1) + 100 * number(date, month) + number(date, month + 1);
+  }
+
+  /** A day's digest is the sum of those of its files, whose names are relative to the folder. */
+  public static long digest(String name, long start) {
+    return Inode.hashed(start, name);
+  }
+
+  /** Refuses unless each of these days has just the files that the sync found there. */
+  static void requireAsListed(List<ListedDay> listed, String folder, Namespace names) {
+    var days = new Days(listed);
+    Inode top = names.find(folder);
+    if (top != null && !listed.isEmpty()) {
+      days.subtract(Paths.prefix(folder), "", top);
+    }
+    days.differences.forEach(
+        (day, difference) -> {
+          if (difference != 0) {
+            throw new Refused(
+                CHANGED,
+                "%s%s was changed in the store meanwhile; sync again"
+                    .formatted(day > ALL ? "the day " + day + " of " : "", folder));
+          }
+        });
+  }
+
+  private void subtract(String top, String prefix, Inode folder) {
+    boolean all = differences.containsKey(ALL);
+    folder
+        .children()
+        .forEach(
+            (last, node) -> {
+              String name = prefix + last;
+              int day = all ? ALL : of(top + name);
+              if (node.isFolder() && (day == UNDATED || differences.containsKey(day))) {
+                subtract(top, name + "/", node);
+              } else if (!node.isFolder() && !node.isKeptState()) {
+                differences.computeIfPresent(
+                    day, (_, left) -> left - digest(name, node.packed().start()));
+              }
+            });
+  }
+
+  private static int number(Matcher date, int group) {
+    return Integer.parseInt(date.group(group));
+  }
+}
