@@ -3,8 +3,6 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,13 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class MergedOptionsIT extends InOwnFolders {
   @ParameterizedTest
   @ValueSource(strings = {"--types=policy VARCHAR", "--index=policy"})
-  @KnownBug(
-      slug = "types_or_index_void_jobs_options",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A job ignores its own `--decimal-mark` and `--skip-prefix` for a file that was put with"
-              + " only `--types` or `--index`.",
-      failsWith = "\"4.100\", \"640\", \"7\"")
   void aJobsOptionsApplyToAFileThatSaysNothingAgainstThem(String option) throws Exception {
     String text = "policy\tpremium\n1\t4.100\n2\t640\nDUMMY\t7\n";
     put("t/a.tsv", text);
@@ -42,13 +33,6 @@ final class MergedOptionsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "keep_options_drops_types_and_prefixes",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`put --replace --keep-options` with a further `--types` or `--skip-prefix` drops the"
-              + " ones that the file had.",
-      failsWith = "but was: \"1.20; 1.20; 3.50\"")
   void keptTypesAndPrefixesJoinNewOnes() throws Exception {
     String text = "policy,section,premium\nP1,1.2,640\nP2,1.20,85\nXDUMMY,3.5,7000\n";
     put("t.csv", text, "--types=section VARCHAR", "--skip-prefix=XDUMMY");
@@ -63,13 +47,6 @@ final class MergedOptionsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_keep_options_drops_them_for_new_day",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`sync --keep-options` stores a new day without an option that all earlier days have, if"
-              + " those days differ in another.",
-      failsWith = "but was: \"7725\"")
   void aNewDayGetsTheOptionsThatAllEarlierOnesShare() throws Exception {
     syncOnly("2023-03-01", "--skip-prefix=DUMMY");
     syncOnly("2023-03-02", "--keep-options", "--types=premium BIGINT");
@@ -82,11 +59,6 @@ final class MergedOptionsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_cannot_take_back_an_option",
-      rank = Rank.MISREAD_INPUT,
-      summary = "`sync --drop-options` leaves the options on files whose bytes have not changed.",
-      failsWith = "but was: \"725\"")
   void optionsAreDroppedFromUnchangedFilesToo() throws Exception {
     syncOnly("2023-03-01", "--skip-prefix=DUMMY");
     syncOnly("2023-03-01", "--drop-options");

@@ -105,6 +105,8 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
               .store()
               .sync(from, remote, options)
               .run(progress, fault -> terminal().message("deskfarm: " + Causes.of(fault)));
+      tally.lostOptions.forEach(
+          (lost, names) -> names.forEach(name -> terminal().message(name + " has lost " + lost)));
       terminal().message("sync " + remote + ": " + describe(tally));
       return tally.faults == 0 ? ExitStatus.DONE : ExitStatus.FAILED;
     }

@@ -1,5 +1,7 @@
 package org.deskfarm.client.put;
 
+import org.deskfarm.format.text.OptionMerge;
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +54,17 @@ public final class PutReadings {
 
   /** Whether a file that is read so has all the options that were given. */
   public boolean areAmong(TextOptions stored) {
-    return underGiven(stored).equals(stored);
+    return OptionMerge.areAlike(underGiven(stored), stored);
+  }
+
+  /** Whether a file that is read so may stay, if its bytes are the same. */
+  public boolean areMetBy(TextOptions stored) {
+    return areAmong(stored) && droppedFrom(stored).isEmpty();
+  }
+
+  /** The options, as they are typed, that the user has asked a file which is read so to lose. */
+  public String droppedFrom(TextOptions stored) {
+    return earlier == Earlier.DROP ? OptionWords.of(withoutGiven(stored)) : "";
   }
 
   /**
@@ -101,14 +113,8 @@ public final class PutReadings {
       }
     }
     NamedFile before = old.byName.get(file.name());
-    if (before == null && old.byReading.size() == 1) {
-      before = old.byReading.values().iterator().next();
-    } else if (before == null && old.byReading.size() > 1 && given == null && file.size() > 0) {
-      throw new Refused(
-          Refusal.Reason.INVALID,
-          ("the files in %s are read in different ways, and %s is new among them. Put it by itself,"
-                  + " with its options, or add --drop-options")
-              .formatted(old.base, file.name()));
+    if (before == null && (file.size() > 0 || old.byReading.size() == 1)) {
+      before = example(file, old);
     }
     if (before == null || !before.getManifest().hasReading()) {
       return null;
@@ -116,6 +122,26 @@ public final class PutReadings {
     TextOptions reading = before.getManifest().getReading();
     boolean empty = file instanceof SourceFile.Rereadable && file.size() == 0;
     return empty ? reading : asSaid(reading, before.getPath() + " is read with");
+  }
+
+  /** The file that a new one is to be read like. The given options must settle any differences. */
+  private @Nullable NamedFile example(SourceFile file, Replaced old) {
+    NamedFile latest = null;
+    for (NamedFile next : old.byReading.values()) {
+      if (latest != null) {
+        TextOptions one = notGiven(latest.getManifest().getReading());
+        TextOptions other = notGiven(next.getManifest().getReading());
+        if (!OptionMerge.areAlike(one, other)) {
+          throw new Refused(
+              Refusal.Reason.INVALID,
+              ("the files in %s are read in different ways, some with [%s] and some with [%s], and"
+                      + " %s is new among them. Store it by itself, with its options")
+                  .formatted(old.base, OptionWords.of(one), OptionWords.of(other), file.name()));
+        }
+      }
+      latest = next;
+    }
+    return latest;
   }
 
   private @Nullable TextOptions asSaid(TextOptions before, String origin) {
@@ -127,7 +153,8 @@ public final class PutReadings {
       throw new Refused(
           Refusal.Reason.INVALID,
           ("%s %s, which this put doesn't give. Add --keep-options if the new content is saved in"
-                  + " the same way, or else --drop-options")
+                  + " the same way. Otherwise store it by itself, since --drop-options acts on every"
+ + " file of the source")
               .formatted(origin, dropped));
     }
     return before.getLineBreakSigns() != 0 ? OptionsInForce.signsAlone(before) : null;
@@ -139,31 +166,22 @@ public final class PutReadings {
     if (before.hasOutput()) {
       rest.clearDelimiter().clearQuoting();
     }
-    if (given != null) {
-      given.getAllFields().keySet().forEach(rest::clearField);
-    }
-    return rest.build();
+    return withoutGiven(rest.build());
+  }
+
+  private TextOptions withoutGiven(TextOptions before) {
+    return given == null ? before : OptionMerge.onlyIn(before, given);
   }
 
   private TextOptions underGiven(TextOptions before) {
-    if (given == null) {
-      return before;
-    }
-    TextOptions.Builder both = before.toBuilder();
-    if (given.getHasHeader()) {
-      both.clearColumns().clearOutput();
-    } else if (given.getColumnsCount() > 0) {
-      both.clearHasHeader();
-    }
-    given.getAllFields().forEach(both::setField);
-    return both.build();
+    return given == null ? before : OptionMerge.of(before, given);
   }
 
   /** The replaced files that tell how anything is read: an empty one with no options doesn't. */
   private static final class Replaced {
     final String base;
     final Map<String, NamedFile> byName = new HashMap<>();
-    final Map<TextOptions, NamedFile> byReading = new HashMap<>();
+    final Map<TextOptions, NamedFile> byReading = new LinkedHashMap<>();
 
     Replaced(OpenedFiles opened) {
       base = opened.getBase();

@@ -1,5 +1,6 @@
 package org.deskfarm.client.sync;
 
+import java.util.TreeSet;
 import org.deskfarm.engine.input.Ending;
 import static java.util.Objects.requireNonNull;
 
@@ -122,6 +123,11 @@ final class SyncCommit implements Merging {
       } else {
         run.tally.stored++;
         run.tally.storedBytes += file.size();
+        StampedFile old = run.stored.files.get(file.name());
+        String lost = old == null ? "" : run.options.put().readings().droppedFrom(old.getReading());
+        if (!lost.isEmpty()) {
+          run.tally.lostOptions.computeIfAbsent(lost, _ -> new TreeSet<>()).add(file.name());
+        }
       }
     }
   }

@@ -125,7 +125,7 @@ final class SyncPlan {
     return old != null
             && old.getSize() == file.size()
             && !old.getLost()
-            && options.put().readings().areAmong(old.getReading())
+            && options.put().readings().areMetBy(old.getReading())
         ? old
         : null;
   }

@@ -1,5 +1,8 @@
 package org.deskfarm.client.sync;
 
+import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.Map;
 /** What a sync has done so far. */
 public final class SyncTally {
   public long stored;
@@ -7,6 +10,9 @@ public final class SyncTally {
 
   /** Of what was read, so much had arrived in an earlier run. */
   public long resumedBytes;
+
+  /** The names of the files that have lost options, by those options. */
+  public final Map<String, SortedSet<String>> lostOptions = new TreeMap<>();
 
   public long unchanged;
   public long removed;

@@ -26,14 +26,14 @@ public final class OptionsInForce {
   }
 
   /**
-   * A file that has options of its own takes only those of the reader that settle what it would
+   * A file whose own options tell how it was saved takes only those of the reader that settle what it would
    * otherwise refuse, or leave as written.
    */
   public static TextOptions of(@Nullable TextOptions own, TextOptions reader) {
     if (own == null) {
       return reader;
-    } else if (own.getLineBreakSigns() != 0 && !any(own)) {
-      return reader.toBuilder().setLineBreakSigns(own.getLineBreakSigns()).build();
+    } else if (!tellHowItWasSaved(own)) {
+      return OptionMerge.of(reader, own);
     }
     TextOptions.Builder options = own.toBuilder().addAllAllowed(reader.getAllowedList());
     if (own.getDateFormat().isEmpty()) {
@@ -58,6 +58,11 @@ public final class OptionsInForce {
       settleOutput(options, reader);
     }
     return options.build();
+  }
+
+  private static boolean tellHowItWasSaved(TextOptions own) {
+    return any(
+        own.toBuilder().clearTypes().clearIndexColumns().clearAllowed().clearHasHeader().clearNullWords().clearShortRows().build());
   }
 
   /** The reader may choose among the ways that fit all the output's lines, or any if none does. */
