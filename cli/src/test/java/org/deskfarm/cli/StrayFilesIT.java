@@ -8,8 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,13 +18,6 @@ final class StrayFilesIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(strings = {"#recycle", "@Recycle", "~snapshot/hourly.1"})
-  @KnownBug(
-      slug = "file_servers_recycle_bin_read_as_input",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Files in a file server's `#recycle`, `@Recycle` or `~snapshot` folder are read as part"
-              + " of the table.",
-      failsWith = "but was: \"4\"")
   void aFileServersOldCopiesAreLeftOut(String bin) throws Exception {
     file("export/2023-03-01/policies.csv", ROWS);
     file("export/" + bin + "/2023-03-01/policies.csv", ROWS);
@@ -36,13 +27,6 @@ final class StrayFilesIT extends InOwnFolders {
 
   @ParameterizedTest
   @ValueSource(strings = {"80417352.partial", "c41D9e0b"})
-  @KnownBug(
-      slug = "unfinished_copies_read_as_input",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "The unfinished copy that a killed `rclone` or `aws s3 cp` leaves beside a file is read"
-              + " as input too.",
-      failsWith = "but was: \"3\"")
   void anUnfinishedCopyIsLeftOut(String ending) throws Exception {
     file("export/policies.csv", ROWS);
     file("export/policies.csv." + ending, "policy,premium\n1,640\n");
@@ -50,13 +34,6 @@ final class StrayFilesIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "spark_stream_uncommitted_files_counted",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Files that a Spark stream wrote but never listed in `_spark_metadata` are read with the"
-              + " rest.",
-      failsWith = "but was: \"4\"")
   void filesThatASparkStreamNeverCommittedAreNotRead() throws Exception {
     file("export/part-00000-failed.csv", ROWS);
     Path kept = file("export/part-00000-repeated.csv", ROWS);
@@ -68,13 +45,6 @@ final class StrayFilesIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "databricks_replaced_files_counted",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Files that Databricks has replaced, or never committed, are read with the rest of their"
-              + " folder.",
-      failsWith = "but was: \"6\"")
   void filesThatDatabricksReplacedOrNeverCommittedAreNotRead() throws Exception {
     for (int write = 41; write <= 43; write++) {
       file("export/_started_" + write, "");
@@ -89,13 +59,6 @@ final class StrayFilesIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "nightly_reads_backup_of_day",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "The manual's nightly script also reads a day's backup folder, such as `2023-03-01~`, and"
-              + " so counts that day twice.",
-      failsWith = "but was: \"7640\"")
   void theNightlyScriptLeavesOutTheBackupOfADay() throws Exception {
     String page = Files.readString(Deskfarm.LAUNCHER.resolveSibling("docs/nightly.md"));
     Matcher script = Pattern.compile("(?s)```sh\n(.*?)```").matcher(page);
@@ -113,11 +76,6 @@ final class StrayFilesIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "raw_binary_read_as_lines",
-      rank = Rank.MISREAD_INPUT,
-      summary = "A file of raw floating-point numbers in a folder of text is read as lines.",
-      failsWith = "but was: \\d+")
   void anArrayOfDoublesIsNotReadAsLines() throws Exception {
     var doubles = ByteBuffer.allocate(12_000).order(ByteOrder.LITTLE_ENDIAN);
     for (int at = 0; doubles.hasRemaining(); at++) {

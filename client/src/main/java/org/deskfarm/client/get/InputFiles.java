@@ -1,5 +1,6 @@
 package org.deskfarm.client.get;
 
+import org.deskfarm.format.text.CommitMarkers;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.store.state.Paths;
@@ -16,7 +17,8 @@ public record InputFiles(List<NamedFile> files, List<String> leftOut) {
   public static InputFiles of(OpenedFiles opened) throws NotATable {
     List<NamedFile> files = new ArrayList<>();
     int depth = Paths.names(opened.getBase()).size();
-    List<String> hidden = new ArrayList<>(opened.getTableLogsList());
+    List<String> hidden = new ArrayList<>();
+    List<String> signs = new ArrayList<>(opened.getTableLogsList());
     for (NamedFile file : opened.getFilesList()) {
       List<InputNames.Kind> kinds =
           Paths.names(file.getPath()).stream().skip(depth).map(InputNames::kindOf).toList();
@@ -24,9 +26,13 @@ public record InputFiles(List<NamedFile> files, List<String> leftOut) {
         files.add(file);
       } else if (!kinds.contains(InputNames.Kind.LITTER)) {
         hidden.add(file.getPath());
+      } else if (CommitMarkers.isName(Paths.name(file.getPath()))
+          && kinds.stream().filter(kind -> kind != InputNames.Kind.INPUT).count() == 1) {
+        signs.add(file.getPath());
       }
     }
-    String objection = InputNames.objectionToLeavingOut(hidden);
+    signs.addAll(hidden);
+    String objection = InputNames.objectionToLeavingOut(signs);
     if (objection != null) {
       throw new NotATable(objection);
     }

@@ -51,7 +51,7 @@ final class SyncStep {
 
   static boolean isLitter(String name) {
     return Paths.names(name).stream()
-        .anyMatch(part -> InputNames.kindOf(part) == InputNames.Kind.LITTER);
+        .anyMatch(InputNames::isStray);
   }
 
   /** For {@code StampedFile.stamp}. */

@@ -66,6 +66,10 @@ public enum FileKind {
 
   private static final Pattern UNPRINTABLE = Pattern.compile("[\\x00-\\x08\\x0e-\\x1f]");
 
+  private static final Pattern ZEROS = Pattern.compile("\\x00++");
+  private static final Pattern WORDS = Pattern.compile("[\\t\\n\\r -~]{8}");
+  private static final int FEWEST_RUNS_OF_ZEROS = 8;
+
   /** One byte in twenty is foreign in compressed or encrypted data. */
   private static final int BYTES_PER_FOREIGN_BYTE = 50;
 
@@ -92,6 +96,7 @@ public enum FileKind {
     int seen = Math.min(length, LOOKAHEAD);
     boolean binary =
         isFullOfForeignBytes(text)
+            || isArrayOfNumbers(text)
             || (FOREIGN.matcher(text).find()
                 && isFullOfForeignBytes(new String(start, 0, seen, ISO_8859_1)))
             || (UNPRINTABLE.matcher(text).find() && inflates(text, true))
@@ -119,6 +124,13 @@ public enum FileKind {
     long foreign = FOREIGN.matcher(text).results().count();
     return foreign >= Math.max(FEWEST_FOREIGN_BYTES, text.length() / BYTES_PER_FOREIGN_BYTE)
         && text.chars().anyMatch(character -> character >= 0x80);
+  }
+
+  /** Round numbers in binary are mostly zeros. Text that is padded with those has words between. */
+  private static boolean isArrayOfNumbers(String text) {
+    return ZEROS.matcher(text).results().count() >= FEWEST_RUNS_OF_ZEROS
+        && !WORDS.matcher(text).find()
+        && text.chars().anyMatch(character -> character >= 0x7f);
   }
 
   /** Whether it is a whole deflate stream; or, with zlib's header, the start of a long one. */

@@ -30,7 +30,7 @@ public final class InputNames {
   private static final Pattern MARKED_LITTER =
       Pattern.compile(
           """
-          _SUCCESS | _temporary | _logs | _(common_|spark_)?metadata | _(started|committed)_\\d+
+          _SUCCESS | _temporary | _logs | _(common_)?metadata | _(started|committed)_\\d+
           | \\..*\\.crc | \\.git(keep|ignore|attributes)? | \\.ipynb_checkpoints | \\.Rhistory
           | \\.DS_Store | \\._.* | __MACOSX | \\.localized | \\.Trashes | \\.fseventsd
           | \\.Spotlight-V100 | \\.TemporaryItems
@@ -47,19 +47,31 @@ public final class InputNames {
 
   /** Shortcuts, Office's backups and unfinished downloads: each stands for data that isn't read. */
   private static final Set<String> STAND_IN_EXTENSIONS =
-      Set.of(".lnk", ".xlk", ".wbk", ".crdownload", ".opdownload", ".filepart", "._copying_");
+      Set.of(".lnk", ".xlk", ".wbk", ".crdownload", ".opdownload", ".filepart", ".partial", "._copying_");
 
   /**
    * Browsers add these to a file's own ending. After a bare number, as Dask has them, they are
    * data.
    */
-  private static final Set<String> UNFINISHED_EXTENSIONS = Set.of(".part", ".partial", ".download");
+  private static final Set<String> UNFINISHED_EXTENSIONS = Set.of(".part", ".download");
 
   private static final Pattern TWO_EXTENSIONS =
       Pattern.compile("(?s).*\\.(?!\\d+\\.)[^.]+\\.[^.]+");
 
-  /** Delta's and Hudi's. Such a table's folder also holds the rows that have been replaced. */
-  public static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie");
+  /** The AWS CLI's ending for a download. Without a letter, it may as well be a date. */
+  private static final Pattern RANDOM_EXTENSION = Pattern.compile("\\.(?=\\d*[a-f])[\\da-f]{8}");
+
+  private static final int RANDOM_EXTENSION_LENGTH = 9;
+
+  /** Where Synology, QNAP, NetApp, Windows and Linux servers keep deleted files and old copies. */
+  private static final Set<String> SERVERS_FOLDERS =
+      Set.of("#recycle", "#snapshot", "@eadir", "@recycle", "@recently-snapshot", "~snapshot", "dfsrprivate", "lost+found");
+
+  /**
+   * Delta's, Hudi's and a Spark stream's. Such a table's folder also holds rows that have been
+   * replaced, or were never committed.
+   */
+  public static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
 
   /** What a job does with a name. */
   public enum Kind {
@@ -91,12 +103,24 @@ public final class InputNames {
         name.startsWith("_")
             || name.startsWith(".")
             || name.endsWith("~")
-            || (UNFINISHED_EXTENSIONS.contains(extension)
+            || SERVERS_FOLDERS.contains(lower)
+            || (isOfDownload(extension)
                 && TWO_EXTENSIONS.matcher(name).matches());
     return hidden || STAND_IN_EXTENSIONS.contains(extension) ? Kind.HIDDEN : Kind.INPUT;
   }
 
-  /** Why the files beside these hidden paths can't simply be read, if there is a reason. */
+  /** Whether nobody has put it there as data: it is litter, or a file server's own folder. */
+  public static boolean isStray(String name) {
+    return kindOf(name) == Kind.LITTER || SERVERS_FOLDERS.contains(name.toLowerCase(Locale.ROOT));
+  }
+
+  private static boolean isOfDownload(String extension) {
+    return UNFINISHED_EXTENSIONS.contains(extension)
+        || (extension.length() == RANDOM_EXTENSION_LENGTH
+            && RANDOM_EXTENSION.matcher(extension).matches());
+  }
+
+  /** Why the files beside these hidden paths and {@link CommitMarkers} can't simply be read, if there is a reason. */
   public static @Nullable String objectionToLeavingOut(Collection<String> hidden) {
     return hidden.stream()
         .filter(path -> TABLE_LOGS.stream().anyMatch(log -> (path + "/").contains("/" + log + "/")))
@@ -106,6 +130,7 @@ public final class InputNames {
                 log
                     + " says which of a table's files are current, and deskfarm can't follow it;"
                     + " export the table, or name each file to read, with no wildcard")
+        .or(() -> CommitMarkers.objection(hidden))
         .orElse(null);
   }
 

@@ -34,8 +34,20 @@ class InputNamesTest {
   }
 
   @Test
+  void onlyOneFinishedWriteOfEachFolderLeavesNoDoubt() {
+    assertThat(
+            InputNames.objectionToLeavingOut(
+                List.of("/t/a/_started_1", "/t/a/_committed_1", "/t/b/_committed_2")))
+        .isNull();
+    for (String other : List.of("/t/a/_started_2", "/t/a/_committed_2", "/t/b/_started_1")) {
+      assertThat(InputNames.objectionToLeavingOut(List.of("/t/a/_committed_1", other)))
+          .contains("Databricks");
+    }
+  }
+
+  @Test
   void numberedPartsAreDataAndHalfADownloadIsNot() {
-    assertThat(List.of("0.part", "claims.17.part", "may.partial")).allMatch(InputNames::isInput);
-    assertThat(List.of("may.csv.part", "may.7z.download")).noneMatch(InputNames::isInput);
+    assertThat(List.of("0.part", "claims.17.part", "may.csv.20240501")).allMatch(InputNames::isInput);
+    assertThat(List.of("may.csv.part", "may.partial", "may.csv.6eF5b5da", "may.7z.download")).noneMatch(InputNames::isInput);
   }
 }

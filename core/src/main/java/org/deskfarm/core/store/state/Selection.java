@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import org.deskfarm.format.text.CommitMarkers;
 import static org.deskfarm.core.store.state.Spellings.composed;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
@@ -87,6 +88,8 @@ public final class Selection {
     InputNames.Kind kind = InputNames.kindOf(name);
     if (kind == InputNames.Kind.HIDDEN) {
       leftOut.add(Paths.join(folder, name));
+    } else if (CommitMarkers.isName(name)) {
+      tableLogs.add(Paths.join(folder, name));
     }
     return kind == InputNames.Kind.INPUT;
   }
@@ -257,6 +260,12 @@ public final class Selection {
     for (String log : InputNames.TABLE_LOGS) {
       if (folder.children().containsKey(log) && !path.equals(Paths.ROOT)) {
         logs.add(Paths.join(path, log));
+      }
+    }
+    for (String prefix : path.equals(Paths.ROOT) ? List.<String>of() : CommitMarkers.PREFIXES) {
+      for (String marker : folder.children().subMap(prefix, prefix + Character.MAX_VALUE).keySet()) {
+        WorkBudget.spend(MATCH_STEPS);
+        logs.add(Paths.join(path, marker));
       }
     }
   }
