@@ -12,8 +12,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,13 +45,6 @@ final class OddBucketsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "s3_longer_answer_is_stored_cut",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "If an S3 server sends more bytes than it lists, as it may for an object with"
-              + " `Content-Encoding: gzip`, `sync` stores only the first ones.",
-      failsWith = "but was: \"50\"")
   void anObjectThatIsLongerThanListedIsNotStoredCut() throws Exception {
     String text = "policy,premium\n" + lines(400, row -> "P" + row + ",640");
     bucket.put("policies/2023-03-01.csv", new Listed(text, text.indexOf("P50,")));
@@ -66,13 +57,6 @@ final class OddBucketsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "s3_folder_marker_blocks_its_folder",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "`sync` stores an empty S3 object that stands for a folder, but has no closing slash, as"
-              + " a file, and can then store nothing below it.",
-      failsWith = "bath.*expected: 0")
   void anEmptyObjectWithAFoldersNameIsThatFolder() throws Exception {
     bucket.put("policies/bath", new Listed(""));
     bucket.put("policies/bath/2023-03-01.csv", new Listed("policy,premium\nP1,640\n"));

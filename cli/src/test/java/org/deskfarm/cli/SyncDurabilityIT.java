@@ -2,7 +2,7 @@ package org.deskfarm.cli;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,9 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Progress;
+import org.deskfarm.client.put.Links;
+import org.deskfarm.client.sync.LocalFolder;
+import org.deskfarm.client.sync.SyncOptions;
+import org.deskfarm.client.sync.SyncRun;
+import org.deskfarm.client.sync.SyncSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,11 +33,6 @@ final class SyncDurabilityIT {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(
-      slug = "sync_verify_passes_single_copy",
-      rank = Rank.FALSE_REPORT,
-      summary = "`sync --verify` exits 0 for a file that has fewer than three copies.",
-      failsWith = "sync succeeded with copies on")
   void verifyingAFileThatIsShortOfCopiesMendsItOrFails() throws Exception {
     try (Farm farm = Farm.start(folder, 3)) {
       var random = new SplittableRandom(1);
@@ -53,12 +56,6 @@ final class SyncDurabilityIT {
   }
 
   @Test
-  @KnownBug(
-      slug = "repeated_sync_acks_name_on_two",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "The repeat of a `sync` that exited 3 exits 0 while only two PCs have its files' names.",
-      failsWith = "the repeat")
   void aRepeatAlsoWaitsUntilThreePcsHaveTheNames() throws Exception {
     try (Farm farm = Farm.start(folder, 3)) {
       // Past this limit on a file's size, a PC takes small chunks and tags but can't add to its
@@ -74,20 +71,37 @@ final class SyncDurabilityIT {
       farm.ok("put", Samples.text(folder.resolve("first"), "on all three\n"), "/first");
       String pid =
           Files.readString(folder.resolve("cluster/pids/" + (farm.leader() + 1) % 3)).strip();
-      Set<Long> earlier = farm.objects();
       Samples.text(folder.resolve("export/2023-03-01.csv"), ROWS);
-      Deskfarm first = farm.begin("sync", "export", "/t", "--settle=4s", "--timeout=3s");
-      Farm.eventually(
-          "three PCs have the day",
-          () ->
-              farm.objects().stream()
-                  .anyMatch(id -> !earlier.contains(id) && farm.holders(id).size() == 3));
-      // The chunk is in every log by then, and the commit is yet to come.
-      Thread.sleep(1500);
-      new Deskfarm(Path.of("prlimit"), folder, Map.of(), "--pid", pid, "--fsize=20000")
-          .await()
-          .expect(0);
-      assumeThat(first.await().status()).as("the disk was full before the commit").isNotZero();
+      var export = new LocalFolder(folder.resolve("export"), Links.REFUSE);
+      var listings = new AtomicInteger();
+      SyncSource fillingTheDisk =
+          () -> {
+            // The second listing comes between the last chunk and the commit.
+            if (listings.incrementAndGet() == 2) {
+              assertThatCode(
+                      () ->
+                          new Deskfarm(
+                                  Path.of("prlimit"),
+                                  folder,
+                                  Map.of(),
+                                  "--pid",
+                                  pid,
+                                  "--fsize=20000")
+                              .await()
+                              .expect(0))
+                  .doesNotThrowAnyException();
+            }
+            return export.list();
+          };
+      try (Cluster client = farm.connect()) {
+        SyncRun run = Syncs.listed(client, fillingTheDisk, "/t", SyncOptions.Missing.KEEP);
+        var first = new FutureTask<>(() -> run.run(Progress.IGNORED, _ -> {}));
+        Thread.ofPlatform().daemon().start(first);
+        Farm.eventually(
+            "two PCs have the name", () -> farm.run("ls", "/t", "--timeout=3s").status() == 0);
+        assertThat(first.state()).isNotEqualTo(Future.State.SUCCESS);
+        first.cancel(true);
+      }
       for (int repeat = 0; repeat < 3; repeat++) {
         assertThat(farm.run("sync", "export", "/t", "--timeout=3s").status())
             .as("the repeat")
@@ -97,13 +111,6 @@ final class SyncDurabilityIT {
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_waits_for_chunks_it_gave_up",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "After `sync` has held a bad day back, it refuses the mended day while the PCs that got"
-              + " the bad one are off.",
-      failsWith = "left during the put")
   void chunksOfADayThatWasHeldBackAreNotAwaited() throws Exception {
     try (Farm farm = Farm.start(folder, 6)) {
       sync(farm, ROWS.substring(0, ROWS.length() - 10)).expect(1);

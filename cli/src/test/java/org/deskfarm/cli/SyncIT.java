@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,11 +20,9 @@ import java.util.zip.GZIPOutputStream;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.put.Links;
-import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.sync.LocalFolder;
 import org.deskfarm.client.sync.SyncOptions;
 import org.deskfarm.client.sync.SyncRun;
-import org.deskfarm.client.sync.SyncUnit;
 import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.StampedFile;
@@ -43,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
 class SyncIT {
-  private static final int CHUNK = 100_000;
+  private static final int CHUNK = Syncs.CHUNK;
 
   private Path folder;
   private Farm farm;
@@ -331,20 +328,9 @@ class SyncIT {
     assertSame(name);
   }
 
-  /** It has listed the source, and sent nothing. */
   private SyncRun begin(String name) throws Exception {
-    var options =
-        new SyncOptions(
-            PutOptions.forFiles(CHUNK, true),
-            SyncOptions.Missing.KEEP,
-            false,
-            false,
-            SyncUnit.DAYS,
-            SyncOptions.Part.ALL,
-            Duration.ZERO);
-    return client
-        .store()
-        .sync(new LocalFolder(folder.resolve(name), Links.REFUSE), "/" + name, options);
+    var source = new LocalFolder(folder.resolve(name), Links.REFUSE);
+    return Syncs.listed(client, source, "/" + name, SyncOptions.Missing.KEEP);
   }
 
   private String sync(int status, String name, Object... options) throws Exception {

@@ -3,17 +3,24 @@ package org.deskfarm.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.deskfarm.client.Cluster;
+import org.deskfarm.client.Progress;
+import org.deskfarm.client.put.Links;
+import org.deskfarm.client.sync.LocalFolder;
+import org.deskfarm.client.sync.SyncOptions;
+import org.deskfarm.client.sync.SyncRun;
+import org.deskfarm.core.env.Refused;
 import org.junit.jupiter.api.Test;
 
 /** Each day that {@code sync} stores is one whole export of it. */
@@ -21,64 +28,35 @@ final class WholeDaysIT extends InOwnFolders {
   private static final String ROW = "policy,premium\nP1,640\n";
 
   @Test
-  @KnownBug(
-      slug = "late_sync_mixes_two_versions_of_day",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A `sync` that is held up while a colleague syncs a corrected day then mixes its old"
-              + " files with the new ones.",
-      failsWith = "but was: \"P1; P2; P2\"")
   void aSyncThatIsOvertakenDoesNotMixItsDayWithTheOther() throws Exception {
-    Path colleague = addColleague();
-    file("export/2023-02-28/fire.csv", ROW);
-    file("early/2023-02-28/fire.csv", ROW);
-    sync();
-    run("share", "~/t", "--with", own, "--write");
     file("early/2023-03-01/fire.csv", ROW + "P2,85\n");
     file("export/2023-03-01/fire.csv", ROW);
     file("export/2023-03-01/hail.csv", "policy,premium\nP2,85\n");
-    Deskfarm early = beginSettling("early", "--delete", "--profile=" + colleague);
-    bash("kill -STOP " + early.process.pid());
-    try {
+    try (Cluster client = farm.connect()) {
+      SyncRun early = listed(client, "early");
       sync("--delete");
-    } finally {
-      bash("kill -CONT " + early.process.pid());
+      assertThatThrownBy(() -> early.run(Progress.IGNORED, _ -> {}))
+          .hasMessageContaining("changed in the store meanwhile");
     }
-    early.await();
     assertAnswer("SELECT policy FROM '~/t/2023-03-01' ORDER BY 1", "P1; P2");
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_settles_only_last_ten_days",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "When more than eleven days have changed, `sync` stores the older ones while they are"
-              + " still being written, whatever `--settle` says.",
-      failsWith = "but was: \"1; 2")
   void oldDaysSettleAsNewOnesDo() throws Exception {
     exportDays("fire", 1);
     exportDays("hail", 1);
     sync();
     exportDays("fire", 2);
-    Deskfarm settling = beginSettling("export");
-    exportDays("hail", 2);
-    assumeThat(run("cat", "~/t/2023-03-01/fire.csv"))
-        .as("the export ended within the settling time")
-        .endsWith("1,1\n");
-    settling.await();
+    try (Cluster client = farm.connect()) {
+      SyncRun settling = listed(client, "export");
+      exportDays("hail", 2);
+      assertThat(settling.run(Progress.IGNORED, _ -> {}).stored).isZero();
+    }
     assertAnswer(
         "SELECT day FROM '~/t' GROUP BY 1 HAVING count(DISTINCT edition) > 1 ORDER BY 1", "");
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_unreadable_folder_gives_half_a_day",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "If one of the folders that hold a day's files can't be read, `sync` stores the rest of"
-              + " that day.",
-      failsWith = "but was: \"3\"")
   void aFolderThatCannotBeReadHoldsBackTheDaysThatItMayHave() throws Exception {
     exportWithMountedBranch(1);
     sync();
@@ -89,13 +67,6 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_part_hides_unreadable_folder",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "Under `--part`, a PC that can't read one of the source's folders may store half of each"
-              + " of its days, and exit 0.",
-      failsWith = "Expecting code to raise a throwable")
   void everyPartReportsAFolderThatItCannotRead() throws Exception {
     exportWithMountedBranch(8);
     Files.move(local("mount"), local("unmounted"));
@@ -108,13 +79,6 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_delete_trashes_unmounted_subfolder",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`sync --delete` moves a share's files to the trash if that share is not mounted at its"
-              + " folder below the source.",
-      failsWith = "but was: \"5\"")
   void anEmptyMountPointRemovesNothing() throws Exception {
     for (int day = 1; day <= 5; day++) {
       file("export/bath/2023-03-0" + day + ".csv", ROW);
@@ -128,13 +92,6 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_stores_day_that_spark_is_writing",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`sync` stores part of a day whose `_temporary` folder shows that Hadoop or Spark has not"
-              + " finished it.",
-      failsWith = "but was: \"1,3; 3,1\"")
   void aDayWithATemporaryFolderStaysAsItWas() throws Exception {
     for (int day = 1; day <= 2; day++) {
       for (int part = 0; part < 3; part++) {
@@ -153,13 +110,6 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_misses_writer_behind_link",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "`sync` stores a file that is still open for writing, if the source has it as a link of"
-              + " another name.",
-      failsWith = "but was: \"1\"")
   void aWriterIsFoundBehindALink() throws Exception {
     Path target = file("spool/extract-17.csv", ROW + "P2,85\n");
     Files.createSymbolicLink(
@@ -176,13 +126,6 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_counts_renamed_file_twice",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "After a day's file is renamed at the source, `sync` stores it again, so its rows count"
-              + " twice.",
-      failsWith = "but was: \"3\"")
   void aFileThatIsRenamedWithinItsDayIsStoredOnce() throws Exception {
     Path draft = file("export/draft-2023-03-01.csv", ROW);
     sync();
@@ -195,31 +138,103 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "sync_types_refused_by_oldest_day",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "`sync --types` stores nothing if it names a column that the oldest day lacks.",
-      failsWith = "no file has such a column")
   void typesMayNameAColumnThatOnlyLaterDaysHave() throws Exception {
     file("export/2023-03-01/policies.csv", ROW);
     file("export/2023-03-02/policies.csv", "policy,premium,agency\nP2,85,47\n");
+    assertThatThrownBy(() -> sync("--types=agent VARCHAR")).hasMessageContaining("no file has");
     sync("--types=agency VARCHAR");
     assertAnswer("SELECT count(*), typeof(max(agency)) FROM '~/t'", "2,VARCHAR");
+  }
+
+  @Test
+  void eachDayIsOneEditionHoweverSyncsAndExportsInterleave() throws Exception {
+    var random = new Random(1);
+    int edition = 0;
+    List<String> sources = List.of("export", "other");
+    try (Cluster client = farm.connect()) {
+      List<SyncRun> waiting = new ArrayList<>();
+      for (int step = 0; step < 14; step++) {
+        String source = sources.get(step % 2);
+        List<Steps> unfinished = new ArrayList<>();
+        for (int day = 0; day < 14; day++) {
+          if (step < 2 || random.nextInt(4) == 0) {
+            Steps rest = beginEdition(source, day, ++edition, random);
+            if (step > 0 && random.nextInt(3) == 0) {
+              unfinished.add(rest);
+            } else {
+              rest.run();
+            }
+          }
+        }
+        waiting.add(listed(client, source));
+        for (Steps rest : unfinished) {
+          rest.run();
+        }
+        while (!waiting.isEmpty() && (step == 0 || random.nextBoolean())) {
+          try {
+            waiting.remove(random.nextInt(waiting.size())).run(Progress.IGNORED, _ -> {});
+          } catch (Refused overtaken) {
+            assertThat(overtaken).hasMessageContaining("changed in the store meanwhile");
+          }
+          assertEachDayIsOneEdition();
+        }
+      }
+    }
+  }
+
+  @Test
+  void whatCanHaveNoUnseenDayHoldsNoneBack() throws Exception {
+    Path day = file("export/2023-03-01/policies.csv", ROW).getParent();
+    Files.createSymbolicLink(local("export/latest"), day);
+    Files.createSymbolicLink(local("export/rates.csv"), local("nowhere"));
+    Files.createSymbolicLink(local("export/.snapshot"), local("nowhere"));
+    file("export/#recycle/2023-03-01/policies.csv.gz", "");
+    assertThatThrownBy(() -> sync()).hasMessageContaining("3 files failed");
+    assertAnswer("SELECT count(*) FROM '~/t'", "1");
   }
 
   private void sync(String... options) {
     run("sync", local("export"), "~/t", "--settle=0s", options);
   }
 
-  /** A sync that has listed its source and sent something, and commits in a few seconds. */
-  private Deskfarm beginSettling(String source, String... options) throws Exception {
-    Set<Long> before = farm.objects();
-    List<Object> words =
-        new ArrayList<>(List.of("sync", local(source), "/" + own + "/t", "--settle=4s"));
-    words.addAll(List.of(options));
-    Deskfarm sync = begin(words.toArray());
-    Farm.eventually("a chunk has arrived", () -> !before.containsAll(farm.objects()));
-    return sync;
+  private SyncRun listed(Cluster client, String source) throws Exception {
+    var from = new LocalFolder(local(source), Links.REFUSE);
+    return Syncs.listed(client, from, "/" + own + "/t", SyncOptions.Missing.DELETE);
+  }
+
+  /** Writes a day anew, and returns what writes its last file. Each row counts the day's files. */
+  private Steps beginEdition(String source, int day, int edition, Random random)
+      throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String cover : List.of("fire", "hail", "flood", "theft")) {
+      // Days lie both above and below the other folders, and day 0 has no date.
+      String date = day == 0 ? "rates" : "2023-03-%02d".formatted(day);
+      names.add(
+          source + "/" + (day % 2 == 0 ? date + "/" + cover : "all/" + cover + date) + ".csv");
+      Files.deleteIfExists(local(names.getLast()));
+    }
+    Collections.shuffle(names, random);
+    int count = random.nextInt(2, 5);
+    String text = "day,edition,files\n%d,%d,%d\n".formatted(day, edition, count);
+    for (String name : names.subList(1, count)) {
+      file(name, text);
+    }
+    return () -> file(names.getFirst(), text);
+  }
+
+  private void assertEachDayIsOneEdition() {
+    Map<String, List<String>> days =
+        run("cat", "~/t")
+            .lines()
+            .filter(line -> !line.startsWith("day"))
+            .collect(Collectors.groupingBy(row -> row.substring(0, row.indexOf(','))));
+    assertThat(days.values())
+        .hasSize(14)
+        .allSatisfy(
+            rows ->
+                assertThat(rows)
+                    .containsOnly(rows.getFirst())
+                    .allMatch(row -> row.endsWith("," + rows.size())));
   }
 
   private void exportDays(String cover, int edition) throws IOException {

@@ -182,7 +182,7 @@ public final class Names {
   }
 
   /** With the stored text of compressed files. */
-  OpenedFiles openWithText(String path) throws Unreachable, InterruptedException {
+  public OpenedFiles openWithText(String path) throws Unreachable, InterruptedException {
     return open(OpenFiles.newBuilder().setPath(path).setUnpacked(true));
   }
 

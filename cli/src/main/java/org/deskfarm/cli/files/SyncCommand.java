@@ -63,7 +63,8 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--unended",
-      description = "Take text to be whole, though it ends with no line break, in quotes or in zero bytes.")
+      description =
+          "Take text to be whole, though it ends with no line break, in quotes or in zero bytes.")
   private boolean unended;
 
   @Option(

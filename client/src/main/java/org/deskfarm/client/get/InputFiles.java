@@ -1,9 +1,9 @@
 package org.deskfarm.client.get;
 
-import org.deskfarm.format.text.CommitMarkers;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.text.CommitMarkers;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;

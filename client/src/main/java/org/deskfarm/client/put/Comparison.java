@@ -1,11 +1,13 @@
 package org.deskfarm.client.put;
 
+import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -26,6 +28,7 @@ import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.transfer.Transfers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a put would only replace files with themselves, by reading them back. Leaving such
@@ -67,22 +70,52 @@ public final class Comparison {
         : Optional.empty();
   }
 
-  /** Those of these files that have just the bytes of their stored ones. */
+  /** Those of these files that have just the bytes of their stored ones, three times over. */
   public static List<SourceFile> same(Map<SourceFile, NamedFile> pairs, Transfers transfers)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     List<SourceFile> likely = new ArrayList<>();
-    List<NamedFile> stored = new ArrayList<>();
+    Set<Long> objects = new HashSet<>();
     for (var pair : pairs.entrySet()) {
       try {
         if (checksumsMatch(pair.getKey(), pair.getValue().getManifest())) {
           likely.add(pair.getKey());
-          stored.add(pair.getValue());
+          objectsOf(pair.getValue()).forEach(objects::add);
         }
       } catch (IOException _) {
         // It is to be sent then, which reports what is wrong with it.
       }
     }
+    Set<Long> safe = transfers.checkCopies(objects).soundOn(COPIES);
+    likely.removeIf(file -> !objectsOf(requireNonNull(pairs.get(file))).allMatch(safe::contains));
+    List<NamedFile> stored = likely.stream().map(pairs::get).toList();
     return bytesMatch(likely, stored, transfers) ? likely : List.of();
+  }
+
+  /** One of these stored files that has just the local one's bytes, or null. None is empty. */
+  public static @Nullable NamedFile twinAmong(
+      SourceFile local, List<NamedFile> stored, Transfers transfers) throws InterruptedException {
+    Map<Integer, Integer> checksumsOfStarts = new HashMap<>();
+    for (NamedFile file : stored) {
+      Chunk first = file.getManifest().getChunks(0);
+      int own =
+          checksumsOfStarts.computeIfAbsent(
+              first.getLength(), length -> checksumOfStart(local, length));
+      if ((!first.hasChecksum() || first.getChecksum() == own)
+          && bytesMatch(List.of(local), List.of(file), transfers)) {
+        return file;
+      }
+    }
+    return null;
+  }
+
+  private static int checksumOfStart(SourceFile local, int length) {
+    try (InputStream in = local.open()) {
+      byte[] bytes = in.readNBytes(length);
+      return ReadBack.checksum(bytes, 0, bytes.length);
+    } catch (IOException _) {
+      // Sending it reports what is wrong with it.
+      return 0;
+    }
   }
 
   /** The name that a put to {@code base} has for this stored path. */

@@ -1,7 +1,5 @@
 package org.deskfarm.client.put;
 
-import org.deskfarm.engine.input.Ending;
-import org.deskfarm.engine.input.TextEdges;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -9,23 +7,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.deskfarm.client.Crew;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.ChunkIndexer;
+import org.deskfarm.engine.input.Ending;
 import org.deskfarm.engine.input.FileSchema;
 import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.TextEdges;
 import org.deskfarm.format.schema.ColumnTypes;
-import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.FileSummary;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.TextOptions;
-import org.deskfarm.format.wire.TypedColumn;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the schemas of one put's files, beside their upload. Any thread may hand it a file. */
@@ -151,7 +147,9 @@ final class Judges implements AutoCloseable {
     var seen = new TextEdges();
     FileSchema schema;
     try {
-      schema = FileSchema.judge(source.merging == null ? whole : whole.watchedBy(seen), reading, indexer);
+      schema =
+          FileSchema.judge(
+              source.merging == null ? whole : whole.watchedBy(seen), reading, indexer);
     } catch (TaskException e) {
       throw new IOException(e.getMessage(), e);
     }

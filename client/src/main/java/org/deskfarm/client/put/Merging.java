@@ -1,8 +1,8 @@
 package org.deskfarm.client.put;
 
-import org.deskfarm.engine.input.Ending;
 import java.io.IOException;
 import java.util.OptionalLong;
+import org.deskfarm.engine.input.Ending;
 import org.deskfarm.format.wire.CommitPut;
 
 /**
@@ -20,7 +20,10 @@ public interface Merging {
   /** What the file's judge saw of its end. */
   void ended(SourceFile file, Ending ending);
 
-  /** Called once all has been sent. Gives the commit's {@code removed}, {@code kept} and {@code days}. */
+  /**
+   * Called once all has been sent. Gives the commit's {@code removed}, {@code kept} and {@code
+   * days}.
+   */
   CommitPut.Builder settle() throws IOException, InterruptedException;
 
   /** After that: the stamp of a file that is to be committed. */

@@ -1,13 +1,13 @@
 package org.deskfarm.client.put;
 
-import org.deskfarm.format.text.OptionMerge;
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.client.get.ReadingNote;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.text.OptionMerge;
 import org.deskfarm.format.text.OptionWords;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.NamedFile;
@@ -153,8 +153,8 @@ public final class PutReadings {
       throw new Refused(
           Refusal.Reason.INVALID,
           ("%s %s, which this put doesn't give. Add --keep-options if the new content is saved in"
-                  + " the same way. Otherwise store it by itself, since --drop-options acts on every"
- + " file of the source")
+               + " the same way. Otherwise store it by itself, since --drop-options acts on every"
+               + " file of the source")
               .formatted(origin, dropped));
     }
     return before.getLineBreakSigns() != 0 ? OptionsInForce.signsAlone(before) : null;

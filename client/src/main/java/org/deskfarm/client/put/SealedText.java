@@ -1,6 +1,5 @@
 package org.deskfarm.client.put;
 
-import org.deskfarm.engine.input.TextEdges;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -12,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.engine.input.ChunkIndexer;
+import org.deskfarm.engine.input.TextEdges;
 import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.SectionReader;

@@ -1,6 +1,5 @@
 package org.deskfarm.client.s3;
 
-import org.deskfarm.client.sync.SourceListing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -11,13 +10,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
 import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.client.sync.SourceListing;
 import org.deskfarm.client.sync.SyncSource;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
@@ -47,8 +46,7 @@ public final class S3Folder implements SyncSource {
   }
 
   @Override
-  public SourceListing list()
-      throws IOException {
+  public SourceListing list() throws IOException {
     List<SourceFile.Rereadable> files = new ArrayList<>();
     Map<String, String> query =
         new HashMap<>(Map.of("list-type", "2", "encoding-type", "url", "prefix", prefix));

@@ -1,5 +1,7 @@
 package org.deskfarm.client.sync;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,12 +10,8 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import org.deskfarm.client.put.FolderWalk;
 import org.deskfarm.client.put.Links;
 import org.deskfarm.client.put.SourceFile;
@@ -24,13 +22,13 @@ public record LocalFolder(Path root, Links links) implements SyncSource {
   private static final File PROCESSES = new File("/proc");
 
   @Override
-  public SourceListing list()
-      throws IOException {
+  public SourceListing list() throws IOException {
     if (!Files.readAttributes(root, BasicFileAttributes.class).isDirectory()) {
       throw new NotDirectoryException(root.toString());
     }
     var listing = new SourceListing();
-    var walk = new FolderWalk(
+    var walk =
+        new FolderWalk(
             root,
             links,
             (name, fault) -> {
@@ -67,7 +65,9 @@ public record LocalFolder(Path root, Links links) implements SyncSource {
         }
       }
     }
-    return files.stream().filter(file -> written.contains(inodeOf(Path.of(file.origin())))).toList();
+    return files.stream()
+        .filter(file -> written.contains(inodeOf(Path.of(file.origin()))))
+        .toList();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package org.deskfarm.client.sync;
 
-import java.util.TreeSet;
-import org.deskfarm.engine.input.Ending;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -12,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.Merging;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.client.put.UploadBuffers;
+import org.deskfarm.engine.input.Ending;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.TextOptions;

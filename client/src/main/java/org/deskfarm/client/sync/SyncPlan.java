@@ -1,11 +1,9 @@
 package org.deskfarm.client.sync;
 
-import org.deskfarm.engine.input.Ending;
-import org.deskfarm.core.store.state.Days;
-import java.util.Map;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -14,8 +12,10 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Spellings;
+import org.deskfarm.engine.input.Ending;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.StampedFile;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +95,10 @@ final class SyncPlan {
     SyncStep step = stepOf(file.name());
     step.listed.add(file);
     StampedFile twin = possibleTwin(file);
-    if (twin == null || options.verify() || file.mayChangeUnseen() || twin.getStamp() != SyncStep.stampOf(file)) {
+    if (twin == null
+        || options.verify()
+        || file.mayChangeUnseen()
+        || twin.getStamp() != SyncStep.stampOf(file)) {
       step.due.add(file);
     }
   }

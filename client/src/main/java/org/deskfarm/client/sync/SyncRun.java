@@ -1,19 +1,15 @@
 package org.deskfarm.client.sync;
 
-import static java.util.stream.Collectors.joining;
+import org.deskfarm.client.put.DeclaredColumns;
 
 import java.io.IOException;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Progress;
-import org.deskfarm.client.put.Comparison;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.PutSource;
@@ -21,12 +17,8 @@ import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.client.put.Upload;
 import org.deskfarm.client.put.UploadBuffers;
 import org.deskfarm.core.env.Requests;
-import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.core.store.state.Paths;
-import org.deskfarm.format.wire.NamedFile;
-import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.transfer.Transfers;
-import org.jspecify.annotations.Nullable;
 
 /** One sync. It keeps nothing on this PC: what has arrived is known from the store. */
 public final class SyncRun {
@@ -114,7 +106,7 @@ public final class SyncRun {
     for (SyncStep step : plan.steps.values()) {
       tally.unchanged += step.listed.size() - step.due.size();
       tally.heldBack += step.removed.size();
-      tally.onlyStored += step.onlyStored;
+      tally.onlyStored += step.onlyStored.size();
       if (step.isHeldBack()) {
         tally.heldBack +=
             step.due.stream().filter(file -> !step.faults.containsKey(file.name())).count();

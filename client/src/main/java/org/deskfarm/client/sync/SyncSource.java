@@ -2,7 +2,6 @@ package org.deskfarm.client.sync;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.deskfarm.client.put.SourceFile;
 
 /** Where a sync's files come from. */

@@ -50,8 +50,7 @@ final class SyncStep {
   }
 
   static boolean isLitter(String name) {
-    return Paths.names(name).stream()
-        .anyMatch(InputNames::isStray);
+    return Paths.names(name).stream().anyMatch(InputNames::isStray);
   }
 
   /** For {@code StampedFile.stamp}. */

@@ -1,8 +1,9 @@
 package org.deskfarm.client.sync;
 
-import java.util.TreeMap;
-import java.util.SortedSet;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+
 /** What a sync has done so far. */
 public final class SyncTally {
   public long stored;

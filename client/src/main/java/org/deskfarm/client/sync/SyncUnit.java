@@ -1,9 +1,7 @@
 package org.deskfarm.client.sync;
 
-import org.deskfarm.core.store.state.Days;
 import java.text.Normalizer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Paths;
 
 /** Which files of a sync must change in one step, so that no job sees a part of them. */

@@ -15,11 +15,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class SourceTest {
   @TempDir Path folder;
+
+  @Test
+  void aTimeOfChangeThatOnlyEchoesTheModificationTimeProvesNothing() {
+    String second = "1777593600000000000";
+    String finer = "1777593600123456789";
+    assertThat(Stream.of(second + " " + second, second + " " + finer, finer + " " + finer))
+        .map(times -> new SourceFile.Regular("a", Path.of("a"), 1, times, 1).mayChangeUnseen())
+        .containsExactly(true, false, false);
+  }
 
   @Test
   void listsFilesInNameOrderAndOnlyTheFoldersWithNothingInThem() throws IOException {

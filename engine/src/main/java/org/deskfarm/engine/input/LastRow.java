@@ -23,7 +23,8 @@ final class LastRow {
       Pattern.compile("(?is).*\\.(csv|tsv|psv|jsonl|ndjson)");
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
   private static final Pattern QUOTED_FIELD =
-      Pattern.compile("(?<![^%1$s])(?:%2$s)++(?![^%1$s])".formatted(RecordScanner.DELIMITERS + "\r\n", QUOTED));
+      Pattern.compile(
+          "(?<![^%1$s])(?:%2$s)++(?![^%1$s])".formatted(RecordScanner.DELIMITERS + "\r\n", QUOTED));
   private static final Pattern WHOLE_PART = Pattern.compile("^ *+-?\\d++(?=[.,])");
   private static final Pattern WORD = Pattern.compile("\\S++");
   private static final Pattern DIGIT = Pattern.compile("\\d");
@@ -93,7 +94,8 @@ final class LastRow {
   /** With a letter in place of each quoted field. */
   private static List<String> rows(String tail, boolean isTable) {
     // A table ends outside quotes, so an odd number of them says that its tail starts inside.
-    String joined = QUOTED_FIELD.matcher(count(tail, '"') % 2 == 0 ? tail : '"' + tail).replaceAll("q");
+    String joined =
+        QUOTED_FIELD.matcher(count(tail, '"') % 2 == 0 ? tail : '"' + tail).replaceAll("q");
     // A stray quote, as in 6" pipe, would join rows.
     return isTable && !joined.contains("\"")
         ? joined.lines().toList()

@@ -59,7 +59,9 @@ public abstract sealed class RecordReader implements RecordInput permits LineRea
     this.source = opened.source();
     this.opened = opened;
     options = opened.options();
-    window = new Window(source.watched(opened.content().bytes()), marker, opened.span().line(), source.size());
+    window =
+        new Window(
+            source.watched(opened.content().bytes()), marker, opened.span().line(), source.size());
   }
 
   public static RecordReader open(Source source, RecordKind kind, TextOptions options)

@@ -50,8 +50,7 @@ final class RowSplitter {
       exhausted = false;
     } while (window.refill());
     if (window.hasUnfinishedRecord()) {
-      throw new BadRecordException(
-          "field " + fields + NEVER_CLOSED + ADVICE);
+      throw new BadRecordException("field " + fields + NEVER_CLOSED + ADVICE);
     }
     return false;
   }

@@ -85,6 +85,7 @@ public final class Source {
   private @Nullable Opener whole;
 
   private boolean beingJudged;
+  private @Nullable TextEdges edges;
 
   private Source(
       String path,
@@ -219,6 +220,16 @@ public final class Source {
     return opener.open(kind);
   }
 
+  /** The edges are shown all of the text that is read from this. */
+  public Source watchedBy(TextEdges watcher) {
+    edges = watcher;
+    return this;
+  }
+
+  InputStream watched(InputStream text) {
+    return edges == null ? text : edges.watching(text);
+  }
+
   Source judgedAs(@Nullable FileVerdict verdict) {
     stored = verdict;
     return this;
@@ -232,6 +243,7 @@ public final class Source {
   private Source beingJudged(Opener bytes) {
     var source = new Source(path, 0, size, reading, bytes, parquet);
     source.beingJudged = true;
+    source.edges = edges;
     return source;
   }
 

@@ -54,8 +54,9 @@ final class Utf8Converter extends BulkInputStream {
         converted.flip();
       }
     } catch (CharacterCodingException e) {
-      var invalid = new BadRecordException(
-          "here or further on, the file is not valid " + charset + "; check --encoding");
+      var invalid =
+          new BadRecordException(
+              "here or further on, the file is not valid " + charset + "; check --encoding");
       invalid.initCause(bytes.hasEnded() ? new HalfACharacter() : e);
       throw invalid;
     }

@@ -40,6 +40,7 @@ public final class CommitMarkers {
                 marker.group()
                     + " shows that Databricks wrote its folder more than once, or didn't finish, so"
                     + " some files may not count. Export the table to a new folder, or name each"
-                    + " file to read; or, if all count, remove the _started_ and _committed_ files");
+                    + " file to read; or, if all count, remove the _started_ and _committed_"
+                    + " files");
   }
 }

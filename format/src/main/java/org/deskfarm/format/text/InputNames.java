@@ -47,7 +47,15 @@ public final class InputNames {
 
   /** Shortcuts, Office's backups and unfinished downloads: each stands for data that isn't read. */
   private static final Set<String> STAND_IN_EXTENSIONS =
-      Set.of(".lnk", ".xlk", ".wbk", ".crdownload", ".opdownload", ".filepart", ".partial", "._copying_");
+      Set.of(
+          ".lnk",
+          ".xlk",
+          ".wbk",
+          ".crdownload",
+          ".opdownload",
+          ".filepart",
+          ".partial",
+          "._copying_");
 
   /**
    * Browsers add these to a file's own ending. After a bare number, as Dask has them, they are
@@ -65,7 +73,15 @@ public final class InputNames {
 
   /** Where Synology, QNAP, NetApp, Windows and Linux servers keep deleted files and old copies. */
   private static final Set<String> SERVERS_FOLDERS =
-      Set.of("#recycle", "#snapshot", "@eadir", "@recycle", "@recently-snapshot", "~snapshot", "dfsrprivate", "lost+found");
+      Set.of(
+          "#recycle",
+          "#snapshot",
+          "@eadir",
+          "@recycle",
+          "@recently-snapshot",
+          "~snapshot",
+          "dfsrprivate",
+          "lost+found");
 
   /**
    * Delta's, Hudi's and a Spark stream's. Such a table's folder also holds rows that have been
@@ -104,8 +120,7 @@ public final class InputNames {
             || name.startsWith(".")
             || name.endsWith("~")
             || SERVERS_FOLDERS.contains(lower)
-            || (isOfDownload(extension)
-                && TWO_EXTENSIONS.matcher(name).matches());
+            || (isOfDownload(extension) && TWO_EXTENSIONS.matcher(name).matches());
     return hidden || STAND_IN_EXTENSIONS.contains(extension) ? Kind.HIDDEN : Kind.INPUT;
   }
 
@@ -120,7 +135,10 @@ public final class InputNames {
             && RANDOM_EXTENSION.matcher(extension).matches());
   }
 
-  /** Why the files beside these hidden paths and {@link CommitMarkers} can't simply be read, if there is a reason. */
+  /**
+   * Why the files beside these hidden paths and {@link CommitMarkers} can't simply be read, if
+   * there is a reason.
+   */
   public static @Nullable String objectionToLeavingOut(Collection<String> hidden) {
     return hidden.stream()
         .filter(path -> TABLE_LOGS.stream().anyMatch(log -> (path + "/").contains("/" + log + "/")))

@@ -26,8 +26,8 @@ public final class OptionsInForce {
   }
 
   /**
-   * A file whose own options tell how it was saved takes only those of the reader that settle what it would
-   * otherwise refuse, or leave as written.
+   * A file whose own options tell how it was saved takes only those of the reader that settle what
+   * it would otherwise refuse, or leave as written.
    */
   public static TextOptions of(@Nullable TextOptions own, TextOptions reader) {
     if (own == null) {
@@ -62,7 +62,14 @@ public final class OptionsInForce {
 
   private static boolean tellHowItWasSaved(TextOptions own) {
     return any(
-        own.toBuilder().clearTypes().clearIndexColumns().clearAllowed().clearHasHeader().clearNullWords().clearShortRows().build());
+        own.toBuilder()
+            .clearTypes()
+            .clearIndexColumns()
+            .clearAllowed()
+            .clearHasHeader()
+            .clearNullWords()
+            .clearShortRows()
+            .build());
   }
 
   /** The reader may choose among the ways that fit all the output's lines, or any if none does. */

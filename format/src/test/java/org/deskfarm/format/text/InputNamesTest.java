@@ -47,7 +47,9 @@ class InputNamesTest {
 
   @Test
   void numberedPartsAreDataAndHalfADownloadIsNot() {
-    assertThat(List.of("0.part", "claims.17.part", "may.csv.20240501")).allMatch(InputNames::isInput);
-    assertThat(List.of("may.csv.part", "may.partial", "may.csv.6eF5b5da", "may.7z.download")).noneMatch(InputNames::isInput);
+    assertThat(List.of("0.part", "claims.17.part", "may.csv.20240501"))
+        .allMatch(InputNames::isInput);
+    assertThat(List.of("may.csv.part", "may.partial", "may.csv.6eF5b5da", "may.7z.download"))
+        .noneMatch(InputNames::isInput);
   }
 }

@@ -16,7 +16,9 @@ public enum DurabilityLevel {
   public static DurabilityLevel of(Request request, ReplyOrBuilder reply) {
     StoreRequest store = request.getStore();
     boolean snapshot = store.hasChangeSnapshot() && !store.getChangeSnapshot().getRemove();
-    if ((store.hasCommitPut() || store.getOpen().getForPut() || snapshot) && !reply.hasRefusal()) {
+    // A put or a sync that finds a file unchanged says, by that, that it is stored.
+    boolean compares = store.getOpen().getForPut() || store.hasListStamps();
+    if ((store.hasCommitPut() || compares || snapshot) && !reply.hasRefusal()) {
       return PUT;
     }
     return ClientChanges.showsCommit(reply) ? OUTPUT : CATALOGUE;

@@ -189,7 +189,10 @@ final class Decisions {
               .formatted(put.path()));
     }
     // Absent holders' copies count, but a put must not be acknowledged on those alone.
-    long stranded = put.chunks.stream().filter(chunk -> !locator.readable(Put.id(chunk)) && !put.abandons(chunk, commit)).count();
+    long stranded =
+        put.chunks.stream()
+            .filter(chunk -> !locator.readable(Put.id(chunk)) && !put.abandons(chunk, commit))
+            .count();
     if (stranded > 0) {
       throw new Refused(
           UNAVAILABLE,

@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.state;
 
-import org.deskfarm.format.wire.ListedDay;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import java.util.NavigableSet;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.ListedDay;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;

@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.state;
 
-import org.deskfarm.format.text.CommitMarkers;
 import static org.deskfarm.core.store.state.Spellings.composed;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
@@ -21,6 +20,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.format.WorkBudget;
+import org.deskfarm.format.text.CommitMarkers;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.VersionRead;
@@ -263,7 +263,8 @@ public final class Selection {
       }
     }
     for (String prefix : path.equals(Paths.ROOT) ? List.<String>of() : CommitMarkers.PREFIXES) {
-      for (String marker : folder.children().subMap(prefix, prefix + Character.MAX_VALUE).keySet()) {
+      for (String marker :
+          folder.children().subMap(prefix, prefix + Character.MAX_VALUE).keySet()) {
         WorkBudget.spend(MATCH_STEPS);
         logs.add(Paths.join(path, marker));
       }
