@@ -153,8 +153,8 @@ public final class PutReadings {
       throw new Refused(
           Refusal.Reason.INVALID,
           ("%s %s, which this put doesn't give. Add --keep-options if the new content is saved in"
-               + " the same way. Otherwise store it by itself, since --drop-options acts on every"
-               + " file of the source")
+               + " the same way, or else --drop-options. That acts on every file of the source, so"
+ + " leave out any that are to keep theirs")
               .formatted(origin, dropped));
     }
     return before.getLineBreakSigns() != 0 ? OptionsInForce.signsAlone(before) : null;
