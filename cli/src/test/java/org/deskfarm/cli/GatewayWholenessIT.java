@@ -10,8 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** A reader of the gateway gets all of one version of a table, or an error. */
@@ -20,13 +18,6 @@ final class GatewayWholenessIT extends InOwnFolders {
   private static final Pattern TOKEN = Pattern.compile("<NextContinuationToken>([^<]*)<");
 
   @Test
-  @KnownBug(
-      slug = "gateway_mixes_two_versions_of_synced_day",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "A reader of the gateway may get some of a day's files from before a `sync` and the"
-              + " others from after it.",
-      failsWith = "but was:.*P2,85")
   void aDayThatIsSyncedBetweenTwoReadsIsNotMixed() throws Exception {
     String hail = "policy,premium\nP3,210\n";
     file("export/2023-03-01/fire.csv", ROW + "P2,85\n");

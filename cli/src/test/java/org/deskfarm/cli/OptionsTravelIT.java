@@ -27,7 +27,8 @@ final class OptionsTravelIT extends OnOneFarm {
         .contains("--skip-prefix '#' --decimal-mark ,", "--keep-options", "--drop-options");
     assertThat(bash("deskfarm put - /sch\u00e4den --replace --skip-prefix=X <new").expect(1).err())
         .contains("with --skip-prefix '#' --decimal-mark ,");
-    assertThat(farm.refused("put", "new", "/sch\u00e4den", "--replace", "--skip-prefix=#")).contains("with --decimal-mark ,");
+    assertThat(farm.refused("put", "new", "/sch\u00e4den", "--replace", "--skip-prefix=#"))
+        .contains("with --decimal-mark ,");
     farm.ok("put", "new", "/sch\u00e4den", "--replace", "--keep-options");
     assertThat(table("/sch\u00e4den")).isEqualTo(PLAIN);
     farm.ok("put", "new", "/sch\u00e4den", "--replace", "--drop-options");

@@ -154,7 +154,7 @@ public final class PutReadings {
           Refusal.Reason.INVALID,
           ("%s %s, which this put doesn't give. Add --keep-options if the new content is saved in"
                + " the same way, or else --drop-options. That acts on every file of the source, so"
- + " leave out any that are to keep theirs")
+               + " leave out any that are to keep theirs")
               .formatted(origin, dropped));
     }
     return before.getLineBreakSigns() != 0 ? OptionsInForce.signsAlone(before) : null;

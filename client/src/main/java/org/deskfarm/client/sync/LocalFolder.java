@@ -1,7 +1,5 @@
 package org.deskfarm.client.sync;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,8 +8,10 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.deskfarm.client.put.FolderWalk;
 import org.deskfarm.client.put.Links;
 import org.deskfarm.client.put.SourceFile;

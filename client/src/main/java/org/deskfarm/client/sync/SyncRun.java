@@ -1,7 +1,5 @@
 package org.deskfarm.client.sync;
 
-import org.deskfarm.client.put.DeclaredColumns;
-
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -10,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Progress;
+import org.deskfarm.client.put.DeclaredColumns;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutResult;
 import org.deskfarm.client.put.PutSource;

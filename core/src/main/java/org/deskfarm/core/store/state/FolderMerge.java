@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.StampedFile;
 
@@ -62,6 +64,7 @@ final class FolderMerge {
 
   /** After {@link #draft}. */
   void apply() {
+    correctedFolders().forEach(this::countCorrection);
     kept.forEach(file -> names.get(pathOf(file)).stamp = file.getStamp());
     for (String path : removed) {
       var closures = MissingParts.closuresIn(path, names.get(path));
@@ -69,6 +72,33 @@ final class FolderMerge {
       names.missingParts.uphold(closures);
     }
     added.forEach((path, node) -> names.attach(path, node, node.owner, false));
+  }
+
+  /** From the synced folder down to each file that is replaced or removed. */
+  private Set<String> correctedFolders() {
+    Set<String> lost = new TreeSet<>(removed);
+    added.keySet().stream().filter(path -> names.find(path) != null).forEach(lost::add);
+    Set<String> folders = new TreeSet<>();
+    for (String path : lost) {
+      String above = Paths.parent(path);
+      while (!above.equals(Paths.ROOT) && Paths.within(above, folder) && folders.add(above)) {
+        above = Paths.parent(above);
+      }
+    }
+    return folders;
+  }
+
+  /** Readers see a new naming. Its serial stays, since the folder's identity comes from that. */
+  private void countCorrection(String path) {
+    List<String> name = List.of(Paths.name(path));
+    names.edit(
+        Paths.parent(path),
+        parent -> {
+          Inode node = parent.detach(name);
+          Naming old = requireNonNullElse(node.naming(), Naming.getDefaultInstance());
+          Naming next = old.toBuilder().setCorrected(old.getCorrected() + 1).build();
+          parent.attach(name, node.named(next), parent.owner, 0);
+        });
   }
 
   private void place(String path, Inode node) {

@@ -15,6 +15,7 @@ import org.deskfarm.core.store.state.Namespace;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.RecoveredFolders;
 import org.deskfarm.core.store.state.TaggedTree;
+import org.deskfarm.format.wire.Naming;
 import org.deskfarm.format.wire.TaggedFolder;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +71,10 @@ final class NamedFiles {
 
     /** A put names only its top, and gives all its folders one date, which a move changes. */
     private boolean isInner() {
+      Naming naming = node.naming();
       return parent != null
           && !drafted
-          && node.naming() == null
+          && (naming == null || naming.getSerial() == 0)
           && (parent.node.createdMillis == node.createdMillis || parent.node.birth != 0);
     }
   }
