@@ -51,6 +51,8 @@ public record Ending(String flaw, boolean certain) {
       long memoryBytes) {}
 
   /**
+   * Goes by what the judge saw, as far as that reaches.
+   *
    * @param seen what the judge has read
    * @param problem its {@link FileSchema#problem}
    */

@@ -47,7 +47,7 @@ final class EndingTest {
       Set<Integer> betweenRows = new HashSet<>();
       int from = 0;
       for (int number = 1; number <= ROWS; number++) {
-        text.append(row.replace('/', '\n').formatted(1 << 3 * number, 990 + 3 * number));
+        text.append(row.replace('/', '\n').formatted(1 << (3 * number), 990 + 3 * number));
         betweenRows.add(text.toString().getBytes(charset).length);
         betweenRows.add(text.append('\n').toString().getBytes(charset).length);
         from = number == FIRST_ROWS ? text.toString().getBytes(charset).length : from;
