@@ -16,6 +16,7 @@ Tasks are asked for it only from feature level 2, so old records replay as they 
 **What bytes can't tell.** These are read in one way, with no refusal:
 
 - Every line is `a,b<TAB>`. That is CSV through Streaming, and also a name with a comma and an empty field. It is read as CSV unless `--delimiter tab` is given, and refused if a space follows a comma.
+- Every line of a script is `a,b<TAB>5`. It is [split at the tab](bugs/query_cannot_give_delimiter_of_output.md) unless `--delimiter ,` is given.
 - A script's CSV line whose last value ends with a tab and has no quotes. Streaming takes that tab for its separator, so it is dropped.
 - One column whose quotes are just those that CSV needs, as in `"a,b"`. It is read as CSV unless `--quotes none` is given.
 

@@ -3,20 +3,11 @@ package org.deskfarm.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Queries whose plans must suit the number of their rows or files. */
 final class QuerySizesIT extends InOwnFolders {
   @Test
-  @KnownBug(
-      slug = "asof_join_compares_every_pair",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "An `ASOF JOIN` compares every row with every other, so one of a million rows takes tens"
-              + " of minutes.",
-      failsWith = "the join has ended")
   void anAsofJoinOfAMillionRowsEnds() throws Exception {
     int rows = 1_000_000;
     put(
@@ -44,11 +35,6 @@ final class QuerySizesIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "small_table_of_many_files_cannot_be_queried",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "A small table of more than 20,000 files can't be queried without `--maps`.",
-      failsWith = "can't be cut into stages")
   void aSmallTableMayHaveVeryManyFiles() throws Exception {
     int files = 20_100;
     for (int each = 0; each < files; each++) {

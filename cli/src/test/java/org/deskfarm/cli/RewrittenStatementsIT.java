@@ -1,13 +1,12 @@
 package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,13 +19,6 @@ final class RewrittenStatementsIT extends InOwnFolders {
       "cover,year,premium\nfire,2020,640\nfire,2021,85\nhail,2021,1100\nhail,2022,210\n";
 
   @Test
-  @KnownBug(
-      slug = "with_read_twice_under_limit_sees_two_tables",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "Under a `LIMIT`, a `WITH` that is read twice is worked out twice, so its readers may see"
-              + " different rows where there are ties.",
-      failsWith = "but was: \"\\d+\"")
   void bothReadersOfAWithSeeTheSameRows() throws Exception {
     putTiedYears();
     String statement =
@@ -41,13 +33,6 @@ final class RewrittenStatementsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "pivot_of_sample_drops_rows",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A `PIVOT` that lists no values reads its source twice, and loses rows if that is a"
-              + " `LIMIT` or a top N with ties.",
-      failsWith = "but was: \\d+")
   void aPivotHasAColumnForEveryRowOfItsSource() throws Exception {
     putTiedYears();
     String statement =
@@ -65,13 +50,6 @@ final class RewrittenStatementsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "pivot_binds_wrong_question_mark",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A `PIVOT` that lists no values finds its columns with the wrong parameter if another `?`"
-              + " comes before its own.",
-      failsWith = "but was: \"fire,640,85; hail,,1100\"")
   void eachPivotTakesItsOwnQuestionMark() throws Exception {
     put("t.csv", COVERS);
     String pivot = "FROM (PIVOT (FROM '~/t.csv' WHERE cover = ?) ON year USING max(premium))";
@@ -85,13 +63,6 @@ final class RewrittenStatementsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "pivot_values_leak_private_table",
-      rank = Rank.SECURITY,
-      summary =
-          "The stored answer of a `PIVOT` shows values that its `IN` subquery took from a private"
-              + " table to all who may read the answer's folder.",
-      failsWith = "not to contain.*Quillon")
   void aPivotsAnswerIsAsPrivateAsTheTableOfItsValues() throws Exception {
     Path colleague = addColleague();
     put("private/watched.csv", "broker,alerts\nQuillon,4\n");
@@ -111,11 +82,6 @@ final class RewrittenStatementsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "order_by_parameter_sorts_nothing",
-      rank = Rank.WRONG_ANSWER,
-      summary = "`ORDER BY $name` sorts nothing, and is not refused.",
-      failsWith = "but was: \"640; 85\"")
   void aParameterAloneInOrderByIsNotIgnored() throws Exception {
     put("t.csv", COVERS);
     rightOrRefused(
@@ -130,13 +96,6 @@ final class RewrittenStatementsIT extends InOwnFolders {
 
   @ParameterizedTest
   @CsvSource({"storeys, .6", "storeys, +1.7", "rate, 6e-03"})
-  @KnownBug(
-      slug = "parameter_without_leading_zero_is_rounded",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "A parameter that is written like `.6` or `6e-03` is rounded to the column's type before"
-              + " it is compared.",
-      failsWith = "but was: \"\\d\"")
   void aParameterComparesAsTheSameNumberInTheStatementDoes(String column, String number)
       throws Exception {
     put("t.csv", "house,storeys,rate\nH1,0,0.00\nH2,1,0.01\nH3,2,0.02\n");
@@ -150,13 +109,6 @@ final class RewrittenStatementsIT extends InOwnFolders {
         "SELECT agency, sold / (SELECT sum(premium) FROM '~/t.csv') FROM best LIMIT 3",
         "FROM best UNION ALL SELECT 'all', sum(premium) FROM '~/t.csv'"
       })
-  @KnownBug(
-      slug = "sorted_with_loses_its_order_before_limit",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "The order of a sorted `WITH` or subquery is lost under a `LIMIT` with a scalar subquery,"
-              + " or under `UNION ALL`.",
-      failsWith = "to start with")
   void aSortedWithKeepsItsOrder(String reader) throws Exception {
     put(
         "t.csv",
@@ -171,11 +123,6 @@ final class RewrittenStatementsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "token_does_not_join_query_with_now",
-      rank = Rank.BROKEN_PROMISE,
-      summary = "A query that calls `now()` can't be repeated with its `--token`.",
-      failsWith = "Refusal.*token")
   void aTokenJoinsAQueryThatReadsTheClock() throws Exception {
     put("t.csv", COVERS);
     Object[] command = {
@@ -188,6 +135,16 @@ final class RewrittenStatementsIT extends InOwnFolders {
     String first = answer("FROM '~/answer'");
     run(command);
     assertAnswer("FROM '~/answer'", first);
+  }
+
+  @Test
+  void aTokenDoesNotJoinAQueryWithOtherParameters() throws Exception {
+    put("t.csv", COVERS);
+    Object[] command = {
+      "sql", "FROM '~/t.csv' WHERE year = $year", "--output=~/answer", "--token=" + own
+    };
+    run(command, "-D", "year=2020");
+    assertThatThrownBy(() -> run(command, "-D", "year=2021")).hasMessageContaining("other code");
   }
 
   /** Every premium is the same, so any rows may be the dearest. */

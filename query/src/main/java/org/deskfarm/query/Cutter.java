@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -65,12 +66,14 @@ public final class Cutter {
   }
 
   public static List<SqlColumn> answerColumns(QueryPlan plan) {
+    Set<Integer> guessed = Set.copyOf(plan.getGuessedResultsList());
     return IntStream.range(0, plan.getResultsCount())
         .mapToObj(
             at ->
                 SqlColumn.newBuilder()
                     .setName(plan.getNames(at))
                     .setType(plan.getResults(at).getType())
+                    .setGuessed(guessed.contains(at))
                     .build())
         .toList();
   }

@@ -18,6 +18,8 @@ public final class FragmentSettings {
     return List.of(
         "SET TimeZone = 'UTC'",
         "SET Calendar = 'gregorian'",
+        // DuckDB takes a source for one row, and would compare every pair in an ASOF JOIN.
+        "SET asof_loop_join_threshold = 0",
         "SET VARIABLE others = (SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN"
             + " ('"
             + passes.strip().replaceAll("\\s+", "', '")

@@ -41,6 +41,7 @@ final class LeafRelations {
     // A broadcast is read whole.
     boolean small =
         smallBytes > 0
+            && !table.getScattered()
             && table.getSkippedBytes() == 0
             && bytes(table, table.getColumnsList()) <= smallBytes;
     var source = SqlSource.newBuilder().setTable(node.getScan().getTable()).setBroadcast(small);

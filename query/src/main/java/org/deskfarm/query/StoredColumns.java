@@ -40,13 +40,16 @@ public final class StoredColumns {
     SqlType type = column.getType();
     var stored = TypedColumn.newBuilder();
     return switch (type.getKind()) {
-      case UTINYINT, USMALLINT, UINTEGER -> stored.setType(ColumnType.BIGINT);
-      case UBIGINT, HUGEINT -> ColumnTypes.decimal(ColumnTypes.LONG_PRECISION, 0);
+      case UTINYINT, USMALLINT, UINTEGER ->
+          stored.setType(ColumnType.BIGINT).setOriginalType(type.getKind().name());
+      case UBIGINT, HUGEINT ->
+          ColumnTypes.decimal(ColumnTypes.LONG_PRECISION, 0).setOriginalType(type.getKind().name());
       case DECIMAL ->
           stored
               .setType(ColumnType.DECIMAL)
               .setPrecision(type.getPrecision())
-              .setScale(type.getScale());
+              .setScale(type.getScale())
+              .setGuessed(column.getGuessed());
       case INTERVAL, LIST, STRUCT, UNRECOGNIZED ->
           throw new IllegalArgumentException(
               "An output can't hold the %s in column %s. Cast it, as with ::VARCHAR."

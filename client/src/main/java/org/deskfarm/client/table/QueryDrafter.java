@@ -30,6 +30,9 @@ final class QueryDrafter {
   /** A query runs in one task if it reads no more than so many small tables' worth. */
   private static final int TINY_QUERY_TABLES = 8;
 
+  /** Half the chunks that a stage may broadcast, since a file may have several. */
+  private static final int MOST_BROADCAST_FILES = 10_000;
+
   private record DescribedTable(
       TableDescription description, TableSchema schema, QueryTable table) {}
 
@@ -54,8 +57,10 @@ final class QueryDrafter {
     List<DescribedTable> read = new ArrayList<>();
     for (String path : planner.paths(statement.text())) {
       read.add(describe(path));
-      query.addInputs(path).putRead(path, read.getLast().description.version());
+      query.addInputs(path);
     }
+    // A PIVOT's values may have come from a table that the statement no longer names.
+    described.forEach((path, table) -> query.putRead(path, table.description.version()));
     QueryPlan plan =
         planner.plan(
             statement.text(),
@@ -76,6 +81,8 @@ final class QueryDrafter {
             .setQuery(plan)
             .getQueryBuilder()
             .setTypedAnswer(statement.typed());
+    long scans =
+        plan.getNodesList().stream().filter(node -> node.hasScan() || node.hasReuse()).count();
     try (RangeReader chunks = store.rangeReader()) {
       for (int place = 0; place < read.size(); place++) {
         DescribedTable each = read.get(place);
@@ -89,7 +96,11 @@ final class QueryDrafter {
                 store::sections,
                 file -> new FetchedBytes(file, chunks));
         query.addSkipped(skipper.find());
-        skipping.getTablesBuilder(place).clearDoubts().setSkippedBytes(skipper.skippedBytes());
+        skipping
+            .getTablesBuilder(place)
+            .clearDoubts()
+            .setSkippedBytes(skipper.skippedBytes())
+            .setScattered(scans * each.schema.files().size() > MOST_BROADCAST_FILES);
       }
     }
     return query.build();

@@ -119,7 +119,10 @@ public final class Misfits {
     String candidates = (tabsFit || tabbed ? "\t" : "") + others;
     boolean spaced = (bits & SPACED) != 0;
     String likely = candidates;
-    if (tabsFit && !tabbed && !has(fit, 0) && !has(fit, BARE)) {
+    if (fromScript && (has(fit, 0) || has(fit, BARE))) {
+      // A tab is what parts a script's key from its value, and this one wrote it in every line.
+      likely = "\t";
+    } else if (tabsFit && !tabbed && !has(fit, 0) && !has(fit, BARE)) {
       // Tabs fit only by those at the lines' ends, as they do in CSV that a reducer passed on.
       likely = others.length() == 1 && !(spaced && has(fit, COMMAS)) ? others : candidates;
     } else if (tabsFit || !tabbed) {

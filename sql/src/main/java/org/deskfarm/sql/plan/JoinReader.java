@@ -61,6 +61,12 @@ final class JoinReader {
         !Set.of(Join.Type.SEMI, Join.Type.ANTI, Join.Type.MARK).contains(join.getType());
     joined.columns = givesBoth ? left.columns : sides.getFirst().columns;
     joined.append(givesBoth ? right.columns : node.getMadeList());
+    // Either side may be the sorted one, since the optimiser swaps them.
+    joined.order =
+        givesBoth
+            ? Stream.concat(sides.getFirst().order.stream(), sides.getLast().order.stream())
+                .toList()
+            : sides.getFirst().order;
     return joined;
   }
 

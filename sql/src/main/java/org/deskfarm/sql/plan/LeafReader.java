@@ -48,8 +48,7 @@ final class LeafReader {
         .formatted(
             SqlText.identifier(table.getPath()),
             IntStream.range(0, columns.size())
-                .mapToObj(
-                    at -> "column" + at + " AS " + SqlText.identifier(columns.get(at).getName()))
+                .mapToObj(at -> asSeen("column" + at, columns.get(at)))
                 .collect(joining(", ")),
             columns.stream()
                 .map(each -> "NULL::" + SqlTypes.spell(each.getType()))
@@ -57,6 +56,13 @@ final class LeafReader {
             place,
             // It could take a table of one row, or none, to need no grouping or sorting.
             Math.max(2, table.getRows()));
+  }
+
+  private static String asSeen(String value, SqlColumn column) {
+    return value
+        + (column.hasOriginal() ? "::" + SqlTypes.spell(column.getOriginal()) : "")
+        + " AS "
+        + SqlText.identifier(column.getName());
   }
 
   static void refuseUnreadable(QueryPlan plan) {

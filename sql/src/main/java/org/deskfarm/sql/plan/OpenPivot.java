@@ -13,9 +13,22 @@ import org.deskfarm.query.SqlText;
  * values.
  *
  * @param values that query, whose answer is one column of text
- * @param before the statement up to where the list belongs
+ * @param complete it gives every value of the source, and not those of a subquery
+ * @param before the statement up to the PIVOT's source
+ * @param between the statement from that source to the column
+ * @param value the column as text
  */
-public record OpenPivot(String values, String before, String after) {
+public record OpenPivot(
+    String values,
+    boolean complete,
+    String before,
+    String source,
+    String between,
+    String value,
+    String after) {
+  private static final String UNLISTED =
+      "A PIVOT's source gave other rows than when its columns were found. Break the ties in its"
+          + " ORDER BY, list the values with IN, or store the source first with --output.";
   private static final int MOST_VALUES = 10_000;
   private static final Set<String> SET_OPERATIONS = Set.of("union", "except", "intersect");
   private static final Set<String> AFTER_COLUMNS =
@@ -35,7 +48,18 @@ public record OpenPivot(String values, String before, String after) {
               + (found.isEmpty() ? "no" : "over " + MOST_VALUES)
               + " values to make columns of.");
     }
-    return found.stream().distinct().map(SqlText::literal).collect(joining(", ", before, after));
+    String listed =
+        found.stream()
+            .distinct()
+            .map(SqlText::literal)
+            .collect(joining(", ", value + " IN (", ")"));
+    // The source runs a second time, and a row with another value would fall in no column.
+    String rows =
+        complete
+            ? " (FROM (FROM %s) WHERE CASE WHEN NOT (%s) THEN error(%s) ELSE true END) "
+                .formatted(source, listed, SqlText.literal(UNLISTED))
+            : source;
+    return before + rows + between + listed + after;
   }
 
   /**
@@ -83,8 +107,12 @@ public record OpenPivot(String values, String before, String after) {
           return Optional.of(
               new OpenPivot(
                   scope + defined + " " + values + " LIMIT " + (MOST_VALUES + 1) + scopeEnd,
-                  statement.substring(0, column.getFirst().start()) + value + " IN (",
-                  ")" + statement.substring(column.getLast().end())));
+                  !hasIn,
+                  statement.substring(0, operand.get(pivot + 1).start()),
+                  source,
+                  statement.substring(operand.get(on - 1).end(), column.getFirst().start()) + " ",
+                  value,
+                  statement.substring(column.getLast().end())));
         }
       }
     }

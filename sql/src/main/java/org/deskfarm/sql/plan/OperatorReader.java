@@ -230,6 +230,9 @@ final class OperatorReader {
     boolean all = json.flag("setop_all");
     var operation =
         SetOperation.newBuilder().setType(type).setAll(all || type == SetOperation.Type.UNION);
+    int width = operands.getFirst().columns.size();
+    List<SortKey> order =
+        all && type == SetOperation.Type.UNION ? UnionOrder.appendKeys(operands) : List.of();
     operation.addAllOperands(columnsOf(operands));
     Output rows =
         draft.over(
@@ -237,6 +240,8 @@ final class OperatorReader {
             PlanNode.newBuilder()
                 .setSetOperation(operation)
                 .addAllMade(draft.columnsFor(operation.getOperands(0).getItemsList())));
+    rows.order = by(order, rows.columns.subList(width, rows.columns.size()));
+    rows.columns = rows.columns.subList(0, width);
     return all == operation.getAll() ? rows : distinct(rows, rows.columns, List.of());
   }
 

@@ -6,9 +6,11 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.deskfarm.query.SqlText;
@@ -20,6 +22,9 @@ import org.deskfarm.query.SqlText;
 final class ParsedStatement {
   private final String text;
   private final Set<String> paths = new LinkedHashSet<>();
+
+  /** How often each name that is no path stands in a FROM, in lower case. */
+  private final Map<String, Integer> reads = new HashMap<>();
 
   /** By where each starts, in bytes. The parser may have copied one to several places. */
   private final TreeMap<Integer, JsonObject> parameters = new TreeMap<>();
@@ -40,6 +45,10 @@ final class ParsedStatement {
   /** The paths and patterns that it reads. */
   List<String> paths() {
     return List.copyOf(paths);
+  }
+
+  boolean readsOnce(String name) {
+    return reads.getOrDefault(name, 0) == 1;
   }
 
   List<String> parameters() {
@@ -82,12 +91,14 @@ final class ParsedStatement {
                 "A query must be a SELECT. `deskfarm describe` shows a table's columns.");
         default -> {}
       }
+      checkKeys(node);
       node.asMap().values().forEach(this::visit);
     }
   }
 
   private void table(String name) {
     if (!name.startsWith("/")) {
+      reads.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
       return;
     }
     for (String other : paths) {
@@ -101,6 +112,25 @@ final class ParsedStatement {
       }
     }
     paths.add(name);
+  }
+
+  /** DuckDB's own checks take a parameter's variable for any other constant. */
+  private static void checkKeys(JsonObject node) {
+    if (node.has("null_order")) {
+      checkKey("ORDER BY", node.get("expression"));
+    } else if (node.get("group_expressions") instanceof JsonArray keys) {
+      keys.forEach(key -> checkKey("GROUP BY", key));
+    } else if (node.get("distinct_on_targets") instanceof JsonArray keys) {
+      keys.forEach(key -> checkKey("DISTINCT ON", key));
+    }
+  }
+
+  private static void checkKey(String clause, JsonElement key) {
+    if (key instanceof JsonObject value && word(value, "class").equals("parameter")) {
+      throw new RefusedStatementException(
+          "A parameter is a value and can't name a column, so $%s alone in %s would make all rows alike. Write the column, or a CASE that picks it."
+              .formatted(parameter(value), clause));
+    }
   }
 
   private static void checkTableFunction(JsonObject node) {
@@ -172,7 +202,7 @@ final class ParsedStatement {
   }
 
   /** In lower case, or empty if the field is no text. */
-  private static String word(JsonObject node, String field) {
+  static String word(JsonObject node, String field) {
     JsonElement value = node.get(field);
     return value != null && value.isJsonPrimitive()
         ? value.getAsString().toLowerCase(Locale.ROOT)

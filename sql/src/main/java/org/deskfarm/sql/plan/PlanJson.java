@@ -26,8 +26,7 @@ final class PlanJson {
   private static final int DEEPEST = 1000;
 
   /** Fields that never bear on the answer. */
-  private static final Set<String> REMARKS =
-      Set.of("alias", "query_location", "query_location_length");
+  static final Set<String> REMARKS = Set.of("alias", "query_location", "query_location_length");
 
   private static final String NO_INDEX = "18446744073709551615";
 

@@ -19,11 +19,17 @@ import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.ExpressionPrinter;
 import org.deskfarm.query.PlanExpressions;
+import org.deskfarm.query.SqlText;
 import org.deskfarm.query.SqlTypes;
 
 /** Values for a statement's {@code $names}. */
 public final class QueryParameters {
   private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?");
+
+  /** As bc and R print them. Codes such as 12E3, +44 and 01.5 don't match. */
+  private static final Pattern FRACTION =
+      Pattern.compile("[+-]?((0|[1-9]\\d*)?\\.\\d+([eE][+-]?\\d+)?|(0|[1-9]\\d*)\\.?[eE][+-]\\d+)");
+
   private static final int MOST_DIGITS = 38;
 
   private QueryParameters() {}
@@ -36,6 +42,11 @@ public final class QueryParameters {
   public static PlanExpression typed(String written) {
     if (written.length() <= MOST_DIGITS && NUMBER.matcher(written).matches()) {
       return PlanExpressions.constant(type(new BigDecimal(written)), written);
+    } else if (FRACTION.matcher(written).matches()) {
+      boolean exact = written.length() <= MOST_DIGITS && !written.matches(".*[eE].*");
+      return exact
+          ? exact(new BigDecimal(written).toPlainString())
+          : PlanExpressions.constant(SqlTypes.of(Kind.DOUBLE), written);
     }
     boolean quoted = written.length() > 1 && written.startsWith("'") && written.endsWith("'");
     return PlanExpressions.constant(
@@ -73,6 +84,18 @@ public final class QueryParameters {
         .filter(each -> each.getValue().getForm() == Form.NESTED)
         .map(each -> each.getKey().toLowerCase(Locale.ROOT))
         .collect(toSet());
+  }
+
+  /** Equal only for equal parameters. */
+  static String print(Map<String, PlanExpression> parameters) {
+    return parameters.entrySet().stream()
+        .map(
+            each ->
+                SqlText.identifier(each.getKey().toLowerCase(Locale.ROOT))
+                    + " = "
+                    + print(each.getValue()))
+        .sorted()
+        .collect(joining(", "));
   }
 
   static String print(PlanExpression value) {

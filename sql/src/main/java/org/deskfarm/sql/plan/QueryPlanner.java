@@ -16,6 +16,7 @@ import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.RecursiveSteps;
 import org.deskfarm.query.SqlText;
@@ -77,8 +78,8 @@ public final class QueryPlanner implements AutoCloseable {
       CutLimits limits) {
     ParsedStatement parsed = parse(statement);
     var plan = QueryPlan.newBuilder().setLimits(limits);
-    plan.setStatementDigest(
-        ByteString.copyFrom(Digests.sha256().digest(statement.getBytes(UTF_8))));
+    plan.setStatementDigest(digest(statement));
+    plan.setParametersDigest(digest(QueryParameters.print(parameters)));
     parsed.paths().forEach(path -> plan.addTables(tables.apply(path).toBuilder().setPath(path)));
     // It also holds the clock still, and its end drops the views.
     database.run("BEGIN");
@@ -87,14 +88,14 @@ public final class QueryPlanner implements AutoCloseable {
       for (int place = 0; place < plan.getTablesCount(); place++) {
         run(LeafReader.standIn(plan.getTables(place), place));
       }
-      String bound = SqlText.literal(parsed.withVariables(QueryParameters.listsAmong(parameters)));
+      String bound = withCasts(parsed.withVariables(QueryParameters.listsAmong(parameters)), plan);
       try {
-        plan.addAllNames(select("column_name FROM (DESCRIBE FROM query(" + bound + "))"));
+        plan.addAllNames(
+            select("column_name FROM (DESCRIBE FROM query(" + SqlText.literal(bound) + "))"));
       } catch (RefusedStatementException e) {
         throw DoubtfulColumns.explain(e, plan.getTablesList(), statement);
       }
-      OperatorReader.read(
-          select("json_serialize_plan(" + bound + ", optimize := true)::VARCHAR").getFirst(), plan);
+      var _ = addNodes(StatementText.withSharedTables(bound, parsed::readsOnce), plan);
       LeafReader.refuseUnreadable(plan.build());
       DoubtfulColumns.refuseMisuse(plan.build(), statement);
       refuseNestedRounds(plan.build());
@@ -102,6 +103,31 @@ public final class QueryPlanner implements AutoCloseable {
     } finally {
       rollBack();
     }
+  }
+
+  /** Also notes in the plan, which has its tables, the results whose types are guessed. */
+  private String withCasts(String statement, QueryPlan.Builder plan) {
+    if (plan.getTablesList().stream()
+        .flatMap(table -> table.getColumnsList().stream())
+        .noneMatch(SqlColumn::getGuessed)) {
+      return statement;
+    }
+    var trees = new SyntaxTrees(value -> select(value).getFirst());
+    GuessedDecimals.Rewritten rewritten =
+        new GuessedDecimals(trees, trial -> addNodes(trial, plan.clone()).build())
+            .rewrite(statement);
+    plan.addAllGuessedResults(rewritten.guessedResults());
+    return rewritten.statement();
+  }
+
+  private QueryPlan.Builder addNodes(String statement, QueryPlan.Builder plan) {
+    String call = "json_serialize_plan(" + SqlText.literal(statement) + ", optimize := true)";
+    OperatorReader.read(select(call + "::VARCHAR").getFirst(), plan);
+    return plan;
+  }
+
+  private static ByteString digest(String text) {
+    return ByteString.copyFrom(Digests.sha256().digest(text.getBytes(UTF_8)));
   }
 
   /** Gives the one column of a query's answer. */
@@ -134,7 +160,7 @@ public final class QueryPlanner implements AutoCloseable {
       // DuckDB also objects to parameters in such a PIVOT, which are no trouble here.
       String reason = String.valueOf(refusal.getMessage());
       return reason.equals(PlanJson.ONLY_SELECT) || reason.startsWith("PIVOT statements")
-          ? OpenPivot.find(statement)
+          ? OpenPivot.find(StatementText.withNumberedParameters(statement))
           : Optional.empty();
     }
   }

@@ -77,6 +77,7 @@ public final class QueryTables {
     if (table.getColumnsCount() == 0) {
       throw new RefusedStatementException(path + " has no columns that a query can read.");
     }
+    TypeOrigins.note(schema, table);
     return table.addAllHeaders(headers(schema)).build();
   }
 

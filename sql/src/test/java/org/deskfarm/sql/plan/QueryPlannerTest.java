@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryPlannerTest {
   @AutoClose
@@ -149,6 +150,73 @@ class QueryPlannerTest {
         .isEqualTo(TWINS.plain().run("SELECT count(*) FROM '/a' WHERE year(d) = 2023").getFirst());
     assertRefused("SELECT $a", Map.of(), "$a has no value");
     assertRefused("SELECT 1", Map.of("a", "1"), "has no $a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ".5",
+        "-.5",
+        "+1.5",
+        "5e-01",
+        "1.5E0",
+        "0.50000000000000000000000000000000000000001"
+      })
+  void aFractionIsANumberHoweverItIsSpelled(String number) {
+    String above = "SELECT count(*) FROM '/a' WHERE id - 1 > ";
+    assertThat(answer(above + "$least", Map.of("least", number)))
+        .isEqualTo(TWINS.plain().run(above + number).getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12E3", "+44", "01.5", "1.2.3"})
+  void aCodeStaysText(String code) {
+    assertThat(answer("SELECT $code", Map.of("code", code))).containsExactly(code);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM '/a' ORDER BY $by",
+        "SELECT list(k ORDER BY $by) FROM '/a'",
+        "SELECT row_number() OVER (ORDER BY $by) FROM '/a'",
+        "SELECT sum(m) FROM '/a' GROUP BY $by",
+        "SELECT DISTINCT ON ($by) k FROM '/a' ORDER BY id"
+      })
+  void aParameterIsNoKey(String statement) {
+    assertRefused(statement, Map.of("by", "k"), "can't name a column");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH t AS (FROM '/a' LIMIT 9) FROM t WHERE id NOT IN (SELECT id FROM t) LIMIT 5",
+        "FROM (WITH u AS (FROM '/b'), \"T t\"(n) AS (FROM '/a' LIMIT 9) FROM \"t t\" UNION ALL FROM"
+            + " \"T t\" LIMIT 5)",
+        "FROM (FROM '/a' LIMIT 9) x WHERE m > (SELECT min(m) FROM '/b' y WHERE y.k < x.k) LIMIT 5",
+        "FROM (FROM '/a' LIMIT 9) x WHERE EXISTS (FROM (FROM '/b' LIMIT 7) y WHERE y.k + x.k <"
+            + " x.j)",
+        "SELECT count(DISTINCT k), count(DISTINCT j), sum(m) FROM (FROM '/a' LIMIT 9) LIMIT 5"
+      })
+  void rowsAreChosenOnce(String statement) {
+    assertThat(plan(statement, Map.of()).getNodesList())
+        .filteredOn(node -> node.getLimit().getCount() == 9)
+        .hasSize(1);
+  }
+
+  @Test
+  void aPivotFailsOnAValueThatWasNotFound() {
+    String listed =
+        OpenPivot.find("PIVOT '/a' ON id % 3 USING count(*) GROUP BY s")
+            .orElseThrow()
+            .listing(List.of("0", "1"));
+    assertThatThrownBy(() -> answer(listed, Map.of())).hasMessageContaining("gave other rows");
+  }
+
+  @Test
+  void questionMarksAreNumberedAsDuckDbDoes() {
+    assertThat(StatementText.withNumberedParameters("SELECT ?,'?',(?)/*?*/,$5,?3,?"))
+        .isEqualTo("SELECT  $1 ,'?',( $2 )/*?*/,$5,?3, $6 ");
   }
 
   @Test

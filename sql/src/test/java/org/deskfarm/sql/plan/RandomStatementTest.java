@@ -1,6 +1,7 @@
 package org.deskfarm.sql.plan;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -13,14 +14,17 @@ class RandomStatementTest {
   @AutoClose private static final Twins TWINS = SkewedTables.twins();
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("statements", 60));
+    return IntStream.range(0, Integer.getInteger("statements", 100));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void givesDuckDbsAnswer(int seed) {
+    String statement = RandomStatements.of(seed);
+    var limits = List.of(Twins.Limits.SHUFFLED, Twins.Limits.MIXED, Twins.Limits.BROADCAST);
     TWINS.assertEqual(
-        RandomStatements.of(seed),
-        List.of(Twins.Limits.SHUFFLED, Twins.Limits.MIXED, Twins.Limits.BROADCAST).get(seed % 3));
+        statement,
+        statement.contains("$half") ? Map.of("half", seed % 2 == 0 ? ".5" : "5e-01") : Map.of(),
+        List.of(limits.get(seed % 3)));
   }
 }

@@ -2,6 +2,7 @@ package org.deskfarm.sql.plan;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Nested joins, subqueries, windows and set operations. Every relation has k, j, m and s. */
@@ -23,13 +24,16 @@ final class RandomStatements {
       SELECT k, rank() OVER (PARTITION BY {k|s|k, s} ORDER BY x.m) j, sum(x.m) OVER ({PARTITION BY k|PARTITION BY s|} {ORDER BY x.j|}) m, s FROM @ x
       SELECT DISTINCT {|ON (k)|ON (s, j)} * FROM @ ORDER BY m, k, j, s
       FROM @ ORDER BY m DESC, k, j, s LIMIT {20|300} OFFSET 5
+      WITH w AS @ FROM w x WHERE ? UNION ALL FROM w LIMIT 10000000
+      WITH w AS (SELECT *, k % 2 tied FROM @ {|ORDER BY tied} LIMIT 30) SELECT count(*) k, (SELECT count(*) FROM w) j, sum(m) - (SELECT sum(m) FROM w) m, 'a1' s FROM w LIMIT 9
+      SELECT k, j, m - (SELECT min(m) FROM @) m, s FROM (FROM @ ORDER BY m, k, j, s) LIMIT 200
       """
           .lines()
           .toList();
 
   private static final List<String> CONDITIONS =
       """
-      {x.k % 3 = 0|x.m > 300|x.j IS NOT NULL|x.s LIKE 'a%'|x.k < x.j|x.k IN (7, 8, 9, NULL)}
+      {x.k % 3 = 0|x.m > 300|x.j % 3 > $half|x.j IS NOT NULL|x.s LIKE 'a%'|x.k < x.j|x.k IN (7, 8, 9, NULL)}
       x.{k|j} {|NOT} IN (SELECT j FROM @ {|WHERE j > 0})
       {|NOT} EXISTS (FROM @ y WHERE y.k = x.{k|j} {|AND y.m > x.m})
       x.m > (SELECT min(m) + 400 FROM @)
@@ -60,7 +64,9 @@ final class RandomStatements {
     String chosen =
         CHOICE
             .matcher(template)
-            .replaceAll(choice -> pick(List.of(choice.group(1).split("\\|", -1))));
+            .replaceAll(
+                choice ->
+                    Matcher.quoteReplacement(pick(List.of(choice.group(1).split("\\|", -1)))));
     var text = new StringBuilder();
     chosen
         .chars()

@@ -64,6 +64,13 @@ final class Twins implements AutoCloseable {
   }
 
   Twins with(String path, String select) {
+    return with(path, select, false);
+  }
+
+  /**
+   * @param guessed the planner takes the table's decimals for those of a CSV file
+   */
+  Twins with(String path, String select, boolean guessed) {
     String name = SqlText.identifier(path);
     plain.run("CREATE TABLE " + name + " AS " + select);
     var table = QueryTable.newBuilder().setRows(plain.number("SELECT count(*) FROM " + name));
@@ -71,6 +78,7 @@ final class Twins implements AutoCloseable {
       table
           .addColumnsBuilder()
           .setName(column.get(0))
+          .setGuessed(guessed && column.get(1).startsWith("DECIMAL"))
           .setType(SqlTypes.of(ColumnTypes.parse("x " + column.get(1)).getFirst()));
     }
     tables.put(path, table.build());
@@ -114,8 +122,19 @@ final class Twins implements AutoCloseable {
   }
 
   List<LocalChain> assertEqual(String statement, List<Limits> settings) {
+    return assertEqual(statement, Map.of(), settings);
+  }
+
+  /** Plain DuckDB has the numbers written in the places of their parameters. */
+  List<LocalChain> assertEqual(
+      String statement, Map<String, String> numbers, List<Limits> settings) {
     String listed = withPivotValues(statement, settings.getFirst());
     String reference = statement;
+    Map<String, PlanExpression> parameters = new HashMap<>();
+    for (var number : numbers.entrySet()) {
+      reference = reference.replace("$" + number.getKey(), number.getValue());
+      parameters.put(number.getKey(), QueryParameters.typed(number.getValue()));
+    }
     if (!listed.equals(statement)) {
       plain.run("CREATE OR REPLACE TABLE pivoted AS " + statement);
       reference = "FROM pivoted";
@@ -127,12 +146,15 @@ final class Twins implements AutoCloseable {
         values(
             types,
             plain.run("SELECT COLUMNS(*)::VARCHAR FROM query(" + SqlText.literal(reference) + ")"));
-    QueryPlan plan = plan(listed, Map.of(), settings.getFirst());
+    QueryPlan plan = plan(listed, parameters, settings.getFirst());
     String declared =
         plan.getResultsList().stream()
             .map(each -> "NULL::" + SqlTypes.spell(each.getType()))
             .collect(joining(", "));
     assertThat(types("SELECT " + declared)).as(statement).isEqualTo(types);
+    assertThat(planner.plan(listed, parameters, this::asFromCsv, plan.getLimits()).getNamesList())
+        .as("the names if the types were guessed")
+        .isEqualTo(plan.getNamesList());
     List<LocalChain> chains = new ArrayList<>();
     for (Limits limits : settings) {
       String label = limits + ": " + statement;
@@ -144,6 +166,12 @@ final class Twins implements AutoCloseable {
       }
     }
     return chains;
+  }
+
+  private QueryTable asFromCsv(String path) {
+    QueryTable.Builder table = tables.get(path).toBuilder();
+    table.getColumnsBuilderList().forEach(each -> each.setGuessed(each.getType().getScale() > 0));
+    return table.build();
   }
 
   private String withPivotValues(String statement, Limits limits) {

@@ -81,3 +81,15 @@ SELECT id, to_timestamp(j * 3600)::DATE, hour(to_timestamp(j * 3600)), d < TIMES
 SELECT count(*), count(h.id) FROM '/hot' h FULL JOIN '/b' b ON h.k = b.k AND h.id < b.id - 300;
 -- rows that were dealt out among lanes no longer lie by their key
 SELECT h.k, sum(h.id + b.m) FROM '/hot' h JOIN '/b' b ON h.k = b.id GROUP BY 1;
+-- both readers of a WITH see the same rows under a LIMIT
+WITH "Some"(n, k) AS (SELECT id, k FROM '/a' ORDER BY id % 2 LIMIT 200), others AS (SELECT n FROM "some") SELECT n, k FROM "some" WHERE n NOT IN (FROM others) LIMIT 5;
+-- a correlated subquery sees the rows of its query under a LIMIT
+SELECT id, s FROM (FROM '/a' ORDER BY id % 2 LIMIT 200) x WHERE (SELECT count(*) FROM '/a' y WHERE y.id <= x.id) = 0 LIMIT 5;
+-- an order outlasts a scalar subquery
+SELECT id, m - (SELECT max(m) FROM '/b') FROM (FROM '/a' ORDER BY m DESC, id) LIMIT 7;
+-- and a NOT IN
+SELECT id FROM (FROM '/a' ORDER BY m DESC, id) WHERE id NOT IN (SELECT id * 3 FROM '/c') LIMIT 7;
+-- a UNION ALL keeps the order of each operand
+(SELECT s, m FROM '/c' ORDER BY m DESC, id) UNION ALL SELECT 'all', sum(m) FROM '/c' UNION ALL (SELECT s, m FROM '/b' ORDER BY d NULLS FIRST, id);
+-- a PIVOT's check of its values meets no row that its source leaves out
+PIVOT (SELECT a.s, a.k % 2 odd, a.m FROM '/a' a JOIN '/c' c ON a.s = c.s WHERE c.id < 3 AND a.k > 0) ON s USING sum(m) GROUP BY odd;

@@ -54,6 +54,10 @@ final class SubmitTokens {
           .getTablesBuilderList()
           .forEach(QueryTable.Builder::clearSkippedBytes);
     }
+    if (!job.getProgram().getQuery().getParametersDigest().isEmpty()) {
+      // These follow from the statement, its parameters and its tables, but also hold now().
+      essence.getProgramBuilder().getQueryBuilder().clearNodes().clearResults().clearOrder();
+    }
     if (job.hasIncremental()) {
       essence.getIncrementalBuilder().clearKey();
     }

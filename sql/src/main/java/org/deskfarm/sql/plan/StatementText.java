@@ -1,0 +1,82 @@
+package org.deskfarm.sql.plan;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Spells out what a statement leaves unsaid, so that it survives when parts are copied. */
+final class StatementText {
+  private record Edit(int start, int end, String text) {}
+
+  private StatementText() {}
+
+  /** Writes each {@code ?} as {@code $n}, with the number that DuckDB gives it. */
+  static String withNumberedParameters(String statement) {
+    List<SqlPhrase> words = flattened(SqlPhrase.of(statement)).toList();
+    List<Edit> edits = new ArrayList<>();
+    int highest = 0;
+    for (int at = 0; at < words.size(); at++) {
+      SqlPhrase word = words.get(at);
+      String joined =
+          word.is("?") && at + 1 < words.size()
+              ? statement.substring(word.start(), words.get(at + 1).end())
+              : word.word();
+      if (joined.matches("[?$]\\d{1,9}")) {
+        highest = Math.max(highest, Integer.parseInt(joined.substring(1)));
+      } else if (word.is("?")) {
+        edits.add(new Edit(word.start(), word.end(), " $" + ++highest + " "));
+      }
+    }
+    return edited(statement, edits);
+  }
+
+  /**
+   * Marks each WITH as MATERIALIZED, unless it says otherwise. Under a LIMIT, DuckDB would give
+   * each reader a copy, and the copies could break ties differently.
+   *
+   * @param readOnce tests a name in lower case. Those are left for DuckDB to merge into their
+   *     readers
+   */
+  static String withSharedTables(String statement, Predicate<String> readOnce) {
+    List<SqlPhrase> outermost = SqlPhrase.of(statement);
+    List<Edit> edits = new ArrayList<>();
+    Stream.concat(Stream.of(outermost), flattened(outermost).map(SqlPhrase::inside))
+        .forEach(phrases -> share(phrases, readOnce, edits));
+    return edited(statement, edits);
+  }
+
+  private static void share(List<SqlPhrase> phrases, Predicate<String> readOnce, List<Edit> edits) {
+    if (phrases.size() < 2 || !phrases.getFirst().is("with")) {
+      return;
+    }
+    int name = phrases.get(1).is("recursive") ? 2 : 1;
+    for (int at = name + 2; at + 1 < phrases.size(); at++) {
+      SqlPhrase body = phrases.get(at);
+      SqlPhrase before = phrases.get(at - 1);
+      if (body.is("(") && (before.is("as") || before.is("materialized"))) {
+        if (before.is("as") && !readOnce.test(phrases.get(name).word().replace("\"", ""))) {
+          edits.add(new Edit(body.start(), body.start(), " MATERIALIZED "));
+        }
+        if (!phrases.get(at + 1).is(",")) {
+          return;
+        }
+        name = at + 2;
+      }
+    }
+  }
+
+  private static Stream<SqlPhrase> flattened(List<SqlPhrase> phrases) {
+    return phrases.stream()
+        .flatMap(each -> Stream.concat(Stream.of(each), flattened(each.inside())));
+  }
+
+  private static String edited(String statement, List<Edit> edits) {
+    var text = new StringBuilder(statement);
+    edits.stream()
+        .sorted(Comparator.comparingInt(Edit::start).reversed())
+        .forEach(edit -> text.replace(edit.start, edit.end, edit.text));
+    return text.toString();
+  }
+}

@@ -1,0 +1,104 @@
+package org.deskfarm.sql.plan;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+import org.deskfarm.query.SqlText;
+import org.jspecify.annotations.Nullable;
+
+/** Edits the expressions of DuckDB's syntax trees, and has DuckDB read and print them. */
+final class SyntaxTrees {
+  private final UnaryOperator<String> evaluate;
+  private final Map<String, JsonObject> templates = new HashMap<>();
+
+  /**
+   * @param evaluate gives the value of an expression
+   */
+  SyntaxTrees(UnaryOperator<String> evaluate) {
+    this.evaluate = evaluate;
+  }
+
+  JsonObject parse(String statement) {
+    return PlanJson.parse(
+        evaluate.apply("json_serialize_sql(" + SqlText.literal(statement) + ")::VARCHAR"));
+  }
+
+  String print(JsonObject tree) {
+    return evaluate.apply("json_deserialize_sql(" + SqlText.literal(tree.toString()) + ")");
+  }
+
+  /**
+   * An expression in which the value stands for each column of the template. It takes its alias.
+   */
+  JsonObject wrap(JsonObject value, String template) {
+    JsonObject inner = value.deepCopy();
+    inner.addProperty("alias", "");
+    JsonObject tree = templates.computeIfAbsent(template, _ -> parse("SELECT " + template));
+    JsonObject outer =
+        copy(
+                items(tree).get(0),
+                (_, node) ->
+                    ParsedStatement.word(node, "class").equals("column_ref") ? inner : node)
+            .getAsJsonObject();
+    outer.add("alias", value.get("alias"));
+    return outer;
+  }
+
+  /** As {@link #copy}, but a column that is named after its expression keeps that name. */
+  JsonObject edit(JsonObject tree, BinaryOperator<JsonObject> editor) {
+    return copy(
+            tree,
+            (written, node) -> {
+              keepNames(written.get("select_list"), node.get("select_list"));
+              // A PIVOT's only total has no part in its columns' names.
+              if (node.get("aggregates") instanceof JsonArray totals && totals.size() > 1) {
+                keepNames(written.get("aggregates"), totals);
+              }
+              return editor.apply(written, node);
+            })
+        .getAsJsonObject();
+  }
+
+  /**
+   * Copies a tree, from its leaves upwards.
+   *
+   * @param editor takes each object and its copy, which it may change, and gives what is to stand
+   */
+  static JsonElement copy(JsonElement tree, BinaryOperator<JsonObject> editor) {
+    if (tree instanceof JsonArray list) {
+      var copy = new JsonArray();
+      list.forEach(each -> copy.add(copy(each, editor)));
+      return copy;
+    } else if (tree instanceof JsonObject node) {
+      var copy = new JsonObject();
+      node.asMap().forEach((name, value) -> copy.add(name, copy(value, editor)));
+      return editor.apply(node, copy);
+    }
+    return tree;
+  }
+
+  private void keepNames(@Nullable JsonElement written, @Nullable JsonElement edited) {
+    if (written instanceof JsonArray before && edited instanceof JsonArray after) {
+      for (int at = 0; at < before.size(); at++) {
+        JsonObject item = before.get(at).getAsJsonObject();
+        if (!item.equals(after.get(at))
+            && ParsedStatement.word(item, "alias").isEmpty()
+            && !item.toString().contains("\"columns\":true")) {
+          JsonObject select = parse("SELECT 1");
+          items(select).set(0, item);
+          String name = print(select).substring("SELECT ".length());
+          after.get(at).getAsJsonObject().addProperty("alias", name);
+        }
+      }
+    }
+  }
+
+  private static JsonArray items(JsonObject select) {
+    JsonObject statement = select.getAsJsonArray("statements").get(0).getAsJsonObject();
+    return statement.getAsJsonObject("node").getAsJsonArray("select_list");
+  }
+}
