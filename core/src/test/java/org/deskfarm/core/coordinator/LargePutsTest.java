@@ -9,6 +9,8 @@ import static org.deskfarm.core.coordinator.Asks.store;
 import static org.deskfarm.core.coordinator.LoneSeat.ANN;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,6 +29,8 @@ import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +44,33 @@ class LargePutsTest {
     assertThat(refusal(files("/deep", 10_000, "%d/" + "d/".repeat(15) + "note")))
         .contains("this put would need");
     assertThat(refusal(files("/shared", 10_000, "d/".repeat(16) + "%d"))).isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "large_sync_into_stored_folder_stalls_every_leader",
+      rank = Rank.OUTAGE,
+      summary =
+          "A sync of some 300,000 files into a folder that is stored already can hold up each"
+              + " leader until it is replaced.",
+      failsWith = "the work for a stored folder")
+  void aSyncIntoAStoredFolderCostsLittleMoreThanIntoANewOne() {
+    long intoNew = bytesMadeBySync("old");
+
+    assertThat(bytesMadeBySync("new")).as("the work for a stored folder").isLessThan(4 * intoNew);
+  }
+
+  /** Unlike time, this doesn't depend on the machine's load. */
+  private long bytesMadeBySync(String prefix) {
+    var sync = BeginPut.newBuilder().setPath("/claims").setMerge(true);
+    int lease = seat.have(ANN, begin(sync)).getStore().getPutBegun().getLease();
+    var files = CommitPut.newBuilder().setLease(lease);
+    IntStream.range(0, 2_000)
+        .forEach(file -> files.addFilesBuilder().setName("folder/".repeat(7) + prefix + file));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    seat.have(ANN, commit(files));
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   @Test

@@ -15,6 +15,8 @@ import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +73,23 @@ class UnreadAnswersTest {
     seat.loop.run(1_000);
 
     assertThat(seat.coordinator.catalogue().frozenInputs()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "purge_of_other_file_cuts_answer",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A query of over 4,096 files loses its answer if another file of their put is purged.",
+      failsWith = "the answer is kept")
+  void aPurgeOfAFileThatItNeverReadLeavesTheAnswer() {
+    Asks.putChunks(seat, "/days", 4_098);
+    seat.have(ANN, Asks.move("/days/0", "/notes"));
+    long query = answered(asked());
+
+    purge("/notes");
+
+    assertThat(status(seat, query).getQuery().hasAnswer()).as("the answer is kept").isTrue();
   }
 
   private long asked() {
