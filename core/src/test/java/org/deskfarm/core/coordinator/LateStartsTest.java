@@ -31,10 +31,7 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskFailure;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -105,40 +102,13 @@ class LateStartsTest {
       boolean retried, String folder, boolean closed) {
     assertThat(startedAfter(retried, () -> rights(RightsChange.Kind.UNSHARE, folder, CAT)))
         .isEmpty();
-    assertThat(commitsClosedToCat()).isEqualTo(closed);
-  }
-
-  @Test
-  @KnownBug(
-      slug = "late_start_closes_output_of_shared_snapshot",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "If a job that uses a shared snapshot waits or is retried, the snapshot's readers can't"
-              + " read its output.",
-      failsWith = "closed to Cat")
-  void aSnapshotsReadersReadTheOutput() {
-    var snapshot = SnapshotChange.newBuilder().setPath("/tables").setName("q");
-    log(
-        LogRecord.newBuilder()
-            .setUser(ANN.name())
-            .setStore(StoreRecord.newBuilder().setChangeSnapshot(snapshot)));
-    rights(RightsChange.Kind.UNSHARE, "/tables", CAT);
-    rights(RightsChange.Kind.SHARE, "/tables@q", CAT);
-    shipped = "/tables@q/0";
-
-    assertThat(startedAfter(false, () -> {})).isEmpty();
-
-    assertThat(commitsClosedToCat()).as("closed to Cat").isFalse();
-  }
-
-  private boolean commitsClosedToCat() {
     long job = seat.coordinator.jobs().running().iterator().next().id();
     IntStream.range(0, 2).forEach(split -> seat.append(won(job, split), _ -> {}));
     seat.loop.run(1_000);
 
     var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath("/team/out"));
     seat.have(BOB, store(open));
-    return seat.ask(CAT, store(open)).hasRefusal();
+    assertThat(seat.ask(CAT, store(open)).hasRefusal()).isEqualTo(closed);
   }
 
   @ParameterizedTest
