@@ -2,6 +2,8 @@ package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,5 +100,41 @@ agency,premium
   void everySpellingOfNanAndInfinityIsANumber(String odd) throws Exception {
     put("t.csv", "treaty,loading\n1,8.25\n2,11.75\n3," + odd + "\n");
     assertAnswer("SELECT max(loading) FROM '~/t.csv' WHERE treaty < 3", "11.75");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "text_times_lose_nanoseconds",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A query drops the digits past the microsecond from a text file's times, where it refuses"
+              + " those of Parquet.",
+      failsWith = "\"1\"")
+  void timesFinerThanAMicrosecondStayApart() throws Exception {
+    rightOrRefused(
+        "microsecond",
+        () -> {
+          put(
+              "t.csv",
+              "house,seen\nH1,2023-03-09 10:00:00.0000001\nH2,2023-03-09 10:00:00.0000002\n");
+          assertAnswer("SELECT count(DISTINCT seen) FROM '~/t.csv'", "2");
+        });
+  }
+
+  @Test
+  @KnownBug(
+      slug = "record_like_triangles_header_is_lost",
+      rank = Rank.MISREAD_INPUT,
+      summary =
+          "A file with no header loses its first record if that is a word and whole numbers above"
+              + " figures, as a triangle's header is.",
+      failsWith = "\"3\"")
+  void aFirstRecordThatCouldHeadATriangleIsNotLost() throws Exception {
+    rightOrRefused(
+        "--has-header",
+        () -> {
+          put("t.csv", "unknown,1000,2500\n17,1200,2600\n23,900,3100\n31,1500,2700\n");
+          assertAnswer("SELECT count(*) FROM '~/t.csv'", "4");
+        });
   }
 }
