@@ -21,6 +21,18 @@ An entry's last section, "In detail", holds the finer rules and runs that the ma
 
 ## A right answer
 
+- [A day is one export](whole-days.md)
+- [Rights that hold through every command](rights-that-hold.md)
+- [What gives way to a quota](quota-leftovers.md)
+- [Every wait of a job ends, or is named](lasting-obstacles.md)
+- [A stored judgement has its judge's version](judgement-versions.md)
+- [Decimals that nobody chose](guessed-decimals.md)
+- [One request must not end every leader](guarded-steps.md)
+- [Evidence both ways is a refusal](evidence-both-ways.md)
+- [How a file ends](endings.md)
+- [When status 0 is not enough](disturbed-tasks.md)
+- [One set of facts for each column](column-facts.md)
+- [A backup that acts only on evidence](backup-evidence.md)
 - [Scripts share nothing](scripts-share-nothing.md), however splits are packed into tasks
 - [Reading a job's output](named-output.md), and [doubtful rows](doubtful-rows.md) in anybody's
 - [Input with two readings](two-readings.md), and what no reader can settle

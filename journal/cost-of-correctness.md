@@ -59,3 +59,17 @@ Each run put 8 GB, synced, and ran eight jobs, reading `/proc/diskstats` around 
 Both builds have slow jobs, and this time the old one had more. In a slow first job the virtual disk took about 440 MB for each second that it was busy, against 1,200 to 1,700 in the others,
 and it was sent no more flushes. Why the disk is slow at times can't be seen from inside the machine.
 The first guess was that it was still writing what the put had left. That is wrong as far as this machine's own cache goes, which had been synced.
+
+## The first fixes of 0.5.0
+
+`5ae98888` and `b2458fd2` were timed in turn, three times each, on a machine that ran nothing else: the risk job on 5 GB and 60 peers, which shared ten cores.
+That draft had the fixes to jobs, rights, the store and workers, and the first ones to types. Every answer was right, and no run stalled.
+
+| Seconds | 0.4.0 | The draft |
+|---|---|---|
+| Cold | 7.9, 7.0, 6.9 | 7.3, 7.3, 7.0 |
+| Calm | 4.5, 5.3, 4.6 | 4.9, 4.9, 4.8 |
+| Exodus | 7.1, 7.1, 6.8 | 7.4, 6.4, 6.7 |
+| Storm | 5.7, 6.8, 4.8 | 5.5, 5.8, 5.8 |
+
+The calm median is 6% higher, which lies within 0.4.0's own range.

@@ -109,9 +109,8 @@ public final class RecoverCommand extends Subcommand implements Callable<Integer
     try (var rescue = new Rescue(profile(), peers.stream().map(this::address).toList(), keys)) {
       terminal().message("Asking the peers what they hold...");
       Survey survey = rescue.survey();
-      if (survey.rightfulRelease().isPresent()) {
-        throw Releases.mismatch(survey.rightfulRelease().get());
-      } else if (survey.leader() != null) {
+      new SourceChoice(from, before, fromTags).requireThisRelease(survey);
+      if (survey.leader() != null) {
         salvageOnly(rescue, survey);
         return ExitStatus.DONE;
       }

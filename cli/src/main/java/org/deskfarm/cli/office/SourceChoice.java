@@ -57,6 +57,21 @@ final class SourceChoice {
     return best;
   }
 
+  /** Refuses in a way that hands the command over. 0.4.0 would undo changes without asking. */
+  void requireThisRelease(Survey survey) {
+    survey
+        .rightfulRelease()
+        .ifPresent(
+            other -> {
+              if (from == null
+                  && survey.leader() == null
+                  && Releases.isAfter(Releases.own().getVersion(), other)) {
+                survey.best().ifPresent(best -> requireNoBetterOneOff(survey, best));
+              }
+              throw Releases.mismatch(other);
+            });
+  }
+
   /** The next choice, now that this copy has failed to open. */
   Source insteadOf(Source failed, Survey survey) throws Unreachable {
     unusable.add(failed);

@@ -151,6 +151,17 @@ final class SourceChoiceTest {
     assertThat(survey().rightfulRelease()).isEmpty();
   }
 
+  @Test
+  void norToAnEarlierOneThatWouldUndoChanges() {
+    seat("a", 1, 20).setRelease("0.4.0");
+    seating.setSeen(at(1, 21)).addSeatsBuilder().setName("dark");
+
+    assertThatThrownBy(() -> new SourceChoice(null, 0, false).requireThisRelease(survey()))
+        .hasMessageContaining("acknowledged");
+    assertThatThrownBy(() -> new SourceChoice("a", 0, false).requireThisRelease(survey()))
+        .hasMessageContaining("runs deskfarm 0.4.0");
+  }
+
   private String founder() throws Exception {
     return SourceChoice.founder(survey(), choose(null, 0)).getName();
   }
