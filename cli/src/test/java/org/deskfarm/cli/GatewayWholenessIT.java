@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** A reader of the gateway gets all of one version of a table, or an error. */
@@ -46,6 +48,32 @@ final class GatewayWholenessIT extends InOwnFolders {
         () -> {
           Matcher keys =
               Pattern.compile("2023-03-03.csv</Key>").matcher(pagesFrom(reader, next.group(1)));
+          assertThat(keys.results().count()).as("the new day's files").isIn(0L, 2L);
+        });
+  }
+
+  @Test
+  @KnownBug(
+      slug = "gateway_listing_still_shows_half_a_day",
+      rank = Rank.FALSE_REPORT,
+      summary =
+          "A listing through the gateway may show only some files of a new day, if its reader"
+              + " pauses for a minute or asks for a page again.",
+      failsWith = "the new day's files")
+  void soHasOneThatTheGatewayMustTakeUpAgain() throws Exception {
+    syncDay("2023-03-02");
+    var reader = new S3Reader(begin("gateway", "--json"));
+    Matcher next = TOKEN.matcher(page(reader, ""));
+    assertThat(next.find()).isTrue();
+    // The gateway forgets this place now, as it would after a minute.
+    page(reader, next.group(1));
+    syncDay("2023-03-01");
+
+    rightOrRefused(
+        "^412",
+        () -> {
+          Matcher keys =
+              Pattern.compile("2023-03-01.csv</Key>").matcher(pagesFrom(reader, next.group(1)));
           assertThat(keys.results().count()).as("the new day's files").isIn(0L, 2L);
         });
   }

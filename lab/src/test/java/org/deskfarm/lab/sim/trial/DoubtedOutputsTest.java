@@ -53,6 +53,15 @@ class DoubtedOutputsTest {
   }
 
   @EverySeed
+  void norIsOneThatCannotRunTheJob(long seed) {
+    var scene = new Scene(seed, 4);
+    scene.office.pcs.forEach(pc -> pc.doubts = _ -> MISSING);
+    scene.office.pcs.getLast().longestTaskMillis = 0;
+
+    scene.awaitCommit(scene.submit(scene.generator(500, 1)));
+  }
+
+  @EverySeed
   void aDoubtThatAllShareExcusesNoOther(long seed) {
     var scene = new Scene(seed, 3);
     Pc best = scene.office.pcs.get((int) (seed % 3));
