@@ -19,6 +19,8 @@ import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -120,6 +122,59 @@ class SwitchTest {
     restartAll(office, Releases.own());
 
     assertThat(office.client().change()).isEqualTo(count + 1);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "missed_pc_never_takes_up_release",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "After an upgrade by a full stop, a PC that was missed stays away if the new release is"
+              + " installed beside the old.",
+      failsWith = "the missed PC's release")
+  void aPcThatMissedAFullStopTakesUpTheReleaseThatItHas() {
+    var office = new Office(1, 3);
+    long count = office.client().change();
+    Pc missed = office.followers().getFirst();
+    Release next = Releases.own().toBuilder().setVersion(NEXT.getVersion()).build();
+    restartAll(office, next);
+    missed.crash();
+    var client = new Client(office, Identity.Role.USER, office.newDisk(false), next);
+    assertThat(client.change()).isEqualTo(count + 1);
+
+    missed.info = missed.info.toBuilder().setRelease(Releases.own()).build();
+    missed.installed = next;
+    missed.start();
+    office.timeline.runFor(60_000);
+
+    assertThat(missed.info.getRelease()).as("the missed PC's release").isEqualTo(next);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "stop_strands_pc_on_earlier_release",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "After `admin switch --stop`, a PC that has two later releases takes the earlier, and"
+              + " stays away if the office took the other.",
+      failsWith = "the stranded PC's release")
+  void aPcThatTookUpAStopWithTooEarlyAReleaseGoesOnToTheOffices() {
+    var office = new Office(1, 3);
+    office.pcs.forEach(pc -> pc.installed = NEXT);
+    Pc stranded = office.followers().getFirst();
+    Release earlier = NEXT.toBuilder().setVersion("98.0.0").build();
+    stranded.installed = earlier;
+    office.log().stopForLaterRelease();
+    for (int step = 0; !stranded.info.getRelease().equals(earlier); step++) {
+      assertThat(step).isLessThan(300);
+      office.timeline.runFor(100);
+    }
+
+    stranded.installed = NEXT;
+    office.timeline.runFor(60_000);
+
+    var _ = clientOfNext(office).change();
+    assertThat(stranded.info.getRelease()).as("the stranded PC's release").isEqualTo(NEXT);
   }
 
   @Test
