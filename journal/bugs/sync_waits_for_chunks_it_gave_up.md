@@ -11,3 +11,5 @@
 **Test.** `SyncDurabilityIT.chunksOfADayThatWasHeldBackAreNotAwaited`.
 
 **Cost.** None.
+
+**What the fix broke.** A refused commit is emptied and then decided once more, and the new look at its files gave a false cause. `DecisionsTest` showed it. A refused record is no longer decided again.

@@ -83,6 +83,10 @@ final class Decisions {
 
   /** The record to log for one that a user asked for. */
   StoreRecord.Builder decide(StoreRecord.Builder asked, Identity user) {
+    if (asked.hasRefusal()) {
+      // It has been emptied, so a second look would find another cause.
+      return asked;
+    }
     try {
       switch (asked.getKindCase()) {
         case BEGIN_PUT -> checkBegin(asked.getBeginPutBuilder(), user);
