@@ -4,7 +4,7 @@ Each entry is one decision: the problem, the options, their measured figures and
 Figures are those of their time, often from a loaded machine. [The manual](../README.md#manual) has today's.
 An entry's last section, "In detail", holds the finer rules and runs that the manual leaves out.
 
-[bugs/](bugs) has a file for each bug that testing by a model found: how it showed, its cause, its fix and its test.
+[bugs/](bugs) has a file for each bug that testing by a model found: how it showed, its cause, its fix and its test. [The open leads](open-leads.md) are still to be tried.
 
 ## Where we began
 
