@@ -10,8 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** A reader of the gateway gets all of one version of a table, or an error. */
@@ -53,13 +51,6 @@ final class GatewayWholenessIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "gateway_listing_still_shows_half_a_day",
-      rank = Rank.FALSE_REPORT,
-      summary =
-          "A listing through the gateway may show only some files of a new day, if its reader"
-              + " pauses for a minute or asks for a page again.",
-      failsWith = "the new day's files")
   void soHasOneThatTheGatewayMustTakeUpAgain() throws Exception {
     syncDay("2023-03-02");
     var reader = new S3Reader(begin("gateway", "--json"));

@@ -19,6 +19,7 @@ final class Listings {
   /** A page is cut short after this, since pyarrow gives up on an answer after 3 s. */
   private static final long PAGE_NANOS = 500_000_000;
 
+  private static final String FOREIGN_TOKEN = "The continuation token is not one of the gateway's.";
   private static final int WALKS_KEPT = 8;
   private static final long WALK_NANOS = 60_000_000_000L;
 
@@ -30,7 +31,12 @@ final class Listings {
 
   private record Paused(Walk walk, long atNanos) {}
 
-  private record Place(View view, Walk.Query query) {}
+  /** The first version of ListObjects has no token to carry the count of namings. */
+  private record Place(View view, String prefix, String delimiter, String after) {
+    Place(View view, Walk.Query query) {
+      this(view, query.prefix(), query.delimiter(), query.after());
+    }
+  }
 
   /** Unfinished listings, so that a folder's pages are of one moment and cost one request. */
   private final LinkedHashMap<Place, Paused> paused = new LinkedHashMap<>();
@@ -39,11 +45,20 @@ final class Listings {
     boolean second = request.parameter("list-type").equals("2");
     String token = request.parameter("continuation-token");
     String after = request.parameter(second ? "start-after" : "marker");
+    String[] resumed = token.isEmpty() ? null : keyOf(token).split(" ", 2);
+    if (resumed != null && (resumed.length < 2 || !resumed[0].matches("[0-7]?[0-9a-f]{1,15}"))) {
+      throw S3Exception.invalid(FOREIGN_TOKEN);
+    }
+    long namings =
+        resumed != null
+            ? Long.parseLong(resumed[0], 16)
+            : request.parameter("delimiter").equals("/") ? Long.MAX_VALUE : view.namings();
     var query =
         new Walk.Query(
             request.parameter("prefix"),
             request.parameter("delimiter"),
-            token.isEmpty() ? after : keyOf(token));
+            resumed == null ? after : resumed[1],
+            namings);
     int most = mostKeys(request.query().getOrDefault("max-keys", "" + MOST_KEYS));
     Page page = page(view, query, most);
 
@@ -61,7 +76,7 @@ final class Listings {
       String last = pause(view, page.walk).after();
       xml.add(
           second ? "NextContinuationToken" : "NextMarker",
-          second ? tokenOf(last) : shown.apply(last));
+          second ? tokenOf(Long.toHexString(namings) + " " + last) : shown.apply(last));
     }
     for (Entry file : page.files()) {
       xml.begin("Contents")
@@ -125,7 +140,7 @@ final class Listings {
     try {
       return new String(Base64.getUrlDecoder().decode(token), UTF_8);
     } catch (IllegalArgumentException e) {
-      throw S3Exception.invalid("The continuation token is not one of the gateway's.");
+      throw S3Exception.invalid(FOREIGN_TOKEN);
     }
   }
 

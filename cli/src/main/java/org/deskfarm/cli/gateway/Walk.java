@@ -18,8 +18,11 @@ final class Walk {
   /** A file, or with no file, a prefix that several keys may share. */
   record Item(String key, @Nullable Entry file) {}
 
-  /** The keys after {@code after}, with those that have the delimiter past the prefix rolled up. */
-  record Query(String prefix, String delimiter, String after) {}
+  /**
+   * The keys after {@code after}, with those that have the delimiter past the prefix rolled up.
+   * What was named since the start may have come with files in folders that were listed already.
+   */
+  record Query(String prefix, String delimiter, String after, long namingsAtStart) {}
 
   private static final Comparator<String> BY_BYTES =
       Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
@@ -32,14 +35,11 @@ final class Walk {
 
   private String last;
 
-  /** What was named later may have come with files in folders that have been listed already. */
-  private final long namingsAtStart;
-
   Walk(View view, Query query) throws IOException, InterruptedException {
     this.view = view;
     this.query = query;
     last = query.after;
-    namingsAtStart = query.delimiter.equals("/") ? Long.MAX_VALUE : view.namings();
+
     enter(query.prefix.substring(0, query.prefix.lastIndexOf('/') + 1), Long.MAX_VALUE);
   }
 
@@ -60,7 +60,7 @@ final class Walk {
       pending.removeFirst();
       if (descend && (isNew || last.startsWith(item.key))) {
         view.show(entry);
-        enter(item.key, namingsAtStart);
+        enter(item.key, query.namingsAtStart);
       }
     }
     return null;
@@ -73,7 +73,7 @@ final class Walk {
 
   /** The query for what is left. */
   Query rest() {
-    return new Query(query.prefix, query.delimiter, last);
+    return new Query(query.prefix, query.delimiter, last, query.namingsAtStart);
   }
 
   private void enter(String folder, long newest) throws IOException, InterruptedException {

@@ -122,9 +122,11 @@ class ViewsTest {
 
   @Test
   void aFolderThatAListingHasShownOrIsYetToEnterDoesNotJustVanish() throws Exception {
-    var shallow = new Walk(view, new Walk.Query("a/", "/", ""));
+    var shallow = new Walk(view, new Walk.Query("a/", "/", "", Long.MAX_VALUE));
     shallow.take(requireNonNull(shallow.peek()));
-    var deep = new Walk(views.named("deskfarm-2"), new Walk.Query("a/out/", "", "a/out/x"));
+    var deep =
+        new Walk(
+            views.named("deskfarm-2"), new Walk.Query("a/out/", "", "a/out/x", Long.MAX_VALUE));
     files.replace("/a/out/x");
     assertRefused(deep::peek);
     files.replace("/a/out");

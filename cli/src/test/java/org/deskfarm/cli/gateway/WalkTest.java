@@ -38,7 +38,7 @@ class WalkTest {
         expected.add(cut < 0 ? key : key.substring(0, cut + 1));
       }
       List<String> found = new ArrayList<>();
-      var walk = new Walk(new View(files), new Walk.Query(prefix, delimiter, ""));
+      var walk = new Walk(new View(files), new Walk.Query(prefix, delimiter, "", Long.MAX_VALUE));
       for (Walk.Item item = walk.peek(); item != null; item = walk.peek()) {
         found.add(item.key());
         walk.take(item);
