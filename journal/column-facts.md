@@ -44,6 +44,5 @@ Of 75 public CSV files, none is newly refused for `SELECT *` or for each column'
 
 ## Limits
 
-- Free text is judged for each file, from its first rows on. A small file's notes may be in doubt where a large one's are not. A column that starts with 33 kinds of text is free text whatever follows.
+- Free text is judged for each file. A small file's notes may be in doubt where a large one's are not.
 - A file with `--null` is read row by row, and not by column. That was not timed.
-- Digits past the microsecond are dropped, as in DuckDB. SQL Server writes seven.

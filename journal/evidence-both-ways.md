@@ -28,4 +28,4 @@ None of 75 public files that 0.4.0 could query, and none of 76 resaved variants 
 
 ## Still missed
 
-A record such as `unknown,1000,2500` passes for a header, as `deductible,1000,2500` must. So do small sums pass for records, and notes that follow a first column of text with no blank row. Subtotals above their groups are found only if one is among the first 256 rows and 16 columns.
+A record such as `unknown,1000,2500` passes for a header if [its figures are unlike the others'](bugs/record_like_triangles_header_is_lost.md). Small sums pass for records, and so do notes that follow a first column of text with no blank row. Subtotals above their groups are found only if one is among the first 256 rows and 16 columns.

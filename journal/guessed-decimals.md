@@ -21,4 +21,3 @@ with the cure, and a product is left to fail if it overflows.
 
 **Limits.** Calls that are spelled alike share a label, so that a `SELECT` still matches its `GROUP BY`. So `median(a.paid)` of a declared column
 becomes a `DOUBLE` too if the statement has `median(b.paid)` of a guessed one. If one product has over 38 decimals, all the statement's guessed products become doubles.
-Percentiles inside macros, such as `list_median`, are not seen.

@@ -2,8 +2,6 @@ package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,13 +101,6 @@ agency,premium
   }
 
   @Test
-  @KnownBug(
-      slug = "text_times_lose_nanoseconds",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A query drops the digits past the microsecond from a text file's times, where it refuses"
-              + " those of Parquet.",
-      failsWith = "\"1\"")
   void timesFinerThanAMicrosecondStayApart() throws Exception {
     rightOrRefused(
         "microsecond",
@@ -122,13 +113,6 @@ agency,premium
   }
 
   @Test
-  @KnownBug(
-      slug = "record_like_triangles_header_is_lost",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A file with no header loses its first record if that is a word and whole numbers above"
-              + " figures, as a triangle's header is.",
-      failsWith = "\"3\"")
   void aFirstRecordThatCouldHeadATriangleIsNotLost() throws Exception {
     rightOrRefused(
         "--has-header",

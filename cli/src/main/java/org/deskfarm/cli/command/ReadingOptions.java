@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.TextOptionsCheck;
-import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -35,29 +35,13 @@ public final class ReadingOptions {
       description = "Leave out this many title rows at the top of each file.")
   private int skipRows;
 
-  @Option(
-      names = "--delimiter",
-      paramLabel = "C",
-      description = "Between CSV fields, such as ; or tab. Default: as in the header.")
-  private String delimiter = "";
-
-  @Option(
-      names = "--quotes",
-      paramLabel = "RULE",
-      description = "How a quote is written in a field: doubled, backslash, or none for as it is.")
-  private String quotes = "";
+  @Mixin private SplittingOptions splitting = new SplittingOptions();
 
   @Option(
       names = "--columns",
       paramLabel = "A,B",
       description = "The files have no header, and these are their columns.")
   private @Nullable String columns;
-
-  @Option(names = "--has-header", description = "The first row is a header, however it looks.")
-  private boolean hasHeader;
-
-  @Option(names = "--short-rows", description = "Rows may leave off empty fields at their end.")
-  private boolean shortRows;
 
   @Option(
       names = "--skip-prefix",
@@ -98,15 +82,6 @@ public final class ReadingOptions {
       description = "Only these columns have amounts with the --decimal-mark.")
   private @Nullable String numberColumns;
 
-  @Option(
-      names = "--allow",
-      paramLabel = "WHAT",
-      split = ",",
-      description =
-          "Read what would be refused as doubtful: totals, lookalikes, trailing, blanks, breaks or"
-              + " utf8.")
-  private List<String> allowed = new ArrayList<>();
-
   /** The names of the options that were given. */
   public List<String> given() {
     var parsed = Objects.requireNonNull(command).commandLine().getParseResult();
@@ -128,19 +103,15 @@ public final class ReadingOptions {
    */
   public TextOptions checked() {
     return TextOptionsCheck.checked(
-        TextOptions.newBuilder()
+        splitting
+            .unchecked()
             .setEncoding(encoding)
             .setSkipRows(skipRows)
-            .setDelimiter(delimiter)
-            .setQuoting(quoting())
             .addAllColumns(listed("--columns", columns))
-            .setHasHeader(hasHeader)
-            .setShortRows(shortRows)
             .addAllSkipPrefixes(skipPrefixes)
             .setDateFormat(dateFormat)
             .addAllDateColumns(listed("--date-columns", dateColumns))
             .addAllNumberColumns(listed("--number-columns", numberColumns))
-            .addAllAllowed(allowed)
             .setFirstYear(firstYear)
             .setDecimalMark(decimalMark)
             .addAllNullWords(nullWords)
@@ -149,15 +120,5 @@ public final class ReadingOptions {
 
   private static List<String> listed(String option, @Nullable String names) {
     return names == null ? List.of() : ColumnNames.listed(option, names);
-  }
-
-  private Quoting quoting() {
-    return switch (quotes) {
-      case "" -> Quoting.UNDECLARED;
-      case "doubled" -> Quoting.DOUBLED;
-      case "backslash" -> Quoting.BACKSLASH;
-      case "none" -> Quoting.UNQUOTED;
-      default -> throw new IllegalArgumentException("--quotes must be doubled, backslash or none.");
-    };
   }
 }

@@ -65,6 +65,7 @@ public final class PutCommand extends Subcommand implements Callable<Integer> {
     try (Cluster cluster = connect();
         var progress = new TransferProgress(terminal(), "put")) {
       PutResult put = cluster.store().put(source, target, options, progress);
+      StoringOptions.tell(terminal(), put.emptyRows());
       terminal()
           .message(
               "put "

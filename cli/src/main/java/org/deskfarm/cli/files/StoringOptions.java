@@ -3,6 +3,9 @@ package org.deskfarm.cli.files;
 import java.util.List;
 import org.deskfarm.cli.command.ReadingOptions;
 import org.deskfarm.cli.command.Size;
+import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.cli.text.Units;
+import org.deskfarm.client.put.EmptyRows;
 import org.deskfarm.client.put.Links;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutReadings;
@@ -82,5 +85,17 @@ final class StoringOptions {
     return new PutReadings(
         reading.given().isEmpty() && types == null && index == null ? null : given(),
         keepOptions ? Earlier.KEEP : dropOptions ? Earlier.DROP : Earlier.UNSAID);
+  }
+
+  /** Says how many rows the tables lack, and which option would keep them. */
+  static void tell(Terminal terminal, EmptyRows empty) {
+    if (empty.rows() > 0) {
+      terminal.message(
+          "queries and jobs leave out %s of only empty fields, in %s%s; --allow blanks keeps such rows"
+              .formatted(
+                  Units.count(empty.rows(), "row"),
+                  empty.example(),
+                  empty.files() > 1 ? " and " + Units.count(empty.files() - 1, "other file") : ""));
+    }
   }
 }

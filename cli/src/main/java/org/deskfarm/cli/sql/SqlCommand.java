@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.ReleaseHandover;
+import org.deskfarm.cli.command.SplittingOptions;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.jobs.JobOptions;
 import org.deskfarm.cli.jobs.JobWatch;
@@ -38,6 +39,7 @@ import org.deskfarm.sql.plan.RefusedStatementException;
 import org.deskfarm.sql.run.DuckDbDatabase;
 import org.deskfarm.sql.run.DuckDbLibrary;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IParameterPreprocessor;
 import picocli.CommandLine.Mixin;
@@ -90,6 +92,12 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
       paramLabel = "REMOTE",
       description = "Store the answer as a table in this folder, and don't print it.")
   private String output = "";
+
+  @ArgGroup(
+      exclusive = false,
+      validate = false,
+      heading = "For a job's output that asks for them:%n")
+  private SplittingOptions splitting = new SplittingOptions();
 
   @Mixin private JobOptions options = new JobOptions();
   @Mixin private Waiting waiting = new Waiting();
@@ -158,6 +166,7 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   private SubmitJob job(String text, Map<String, String> values) {
     SubmitJob.Builder job = newJob(text);
     job.setOutput(output).getProgramBuilder().putAllParameters(values);
+    job.getProgramBuilder().setText(checked(splitting::checked));
     options.apply(this, job);
     cut.apply(this, job);
     return job.build();

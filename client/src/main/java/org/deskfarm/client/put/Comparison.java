@@ -66,7 +66,7 @@ public final class Comparison {
     }
     return transfers.checkCopies(objects).soundOn(COPIES).equals(objects)
             && bytesMatch(source.files, files, transfers)
-        ? Optional.of(new PutResult(files.size(), source.bytes(), 0, true))
+        ? Optional.of(new PutResult(files.size(), source.bytes(), 0, true, EmptyRows.NONE))
         : Optional.empty();
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.deskfarm.client.Crew;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.TaskException;
@@ -39,6 +40,7 @@ final class Judges implements AutoCloseable {
   // By the files' numbers.
   private final @Nullable FileSummary[] summaries;
   private final ByteString[] columns;
+  private final long[] emptyRows;
 
   private final Map<ByteString, ByteString> distinct = new ConcurrentHashMap<>();
 
@@ -54,6 +56,7 @@ final class Judges implements AutoCloseable {
     this.options = options;
     summaries = new FileSummary[source.files.size()];
     columns = new ByteString[summaries.length];
+    emptyRows = new long[summaries.length];
   }
 
   /** Judges a small file from its first bytes, or Parquet from its footer. False of any other. */
@@ -170,6 +173,8 @@ final class Judges implements AutoCloseable {
     requireNoRefusal();
     columns[file] = distinct.computeIfAbsent(schema.storedColumns(), stored -> stored);
     summaries[file] = schema.summary();
+    // A letter or a log has blank lines too, but no sure header.
+    emptyRows[file] = columns[file].isEmpty() ? 0 : schema.emptyRows();
   }
 
   private TextOptions readingOf(String name) {
@@ -238,6 +243,14 @@ final class Judges implements AutoCloseable {
       }
     }
     return List.of(files);
+  }
+
+  /** Of those files that were committed. */
+  EmptyRows emptyRows(PutFile[] files) {
+    return IntStream.range(0, files.length)
+        .filter(file -> emptyRows[file] > 0 && !files[file].getLeftOut())
+        .mapToObj(file -> new EmptyRows(emptyRows[file], 1, nameOf(file)))
+        .reduce(EmptyRows.NONE, EmptyRows::plus);
   }
 
   @Override

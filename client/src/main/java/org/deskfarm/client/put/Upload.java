@@ -151,7 +151,8 @@ public final class Upload {
     } else {
       commitMerge(source.merging);
     }
-    return new PutResult(files.length, doneBytes.get(), resumedBytes.get(), false);
+    return new PutResult(
+        files.length, doneBytes.get(), resumedBytes.get(), false, judges.emptyRows(files));
   }
 
   /** With nothing left to commit, what has arrived waits for the merge to be resumed. */

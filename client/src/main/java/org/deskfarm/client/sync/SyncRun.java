@@ -98,6 +98,7 @@ public final class SyncRun {
               put,
               (sent, _) -> progress.update(before + sent, total));
       tally.resumedBytes += result.resumedBytes();
+      tally.emptyRows = tally.emptyRows.plus(result.emptyRows());
       commit.count();
       steps.forEach(tell);
       done += steps.stream().mapToLong(SyncStep::dueBytes).sum();

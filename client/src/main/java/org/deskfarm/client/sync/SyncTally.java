@@ -3,6 +3,7 @@ package org.deskfarm.client.sync;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import org.deskfarm.client.put.EmptyRows;
 
 /** What a sync has done so far. */
 public final class SyncTally {
@@ -15,6 +16,7 @@ public final class SyncTally {
   /** The names of the files that have lost options, by those options. */
   public final Map<String, SortedSet<String>> lostOptions = new TreeMap<>();
 
+  public EmptyRows emptyRows = EmptyRows.NONE;
   public long unchanged;
   public long removed;
   public long faults;

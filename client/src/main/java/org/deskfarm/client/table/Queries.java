@@ -77,13 +77,14 @@ public final class Queries {
    * Adds the statement's plan to a job, with its tables as the job's input. A PIVOT that lists no
    * values has them found first, by a query of its own.
    *
+   * @param job any options for reading in it are for the tables that jobs wrote
    * @param watcher hears of any job that has to find a table's types first
    * @throws RefusedStatementException with the reason
    */
   public SubmitJob plan(
       QueryPlanner planner, Statement statement, SubmitJob job, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    var drafter = new QueryDrafter(tables, store, planner, watcher);
+    var drafter = new QueryDrafter(tables, store, planner, job.getProgram().getText(), watcher);
     SubmitJob lookUp =
         job.toBuilder()
             .clearOutput()
@@ -100,8 +101,11 @@ public final class Queries {
                 values(
                     drafter.draft(new Statement(text, parameters, statement.limits), lookUp),
                     watcher));
-    return drafter.draft(
-        new Statement(listed, statement.parameters, statement.limits, statement.typed), job);
+    SubmitJob query =
+        drafter.draft(
+            new Statement(listed, statement.parameters, statement.limits, statement.typed), job);
+    drafter.requireOptionsUsed();
+    return query;
   }
 
   /** The one column of a query's answer. */

@@ -13,10 +13,14 @@ import org.deskfarm.client.Store;
 import org.deskfarm.client.get.NotATable;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.CutLimits;
+import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.query.StoredColumns;
 import org.deskfarm.sql.plan.DoubtfulColumns;
 import org.deskfarm.sql.plan.QueryPlanner;
@@ -39,11 +43,18 @@ final class QueryDrafter {
   private final Tables tables;
   private final Store store;
   private final QueryPlanner planner;
+  private final TextOptions forOutputs;
   private final Jobs.Watcher watcher;
   private final Map<String, DescribedTable> described = new HashMap<>();
 
   /** The watcher hears of any job that has to find a table's types first. */
-  QueryDrafter(Tables tables, Store store, QueryPlanner planner, Jobs.Watcher watcher) {
+  QueryDrafter(
+      Tables tables,
+      Store store,
+      QueryPlanner planner,
+      TextOptions forOutputs,
+      Jobs.Watcher watcher) {
+    this.forOutputs = forOutputs;
     this.tables = tables;
     this.store = store;
     this.planner = planner;
@@ -78,6 +89,7 @@ final class QueryDrafter {
     QueryPlan.Builder skipping =
         query
             .getProgramBuilder()
+            .clearText()
             .setQuery(plan)
             .getQueryBuilder()
             .setTypedAnswer(statement.typed());
@@ -106,12 +118,37 @@ final class QueryDrafter {
     return query.build();
   }
 
+  /** After the last draft. */
+  void requireOptionsUsed() throws NotATable {
+    if (!OptionsInForce.any(forOutputs)) {
+      return;
+    }
+    List<Manifest> outputs =
+        described.values().stream()
+            .flatMap(table -> table.description.files().stream())
+            .map(NamedFile::getManifest)
+            .filter(file -> OptionsInForce.takesThoseOfQuery(file.getReading()))
+            .toList();
+    String unused =
+        outputs.isEmpty()
+            ? "a query's options for reading are only for jobs' outputs, and it reads none; give"
+                  + " them to put"
+            : OptionsInForce.unused(forOutputs, outputs.iterator());
+    if (unused != null) {
+      throw new NotATable(unused);
+    }
+  }
+
   private DescribedTable describe(String path) throws IOException, InterruptedException {
     DescribedTable known = described.get(path);
     if (known == null) {
-      TableDescription description = tables.outline(path, watcher);
+      TableDescription description = tables.outline(path, forOutputs, watcher);
       TableSchema schema = description.table();
-      known = new DescribedTable(description, schema, QueryTables.of(path, schema));
+      QueryTable table = QueryTables.of(path, schema);
+      if (OptionsInForce.any(forOutputs)) {
+        table = table.toBuilder().setForOutputs(forOutputs).build();
+      }
+      known = new DescribedTable(description, schema, table);
       described.put(path, known);
     }
     return known;

@@ -25,6 +25,7 @@ import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.TextOptions;
 
 /** Has the peers find the schemas of files that are too large, or too many, to fetch. */
 record SurveyJob(Names names, Store store, Jobs jobs) {
@@ -35,7 +36,8 @@ record SurveyJob(Names names, Store store, Jobs jobs) {
   static final long WHOLE_FILE_BYTES = 4_000_000_000L;
 
   /** Refused as CHANGED unless the path still has this version. */
-  List<FoundSchema> run(String path, long version, List<NamedFile> files, Jobs.Watcher watcher)
+  List<FoundSchema> run(
+      TextOptions options, String path, long version, List<NamedFile> files, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     String output = "/.schemas-" + UUID.randomUUID();
     SubmitJob.Builder job =
@@ -53,6 +55,7 @@ record SurveyJob(Names names, Store store, Jobs jobs) {
     job.getProgramBuilder()
         .setTimeoutMillis(Duration.ofHours(1).toMillis())
         .setSurvey(true)
+        .setText(options)
         .setRecords(RecordKind.CSV_ROWS);
     JobStatus ended = jobs.submit(job.build());
     try (var _ = new AnswerClaim(jobs, ended.getJob())) {

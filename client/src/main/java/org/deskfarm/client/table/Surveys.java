@@ -48,15 +48,29 @@ final class Surveys {
   Map<String, FoundSchema> judge(
       String path, long version, List<NamedFile> files, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
+    Map<String, FoundSchema> found =
+        judgeAs(TextOptions.getDefaultInstance(), path, version, files, watcher);
+    try {
+      keep(filled(files), found);
+    } catch (Refused noRoom) {
+      // They can be found again.
+    }
+    return found;
+  }
+
+  /** The same with a reader's options. They hold for that reader alone, so nothing is kept. */
+  Map<String, FoundSchema> judgeAs(
+      TextOptions options, String path, long version, List<NamedFile> files, Jobs.Watcher watcher)
+      throws IOException, InterruptedException {
     Map<String, FoundSchema> found = new ConcurrentHashMap<>();
-    List<NamedFile> filled =
-        files.stream().filter(file -> file.getManifest().getSize() > 0).toList();
-    judgeHere(files.stream().filter(file -> file.getManifest().getSize() == 0).toList(), found);
+    List<NamedFile> filled = filled(files);
+    judgeHere(
+        files.stream().filter(file -> file.getManifest().getSize() == 0).toList(), options, found);
     if (filled.size() <= MOST_FETCHED_FILES
         && filled.stream().mapToLong(file -> file.getManifest().getSize()).sum()
             <= MOST_FETCHED_BYTES) {
       try {
-        judgeHere(Tables.withAllChunks(names, path, filled), found);
+        judgeHere(Tables.withAllChunks(names, path, filled), options, found);
       } catch (TaskException outOfReach) {
         // A job waits for the PCs that hold the rest, and says so.
       }
@@ -64,17 +78,17 @@ final class Surveys {
     List<NamedFile> left =
         filled.stream().filter(file -> !found.containsKey(file.getPath())).toList();
     if (!left.isEmpty()) {
-      job.run(path, version, left, watcher).forEach(schema -> found.put(schema.getPath(), schema));
-    }
-    try {
-      keep(filled, found);
-    } catch (Refused noRoom) {
-      // They can be found again.
+      job.run(options, path, version, left, watcher)
+          .forEach(schema -> found.put(schema.getPath(), schema));
     }
     return found;
   }
 
-  private void judgeHere(List<NamedFile> files, Map<String, FoundSchema> found)
+  private static List<NamedFile> filled(List<NamedFile> files) {
+    return files.stream().filter(file -> file.getManifest().getSize() > 0).toList();
+  }
+
+  private void judgeHere(List<NamedFile> files, TextOptions options, Map<String, FoundSchema> found)
       throws IOException, InterruptedException {
     try (RangeReader chunks = store.rangeReader();
         var crew = new Crew(READERS)) {
@@ -83,9 +97,7 @@ final class Surveys {
             1,
             () -> {
               var source = new FetchedBytes(file, chunks).source();
-              found.put(
-                  file.getPath(),
-                  FileSchema.judge(source, TextOptions.getDefaultInstance()).found(file.getPath()));
+              found.put(file.getPath(), FileSchema.judge(source, options).found(file.getPath()));
             });
       }
       crew.finish();

@@ -26,6 +26,7 @@ import org.deskfarm.engine.input.RowInput;
 import org.deskfarm.engine.input.RowReader;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.NamedFile;
@@ -57,13 +58,17 @@ public final class Tables {
    */
   public TableDescription describe(String path, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    return describe(path, false, watcher);
+    return describe(path, false, TextOptions.getDefaultInstance(), watcher);
   }
 
-  /** As {@link #describe}, but a large table's files list only their first chunks. */
-  TableDescription outline(String path, Jobs.Watcher watcher)
+  /**
+   * As {@link #describe}, but a large table's files list only their first chunks.
+   *
+   * @param forOutputs how a query is to read those files that jobs wrote
+   */
+  TableDescription outline(String path, TextOptions forOutputs, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    return describe(path, true, watcher);
+    return describe(path, true, forOutputs, watcher);
   }
 
   /** Some files of an outline. It is refused as CHANGED if one has gone. */
@@ -90,12 +95,16 @@ public final class Tables {
     return files.stream().map(start).map(whole::get).toList();
   }
 
-  private TableDescription describe(String path, boolean outlines, Jobs.Watcher watcher)
+  private TableDescription describe(
+      String path, boolean outlines, TextOptions forOutputs, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
       try {
         return describe(
-            path, outlines ? names.outline(path) : names.openWithColumns(path), watcher);
+            path,
+            outlines ? names.outline(path) : names.openWithColumns(path),
+            forOutputs,
+            watcher);
       } catch (Refused refused) {
         if (refused.reason() != Refusal.Reason.CHANGED || tries == Jobs.MOST_SUBMITS) {
           throw refused;
@@ -147,21 +156,31 @@ public final class Tables {
     return List.of(values);
   }
 
-  private TableDescription describe(String path, OpenedFiles opened, Jobs.Watcher watcher)
+  private TableDescription describe(
+      String path, OpenedFiles opened, TextOptions forOutputs, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     var input = InputFiles.of(opened);
     long version = OpenedVersion.of(opened);
     Predicate<NamedFile> odd = OddAnswers.among(input.files());
+    Predicate<NamedFile> readOtherwise =
+        file ->
+            OptionsInForce.any(forOutputs)
+                && OptionsInForce.takesThoseOfQuery(file.getManifest().getReading());
     // A file that is no table is read again too, since the reason may quote it and isn't stored.
     List<NamedFile> unknown =
         input.files().stream()
+            .filter(readOtherwise.negate())
             .filter(
                 file ->
                     file.getManifest().getColumns().isEmpty()
                         || !Judgements.isCurrent(file.getManifest())
                         || odd.test(file))
             .toList();
-    Map<String, FoundSchema> found = surveys.judge(path, version, unknown, watcher);
+    Map<String, FoundSchema> found = new HashMap<>(surveys.judge(path, version, unknown, watcher));
+    List<NamedFile> outputs = input.files().stream().filter(readOtherwise).toList();
+    if (!outputs.isEmpty()) {
+      found.putAll(surveys.judgeAs(forOutputs, path, version, outputs, watcher));
+    }
 
     List<NamedFile> files = new ArrayList<>();
     List<String> problems = new ArrayList<>();

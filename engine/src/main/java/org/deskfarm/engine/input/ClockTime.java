@@ -10,10 +10,11 @@ final class ClockTime {
   private static final long MICROS_PER_SECOND = 1_000_000;
   private static final int GREATEST_OFFSET_HOURS = 18;
 
-  /**
-   * Since midnight in UTC, if it has an offset. Finer fractions are dropped, as DuckDB drops them.
-   */
+  /** Since midnight in UTC, if it has an offset. */
   long micros;
+
+  /** It has a fraction of a microsecond too. */
+  boolean isFiner;
 
   boolean hasOffset;
 
@@ -29,8 +30,10 @@ final class ClockTime {
     boolean hasSeconds = take(':');
     int second = hasSeconds ? number(2) : 0;
     long fraction = 0;
+    isFiner = false;
     if (hasSeconds && take('.')) {
       for (long unit = MICROS_PER_SECOND / 10; isDigit(); unit /= 10) {
+        isFiner |= unit == 0 && text.byteAt(at) != '0';
         fraction += unit * (text.byteAt(at++) - '0');
       }
     }

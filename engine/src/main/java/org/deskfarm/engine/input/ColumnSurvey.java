@@ -6,7 +6,9 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.column.Sums;
@@ -28,6 +30,9 @@ final class ColumnSurvey {
   private static final int MOST_DOUBLE_DIGITS = 17;
 
   private static final long LEAST_LONG_NUMBER = Math.powExact(10L, ColumnFacts.DOUBLE_DIGITS - 1);
+
+  private static final Set<ColumnType> WITH_TIME =
+      EnumSet.of(ColumnType.TIME, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
 
   private final TypedValue value;
   private final ValueJudge judge;
@@ -74,13 +79,15 @@ final class ColumnSurvey {
   /** Whether no further value can change anything. */
   boolean isSettled() {
     return isText
-        && (declared != null ? hasValues : doubts >= ENOUGH_DOUBTS || texts.areFreeText());
+        && (declared != null ? hasValues : doubts >= ENOUGH_DOUBTS && !texts.areFreeText());
   }
 
   /** Throws {@link BadRecordException} if the value isn't of the declared type. */
   void add(Text field) {
     if (declared == null) {
-      if (!texts.addIfKnown(field)) {
+      if (texts.areMany() && judge.isSurelyText(field)) {
+        texts.addUnjudged(1);
+      } else if (!texts.addIfKnown(field)) {
         addJudged(field);
       }
     } else if (isText) {
@@ -96,10 +103,11 @@ final class ColumnSurvey {
   }
 
   /** Takes ids that share a prefix, as P0012 does, by one of them. False if it isn't a letter. */
-  boolean addSerials(Text first) {
+  boolean addSerials(Text first, long count) {
     boolean codes = declared == null && Character.isLetter(first.byteAt(0));
     if (codes) {
       add(first);
+      texts.addUnjudged(count - 1);
     }
     return codes;
   }
@@ -135,7 +143,7 @@ final class ColumnSurvey {
     } else if (range.wholeDigits() > ColumnFacts.DOUBLE_DIGITS) {
       facts.add(ValueTrait.BEYOND_DOUBLE);
     }
-    texts.addOthers(rows);
+    texts.addOthers(countFilled(stored.values(), rows));
     return true;
   }
 
@@ -149,7 +157,7 @@ final class ColumnSurvey {
       see(ColumnType.DATE);
       facts.add(ValueTrait.PLAIN_DATE);
       facts.addDigits(ColumnFacts.SEVERAL);
-      texts.addOthers(rows);
+      texts.addOthers(countFilled(written, rows));
       for (long date : new long[] {leastFilled(written, rows), Sums.largest(written, rows)}) {
         widen(0, Dates.epochDay(calendar.inCalendar(date)) * ValueRange.MICROS_PER_DAY);
       }
@@ -165,6 +173,9 @@ final class ColumnSurvey {
       text.add(ColumnType.VARCHAR);
       text.add(ValueTrait.WORD);
       return text.column();
+    } else if (texts.areMany()) {
+      // Some were only counted.
+      facts.add(ValueTrait.WORD);
     }
     ValueRange range = finiteRange();
     if (range != null) {
@@ -243,6 +254,9 @@ final class ColumnSurvey {
         large != null && large.toBigInteger().bitLength() >= Long.SIZE ? ColumnType.DECIMAL : type);
     if (ColumnTypes.isExact(type)) {
       notePrecision();
+    } else if (WITH_TIME.contains(type) && value.isFinerThanMicros()) {
+      facts.add(ValueTrait.FINER_THAN_MICROS);
+      see(ColumnType.VARCHAR);
     }
     if (plainText) {
       texts.add(field, judge);
@@ -356,6 +370,14 @@ final class ColumnSurvey {
   private static ValueRange union(@Nullable ValueRange range, BigDecimal low, BigDecimal high) {
     var added = new ValueRange(low, high);
     return range == null ? added : range.union(added);
+  }
+
+  private static int countFilled(long[] values, int rows) {
+    int filled = 0;
+    for (int row = 0; row < rows; row++) {
+      filled += values[row] == NOT_PLAIN ? 0 : 1;
+    }
+    return filled;
   }
 
   /** A blank is the least long, so one less than it is the greatest. */

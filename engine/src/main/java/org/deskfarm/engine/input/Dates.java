@@ -8,6 +8,7 @@ import java.time.Month;
 import java.time.Year;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,6 +49,11 @@ final class Dates {
       MONTH_STARTS[i + 1] = MONTH_STARTS[i] + days;
     }
   }
+
+  private static final List<byte[]> MONTH_NAMES =
+      Stream.of(Month.values())
+          .map(month -> month.name().substring(0, 3).toLowerCase(Locale.ROOT).getBytes(UTF_8))
+          .toList();
 
   /** The years of two digits that Excel, POSIX and Python all put in the same century. */
   private static final int FIRST_UNDISPUTED = 1969;
@@ -267,6 +273,24 @@ final class Dates {
   /** The same for a date whose time comes before its year. */
   @Nullable Text respellYearLast(Column column, Text text) {
     return respellWhole(Spellings.YEAR_LAST, column, text);
+  }
+
+  /** Whether it has letters, but no month, time or given pattern that could account for them. */
+  boolean hasStrayWords(Text text) {
+    boolean letters = false;
+    for (int at = 0; at < text.length(); at++) {
+      if (text.byteAt(at) == ':' && at > 0 && isDigit(text.byteAt(at - 1))) {
+        return false;
+      } else if (text.byteAt(at) >= 'A' && (at == 0 || text.byteAt(at - 1) < 'A')) {
+        letters = true;
+        for (byte[] month : MONTH_NAMES) {
+          if (RowFilter.opensWith(text, at, month)) {
+            return false;
+          }
+        }
+      }
+    }
+    return letters && !hasWords && !readWhole;
   }
 
   /** Whether some option would make a date of the text, or of what comes before its time. */

@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why it is no table, for people; it then has no columns. It may quote the file, so
  *     it is never stored
+ * @param emptyRows how many rows of nothing but empty fields were left out
  */
-public record FileSchema(ColumnList columns, FileSummary summary, @Nullable String problem) {
+public record FileSchema(
+    ColumnList columns, FileSummary summary, @Nullable String problem, long emptyRows) {
   /** Every seat holds them. Wider files are judged again when they are used as tables. */
   private static final int MOST_STORED_BYTES = 64_000;
 
@@ -57,7 +59,7 @@ public record FileSchema(ColumnList columns, FileSummary summary, @Nullable Stri
 
   public static FileSchema noTable(String problem) {
     var summary = FileSummary.newBuilder().setVerdict(FileVerdict.getDefaultInstance());
-    return new FileSchema(ColumnList.getDefaultInstance(), summary.build(), problem);
+    return new FileSchema(ColumnList.getDefaultInstance(), summary.build(), problem, 0);
   }
 
   /** For {@code Manifest.columns}. */

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.input;
 
 import java.math.BigDecimal;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,18 +22,50 @@ final class FirstRowFigures {
 
   /** They are in order, and are round, evenly spaced or many. One may come several times. */
   static boolean areSeries(List<String> figures) {
+    List<BigDecimal> steps = steps(figures);
+    return steps.stream().map(BigDecimal::signum).distinct().count() == 1
+        && (steps.size() + 1 >= LONG_SERIES
+            || areEvenlySpaced(figures)
+            || figures.stream().allMatch(FirstRowFigures::isYear)
+            || figures.stream()
+                .allMatch(each -> new BigDecimal(each).stripTrailingZeros().precision() <= 2));
+  }
+
+  static boolean areEvenlySpaced(List<String> figures) {
+    List<BigDecimal> steps = steps(figures);
+    return steps.size() > 1 && steps.stream().distinct().count() == 1;
+  }
+
+  /**
+   * Whether a number is a year as these all are, or is at least half of one and at most twice one.
+   */
+  static boolean isAmong(String number, List<String> values) {
+    if (isYear(number)) {
+      return !values.isEmpty() && values.stream().allMatch(FirstRowFigures::isYear);
+    }
+    double size = sizeOf(number);
+    DoubleSummaryStatistics sizes =
+        values.stream()
+            .filter(NUMBER.asMatchPredicate())
+            .mapToDouble(FirstRowFigures::sizeOf)
+            // Any column of amounts may have a zero, which says nothing of their size.
+            .filter(each -> each > 0 || size == 0)
+            .summaryStatistics();
+    return sizes.getMin() <= 2 * size && size <= 2 * sizes.getMax();
+  }
+
+  private static double sizeOf(String number) {
+    return Math.abs(Double.parseDouble(number));
+  }
+
+  /** From each distinct one to the next. None unless all are plain numbers. */
+  private static List<BigDecimal> steps(List<String> figures) {
     if (!figures.stream().allMatch(NUMBER.asMatchPredicate())) {
-      return false;
+      return List.of();
     }
     List<BigDecimal> values = figures.stream().distinct().map(BigDecimal::new).toList();
-    List<BigDecimal> steps =
-        IntStream.range(1, values.size())
-            .mapToObj(at -> values.get(at).subtract(values.get(at - 1)).stripTrailingZeros())
-            .toList();
-    return steps.stream().map(BigDecimal::signum).distinct().count() == 1
-        && (values.size() >= LONG_SERIES
-            || (steps.size() > 1 && steps.stream().distinct().count() == 1)
-            || figures.stream().allMatch(FirstRowFigures::isYear)
-            || values.stream().allMatch(each -> each.stripTrailingZeros().precision() <= 2));
+    return IntStream.range(1, values.size())
+        .mapToObj(at -> values.get(at).subtract(values.get(at - 1)).stripTrailingZeros())
+        .toList();
   }
 }

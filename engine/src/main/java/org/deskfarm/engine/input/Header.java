@@ -83,7 +83,7 @@ record Header(
             first.line(),
             bodyLine,
             List.of());
-    var filter = new RowFilter(alone, splitter, options);
+    var filter = new RowFilter(alone, splitter, options, List.of());
     var totals = TotalCheck.of(null, false, alone, splitter, options);
     List<List<String>> sample = new ArrayList<>();
     var rowNames = new RowNames();

@@ -90,7 +90,7 @@ final class HeaderCheck {
   private boolean hasSignsOfRecord(long enough) {
     List<String> figures = header.names().stream().filter(HeaderCheck::isFigure).toList();
     // pandas calls a column 0 if it has no name.
-    boolean labels = figures.equals(List.of("0")) || FirstRowFigures.areSeries(figures);
+    boolean labels = figures.equals(List.of("0")) || namesPeriods(figures);
     List<String> signs =
         columns()
             .filter(this::isLikeThoseBeneath)
@@ -98,6 +98,23 @@ final class HeaderCheck {
             .filter(name -> !(labels && isFigure(name)))
             .toList();
     return signs.size() >= enough || signs.stream().anyMatch(DATE.asMatchPredicate());
+  }
+
+  /** A record's figures may be in order too, but are then of the size of the others' figures. */
+  private boolean namesPeriods(List<String> figures) {
+    if (!FirstRowFigures.areSeries(figures)) {
+      return false;
+    }
+    List<Integer> places = columns().filter(c -> isFigure(header.names().get(c))).boxed().toList();
+    // Even steps are no chance, unless the records have them too.
+    boolean mayBeChance =
+        !FirstRowFigures.areEvenlySpaced(figures)
+            || sample.stream()
+                .map(row -> places.stream().map(row::get).toList())
+                .anyMatch(FirstRowFigures::areEvenlySpaced);
+    return !(mayBeChance
+        && places.stream()
+            .allMatch(c -> FirstRowFigures.isAmong(header.names().get(c), values(c, 0))));
   }
 
   private boolean isLikeThoseBeneath(int column) {

@@ -48,7 +48,6 @@ final class Numbers {
   private final String declaredMark;
   private final int groupMark;
 
-  /** Semicolons come from places where 1.234 is over a thousand. */
   private final boolean doubtPoints;
 
   /** The decimals of the number that was last scanned. */
@@ -57,11 +56,18 @@ final class Numbers {
   private final Text respelled = new Text();
   private final byte[] buffer = new byte[2 * MOST_DIGITS];
 
-  Numbers(String decimalMark, byte delimiter) {
+  Numbers(String decimalMark) {
+    this(decimalMark, false);
+  }
+
+  /**
+   * @param mayGroupByPoints something suggests that 1.234 is over a thousand
+   */
+  Numbers(String decimalMark, boolean mayGroupByPoints) {
     declaredMark = decimalMark;
     mark = (byte) (decimalMark.equals(",") ? ',' : '.');
     groupMark = decimalMark.isEmpty() ? NO_BYTE : mark == ',' ? '.' : ',';
-    doubtPoints = decimalMark.isEmpty() && delimiter == ';';
+    doubtPoints = decimalMark.isEmpty() && mayGroupByPoints;
   }
 
   /** Whether the text of these stored numbers would be read as just their values. */

@@ -43,8 +43,9 @@ final class ParquetRows implements RowInput {
   private final Dates textDates;
   private final NullWords nullWords;
   private final TextOptions options;
+  private final String withheldMark;
   private @Nullable PlainValues plainValues;
-  private final Numbers typedNumbers = new Numbers(".", (byte) ',');
+  private final Numbers typedNumbers = new Numbers(".");
   private final Dates typedDates;
   private final long rowsBefore;
   private final long rows;
@@ -61,7 +62,8 @@ final class ParquetRows implements RowInput {
     places = new Places(Header.of(names));
     columns = new ParquetValues[names.size()];
     options = readers.optionsOf(source);
-    textNumbers = new Numbers(options.getDecimalMark(), (byte) ',');
+    withheldMark = readers.withheldFrom(source).getDecimalMark();
+    textNumbers = new Numbers(options.getDecimalMark(), withheldMark.equals(","));
     textDates = readers.dates(options);
     nullWords = new NullWords(options);
     typedDates = readers.dates(TextOptions.getDefaultInstance());
@@ -141,7 +143,7 @@ final class ParquetRows implements RowInput {
     ParquetValues values = at(place);
     Text value = values.text(values.seek(row));
     if (plainValues == null) {
-      plainValues = new PlainValues(this, options, textNumbers, textDates);
+      plainValues = new PlainValues(this, options, withheldMark, textNumbers, textDates);
     }
     return values.isText() ? plainValues.of(place, value) : value;
   }

@@ -84,7 +84,7 @@ public final class ParquetSchema {
             .setVerdict(FileVerdict.getDefaultInstance())
             .setRows(groups.stream().mapToLong(RowGroup::numRows).sum())
             .addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
-    return new FileSchema(columns.build(), summary.build(), null);
+    return new FileSchema(columns.build(), summary.build(), null, 0);
   }
 
   private static boolean isAllNull(ColumnSchema stored, List<RowGroup> groups) {

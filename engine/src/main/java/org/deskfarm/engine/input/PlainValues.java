@@ -7,6 +7,7 @@ import org.deskfarm.api.Text;
 import org.deskfarm.format.text.ColumnReading;
 import org.deskfarm.format.text.ColumnReading.Choice;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row's values for readers that know no types, such as scripts. Those that are written in the
@@ -22,7 +23,12 @@ final class PlainValues {
   private final List<ColumnReading> readings;
   private final Column[] columns;
 
-  PlainValues(RowInput rows, TextOptions options, Numbers numbers, Dates dates) {
+  /** With the reader's decimal mark, if the file doesn't take it. */
+  private final @Nullable Numbers withheld;
+
+  PlainValues(
+      RowInput rows, TextOptions options, String withheldMark, Numbers numbers, Dates dates) {
+    withheld = withheldMark.isEmpty() ? null : new Numbers(withheldMark);
     this.numbers = numbers;
     this.dates = dates;
     this.options = options;
@@ -36,7 +42,8 @@ final class PlainValues {
     columns = new Column[readings.size()];
     for (int place = 0; place < columns.length; place++) {
       if (readings.get(place).takesDateFormat(options)
-          || readings.get(place).takesDecimalMark(options)) {
+          || readings.get(place).takesDecimalMark(options)
+          || withheld != null) {
         columns[place] = Column.named(rows.columnNames().get(place));
       }
     }
@@ -58,6 +65,15 @@ final class PlainValues {
             "may be a date or a number; name the columns of dates with --date-columns");
       }
       return date;
+    }
+    if (withheld != null
+        && reading.numbers() != Choice.LEFT_OUT
+        && withheld.respell(value) != null) {
+      throw Numbers.bad(
+          column,
+          value.toString(),
+          "would be changed by --decimal-mark, but the file has options of its own; put it with"
+              + " its --decimal-mark too, or name the columns of amounts with --number-columns");
     }
     Text number = reading.takesDecimalMark(options) ? numbers.respell(value) : null;
     if (number != null && reading.numbers() == Choice.OPEN && isOpenEnded(value, number)) {

@@ -27,6 +27,7 @@ public final class Readers {
   private final long memoryBytes;
   private final InputAgreement agreement;
   private final boolean feedsScript;
+  private final boolean ofQuery;
 
   /** Only these can be judged here. Other maps may read the rest of a file that was cut. */
   private final InputAgreement wholeFilesOfLines = new InputAgreement(RecordKind.LINES);
@@ -36,15 +37,25 @@ public final class Readers {
 
   /** For reading outside a task. */
   public Readers(RecordKind records, TextOptions jobOptions) {
-    this(records, jobOptions, 0, false);
+    this(records, jobOptions, 0, false, false);
   }
 
   public Readers(Program program) {
-    this(program.getRecords(), program.getText(), program.getMemoryBytes(), program.hasStreaming());
+    this(
+        program.getRecords(),
+        program.getText(),
+        program.getMemoryBytes(),
+        program.hasStreaming(),
+        program.hasStage());
   }
 
   private Readers(
-      RecordKind records, TextOptions jobOptions, long memoryBytes, boolean feedsScript) {
+      RecordKind records,
+      TextOptions jobOptions,
+      long memoryBytes,
+      boolean feedsScript,
+      boolean ofQuery) {
+    this.ofQuery = ofQuery;
     this.feedsScript = feedsScript;
     this.memoryBytes = memoryBytes > 0 ? memoryBytes : Runtime.getRuntime().maxMemory();
     this.jobOptions = jobOptions;
@@ -132,7 +143,13 @@ public final class Readers {
   }
 
   TextOptions optionsOf(Source source) {
-    return OptionsInForce.of(source.reading, jobOptions);
+    boolean applies = !ofQuery || OptionsInForce.takesThoseOfQuery(source.reading);
+    return OptionsInForce.of(
+        source.reading, applies ? jobOptions : TextOptions.getDefaultInstance());
+  }
+
+  TextOptions withheldFrom(Source source) {
+    return OptionsInForce.withheld(source.reading, jobOptions);
   }
 
   /** Shared among files, for the dates that it remembers. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.table.Cells;
@@ -37,14 +38,19 @@ final class RowFilter {
   private final boolean namesHaveFigures;
   private final boolean keepsBlanks;
   private final List<byte[]> prefixes;
+  private final List<byte[]> withheld;
   private final Text value = new Text();
 
   /** By its first byte, whether a row that has a figure may be something other than data. */
   private final boolean[] doubtful = new boolean[256];
 
   private boolean ruled;
+  private long emptyRows;
 
-  RowFilter(Header header, RowSplitter splitter, TextOptions options) {
+  /**
+   * @param withheld the reader's prefixes that the file doesn't take
+   */
+  RowFilter(Header header, RowSplitter splitter, TextOptions options, List<String> withheld) {
     this.header = header;
     this.splitter = splitter;
     this.options = options;
@@ -52,13 +58,23 @@ final class RowFilter {
     keepsBlanks = Allowance.BLANKS.isIn(options);
     headers = new RepeatedHeaders(header.names(), header.sample(), options);
     namesHaveFigures = headers.haveFigures();
-    prefixes = options.getSkipPrefixesList().stream().map(text -> text.getBytes(UTF_8)).toList();
+    prefixes = bytesOf(options.getSkipPrefixesList());
+    this.withheld = bytesOf(Allowance.LOOKALIKES.isIn(options) ? List.of() : withheld);
     // Every blank row starts with a delimiter, a quote, a space or a control character.
     Arrays.fill(doubtful, 0, namesHaveFigures ? doubtful.length : '"' + 1, true);
     doubtful[splitter.dialect.delimiter()] = true;
     doubtful['-'] = true;
     doubtful[ORDER_MARK[0] & 0xff] = true;
-    prefixes.forEach(prefix -> doubtful[prefix[0] & 0xff] = true);
+    Stream.concat(prefixes.stream(), this.withheld.stream())
+        .forEach(prefix -> doubtful[prefix[0] & 0xff] = true);
+  }
+
+  private static List<byte[]> bytesOf(List<String> texts) {
+    return texts.stream().map(text -> text.getBytes(UTF_8)).toList();
+  }
+
+  long emptyRows() {
+    return emptyRows;
   }
 
   /** Whether a rule has been seen under the file's first header. */
@@ -75,8 +91,17 @@ final class RowFilter {
       return (window.start < window.end || header.names().size() == 1)
           && (options.getOutput().getFromQuery() || !isHeader());
     }
-    if (isBlank() || isNote() || isRule() || isRowCount() || namesDelimiter() || isHeader()) {
+    if (isBlank()
+        || isNote(prefixes)
+        || isRule()
+        || isRowCount()
+        || namesDelimiter()
+        || isHeader()) {
       return false;
+    } else if (isNote(withheld)) {
+      throw new BadRecordException(
+          "--skip-prefix would leave the row out, but the file has options of its own; put it with"
+              + " that --skip-prefix too, or give --allow lookalikes if the row is data");
     } else if (has(ORDER_MARK, window.start) && !Allowance.LOOKALIKES.isIn(options)) {
       throw new BadRecordException(
           "the row starts with a byte order mark, as if files were joined here; put them"
@@ -88,6 +113,7 @@ final class RowFilter {
   /** Whether each of the table's rows is sure to be data. */
   boolean isAllData(Table table, TotalCheck totals) {
     return prefixes.isEmpty()
+        && withheld.isEmpty()
         && (options.hasOutput() || startsEachRowWithData(table, totals))
         && ((table.hasColumnOfFigures() && !namesHaveFigures) || !mayHaveName(table));
   }
@@ -154,14 +180,19 @@ final class RowFilter {
 
   /** In a file of one column, a pair of quotes is how a missing value is written. */
   private boolean isBlank() {
-    return splitter.isBlank()
-        && !(header.names().size() == 1
-            ? splitter.fields() == 1 && (splitter.quotes(0) == 1 || keepsBlanks)
-            : splitter.fields() == header.width() && keepsBlanks);
+    boolean alone = header.names().size() == 1;
+    if (!splitter.isBlank()) {
+      return false;
+    } else if (splitter.fields() != (alone ? 1 : header.width())) {
+      return true;
+    }
+    boolean kept = keepsBlanks || (alone && splitter.quotes(0) == 1);
+    emptyRows += kept ? 0 : 1;
+    return !kept;
   }
 
   /** Whether it has one of the prefixes to skip, as written or behind a quote or spaces. */
-  private boolean isNote() {
+  private boolean isNote(List<byte[]> prefixes) {
     if (prefixes.isEmpty()) {
       return false;
     }

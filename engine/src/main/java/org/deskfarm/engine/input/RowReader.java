@@ -36,6 +36,7 @@ public final class RowReader extends RecordReader implements RowInput {
 
   private final RowFilter filter;
   private final NullWords nullWords;
+  private final String withheldMark;
   private final Readers readers;
   private final Guesses guesses;
 
@@ -90,7 +91,10 @@ public final class RowReader extends RecordReader implements RowInput {
       throw e;
     }
     splitter = new RowSplitter(window, first.dialect());
-    filter = new RowFilter(header, splitter, options);
+    TextOptions withheld =
+        oldPart ? TextOptions.getDefaultInstance() : readers.withheldFrom(source);
+    withheldMark = withheld.getDecimalMark();
+    filter = new RowFilter(header, splitter, options, withheld.getSkipPrefixesList());
     nullWords = new NullWords(options);
     guesses = new Guesses(first, splitter, options);
     totals = TotalCheck.of(verdict, source.isBeingJudged(), header, splitter, options);
@@ -105,7 +109,11 @@ public final class RowReader extends RecordReader implements RowInput {
     places = new Places(header);
     values = new Text[fieldCount];
     Arrays.setAll(values, _ -> new Text());
-    numbers = new Numbers(options.getDecimalMark(), first.dialect().delimiter());
+    // Semicolons come from places where 1.234 is over a thousand.
+    numbers =
+        new Numbers(
+            options.getDecimalMark(),
+            first.dialect().delimiter() == ';' || withheldMark.equals(","));
     this.readers = readers;
     dates = readers.dates(options);
     plainDates =
@@ -188,6 +196,11 @@ public final class RowReader extends RecordReader implements RowInput {
     return true;
   }
 
+  /** How many rows so far were left out that {@code --allow blanks} would keep. */
+  long emptyRows() {
+    return filter.emptyRows();
+  }
+
   /** The same for every row of the file. */
   @Override
   public int fieldCount() {
@@ -242,7 +255,7 @@ public final class RowReader extends RecordReader implements RowInput {
   @Override
   public Text plainField(int index) {
     if (plainValues == null) {
-      plainValues = new PlainValues(this, options, numbers, dates);
+      plainValues = new PlainValues(this, options, withheldMark, numbers, dates);
     }
     return plainValues.of(index, field(index));
   }

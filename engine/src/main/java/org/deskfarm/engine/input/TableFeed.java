@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.StageProgram;
 import org.deskfarm.format.wire.TableHeader;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.sql.block.RowBlock;
@@ -65,6 +66,8 @@ public final class TableFeed implements BlockSource, Closeable {
         new Readers(
             Program.newBuilder()
                 .setRecords(RecordKind.CSV_ROWS)
+                .setStage(StageProgram.getDefaultInstance())
+                .setText(table.getForOutputs())
                 .setMemoryBytes(context.memoryBytes())
                 .build()));
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
@@ -184,7 +185,10 @@ final class TextJudge {
     if (figures == null && dates == null && stored.parts() == 1) {
       Cells first = stored.spellOne(stored.firstFilled());
       return survey.addSerials(
-          reader.splitter.value(first.bytes(), first.start(0), first.end(0), new Text()));
+          reader.splitter.value(first.bytes(), first.start(0), first.end(0), new Text()),
+          stored.hasBlanks()
+              ? IntStream.range(0, count).filter(row -> !stored.isBlank(row)).count()
+              : count);
     }
     return figures != null
         ? reader.numbers.readsAsStored(figures, false) && survey.addNumbers(figures, count)
@@ -240,6 +244,6 @@ final class TextJudge {
       var ranges = Arrays.stream(surveys).map(ColumnSurvey::range).toList();
       summary.setRows(rows).addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
     }
-    return new FileSchema(columns.build(), summary.build(), problem);
+    return new FileSchema(columns.build(), summary.build(), problem, reader.emptyRows());
   }
 }

@@ -41,6 +41,9 @@ final class TextShapes {
   /** Counts a field that no option makes a number or a date of. It uses the judge again. */
   void add(Text field, ValueJudge judge) {
     lead++;
+    if (areMany()) {
+      return;
+    }
     byte[] ones = field.toByteArray();
     for (int at = 0; at < ones.length; at++) {
       ones[at] = isDigit(ones[at]) ? (byte) '1' : ones[at];
@@ -52,13 +55,16 @@ final class TextShapes {
       known = known.length == 0 ? new long[1 << REMEMBERED_BITS] : known;
       known[slot(hash(field, false))] = hash(field, false);
     }
-    if (kinds.size() <= MOST_PLACEHOLDERS) {
-      // Only its digits keep the sort code 20-45-67 from being a date, so each such is a kind.
-      kinds.add(
-          always || Numbers.mayBeNumber(field)
-              ? hash(field, true)
-              : Arrays.hashCode(field.toByteArray()));
-    }
+    // Only its digits keep the sort code 20-45-67 from being a date, so each such is a kind.
+    kinds.add(
+        always || Numbers.mayBeNumber(field)
+            ? hash(field, true)
+            : Arrays.hashCode(field.toByteArray()));
+  }
+
+  /** Counts texts whose kinds are known already, or no longer matter. */
+  void addUnjudged(long count) {
+    lead += count;
   }
 
   /** Counts values that are, or may be, numbers or dates. */
@@ -67,7 +73,11 @@ final class TextShapes {
   }
 
   boolean areFreeText() {
-    return lead > 0 && kinds.size() > MOST_PLACEHOLDERS;
+    return lead > 0 && areMany();
+  }
+
+  boolean areMany() {
+    return kinds.size() > MOST_PLACEHOLDERS;
   }
 
   private static long hash(Text field, boolean anyLength) {

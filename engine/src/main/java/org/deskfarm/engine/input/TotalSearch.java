@@ -44,7 +44,7 @@ final class TotalSearch implements TotalFinder.RowTexts {
     wanted = width > 0 && TotalCheck.isNeeded(reader.options);
     finder = new TotalFinder(wanted ? width : 0);
     decimalComma = wanted && hasDecimalComma(reader);
-    numbers = new Numbers(decimalComma ? "," : ".", (byte) ',');
+    numbers = new Numbers(decimalComma ? "," : ".");
     figures = new double[width];
     lastFigures = new double[width];
     stored = new Figures[width];
@@ -166,8 +166,8 @@ final class TotalSearch implements TotalFinder.RowTexts {
     if (!reader.options.getDecimalMark().isEmpty()) {
       return reader.options.getDecimalMark().equals(",");
     }
-    var comma = new Numbers(",", (byte) ',');
-    var point = new Numbers(".", (byte) ',');
+    var comma = new Numbers(",");
+    var point = new Numbers(".");
     int votes =
         reader.header.sample().stream()
             .flatMap(List::stream)

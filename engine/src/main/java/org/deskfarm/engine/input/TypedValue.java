@@ -134,6 +134,11 @@ public final class TypedValue {
     return micros;
   }
 
+  /** Whether {@link #micros} lacks digits of the time that was last read. */
+  boolean isFinerThanMicros() {
+    return time.isFiner;
+  }
+
   public boolean truth() {
     return truth;
   }

@@ -82,6 +82,11 @@ final class ValueJudge {
     return bare;
   }
 
+  /** Quick, and true of most names, addresses and ids. */
+  boolean isSurelyText(Text field) {
+    return value.dates.hasStrayWords(field) && !Numbers.mayBeNumber(field);
+  }
+
   /** Leaves the value in the {@link TypedValue}. A whole number is a BIGINT, however long. */
   ColumnType judge(Text written) {
     Text field = TypedValue.narrowed(written);

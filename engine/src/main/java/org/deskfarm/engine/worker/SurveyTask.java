@@ -8,7 +8,6 @@ import org.deskfarm.engine.input.FileSchema;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.format.wire.TaskOutput;
-import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.Workload;
 
 /** A map of the job that finds the schemas of files which were stored without any. */
@@ -22,7 +21,7 @@ final class SurveyTask {
     for (int done = 0; done < sources.size(); done++) {
       context.progress((double) done / sources.size());
       Source source = sources.get(done);
-      FileSchema schema = FileSchema.judge(source, TextOptions.getDefaultInstance());
+      FileSchema schema = FileSchema.judge(source, workload.getTask().getProgram().getText());
       part.write(Base64.getEncoder().encode(schema.found(source.path()).toByteArray()));
       part.write('\n');
       rows += schema.summary().getRows();

@@ -50,10 +50,26 @@ class HeadersTest {
         "e-mail,url\nal@example.org,https://example.org\n",
         ",paid\n0,10\n",
         "origin,12,24\n2019,100,180\n",
+        "deductible,1000,2500\n17,95,80\n",
+        "origin,1,2,3\n2019,2,3,3\n",
+        "age,2023,2024\n17,1200,2600\n",
         "q1,q2\n5,6\n"
       })
   void ordinaryHeadersPass(String text) throws IOException {
     assertThat(plainRows(DEFAULTS, fetched("/a.csv", text))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "unknown,1000,2500\n17,1200,2600\n23,900,3100\n",
+        "unknown,2019,2021\n17,2018,2022\n23,2020,2020\n",
+        "unknown,105,152,171,183,187\n17,120,161,190,204,209\n",
+        "unknown,100,200,300\n17,150,300,450\n"
+      })
+  void aSeriesLikeThoseBeneathItIsNoSureHeader(String text) {
+    assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", text)))
+        .hasMessageContainingAll("looks like data", "--has-header");
   }
 
   @ParameterizedTest

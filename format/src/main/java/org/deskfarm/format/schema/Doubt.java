@@ -59,6 +59,13 @@ public record Doubt(Allowed allowed, String cause, String cure) {
           "replace");
     }
     Allowed allowed = allowedBy(traits);
+    if (traits.contains(ValueTrait.FINER_THAN_MICROS)) {
+      return ofValues(
+          allowed,
+          "times finer than a microsecond",
+          "a type of times in --types to drop the last digits",
+          allowed != Allowed.PRINTING ? "CAST" : "strptime");
+    }
     // Postcodes, say, which have the same order as text and as numbers.
     boolean sortAlike =
         allowed == Allowed.MATCHING && column.getDigits() > 0 && !traits.contains(ValueTrait.WORD);

@@ -60,6 +60,27 @@ public final class OptionsInForce {
     return options.build();
   }
 
+  /**
+   * The reader's decimal mark and prefixes that a file doesn't take, though it says nothing against
+   * them. They may have been meant for it or not, so a reader refuses what they would change. No
+   * put can settle that for a job's output, which is read as its job wrote it.
+   */
+  public static TextOptions withheld(@Nullable TextOptions own, TextOptions reader) {
+    var withheld = TextOptions.newBuilder();
+    if (own != null && !own.hasOutput() && tellHowItWasSaved(own)) {
+      withheld.setDecimalMark(own.getDecimalMark().isEmpty() ? reader.getDecimalMark() : "");
+      reader.getSkipPrefixesList().stream()
+          .filter(prefix -> !own.getSkipPrefixesList().contains(prefix))
+          .forEach(withheld::addSkipPrefixes);
+    }
+    return withheld.build();
+  }
+
+  /** Whether a query's options are for this file: a job wrote it, so no put could give it any. */
+  public static boolean takesThoseOfQuery(@Nullable TextOptions own) {
+    return own != null && own.hasOutput() && !own.getOutput().getFromQuery();
+  }
+
   private static boolean tellHowItWasSaved(TextOptions own) {
     return any(
         own.toBuilder()

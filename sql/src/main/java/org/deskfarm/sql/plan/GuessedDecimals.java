@@ -8,10 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
@@ -25,12 +25,11 @@ import org.deskfarm.sql.plan.GuessedValues.Value;
  * where, a trial statement is planned in which each such call is inside a struct with a label.
  */
 final class GuessedDecimals {
-  private static final Set<String> PERCENTILES = Set.of("median", "quantile_cont", "mad");
-
   /** An exact product with more decimals would have under 14 whole digits. */
   private static final int MOST_EXACT_SCALE = 24;
 
   private static final String AS_DOUBLE = "CAST(x AS DOUBLE)";
+  private static final String AS_DOUBLES = "CAST(x AS DOUBLE[])";
 
   /** Unlike a cast, it keeps whatever scale the value has, and leaves a DOUBLE as it is. */
   private static final String WIDENED = "coalesce(x, NULL::DECIMAL(19, 0))";
@@ -68,14 +67,12 @@ final class GuessedDecimals {
       }
     }
     var values = new GuessedValues(plain);
-    List<String> calls =
-        values.all().stream()
-            .filter(Value::guessed)
-            .map(each -> each.expression().getFunction())
-            .toList();
-    boolean cut = calls.stream().anyMatch(PERCENTILES::contains);
+    List<PlanExpression> calls =
+        values.all().stream().filter(Value::guessed).map(Value::expression).toList();
+    boolean cut = calls.stream().anyMatch(Interpolations::include);
+    boolean multiplies = calls.stream().anyMatch(call -> call.getFunction().equals("*"));
     try {
-      if (cut || calls.contains("*") || !values.results().isEmpty()) {
+      if (cut || multiplies || !values.results().isEmpty()) {
         if (!planner.apply(trees.print(tree)).equals(plain)) {
           throw RefusedStatementException.unsupported("what DuckDB prints with another meaning");
         }
@@ -106,7 +103,7 @@ final class GuessedDecimals {
         trees.edit(
             tree,
             (written, node) -> {
-              if (isProduct(node) || isPercentile(node)) {
+              if (isProduct(node) || Interpolations.mayInclude(node)) {
                 cast(node, found.getOrDefault(label(written), List.of()), overlong);
               }
               return node;
@@ -121,7 +118,7 @@ final class GuessedDecimals {
         node.add("qualified_name", trees.wrap(node, "x + 1").get("qualified_name"));
       }
       return trees.wrap(node, inStruct(label(written)));
-    } else if (isPercentile(node)) {
+    } else if (Interpolations.mayInclude(node)) {
       if (!word(node, "schema").isEmpty()) {
         // In paid.median(), only the binder knows that paid is the argument.
         throw RefusedStatementException.unsupported("a percentile after a dot");
@@ -139,8 +136,12 @@ final class GuessedDecimals {
         structs.stream().filter(Value::guessed).map(GuessedDecimals::type).toList();
     String template;
     if (guessed.stream()
-        .anyMatch(type -> isPercentile(call) || overlong || type.getScale() > MOST_EXACT_SCALE)) {
-      template = AS_DOUBLE;
+        .anyMatch(
+            type ->
+                Interpolations.mayInclude(call)
+                    || overlong
+                    || type.getScale() > MOST_EXACT_SCALE)) {
+      template = Interpolations.takesList(call) ? AS_DOUBLES : AS_DOUBLE;
     } else if (guessed.stream()
         .anyMatch(type -> type.getPrecision() == ColumnTypes.SHORT_PRECISION)) {
       template = WIDENED;
@@ -189,15 +190,13 @@ final class GuessedDecimals {
         .formatted(label, label);
   }
 
+  /** That of its value, or of that list's elements. */
   private static SqlType type(Value struct) {
-    return struct.expression().getArguments(0).getType();
+    SqlType type = struct.expression().getArguments(0).getType();
+    return type.getKind() == Kind.LIST ? type.getMembers(0).getType() : type;
   }
 
   private static boolean isProduct(JsonObject node) {
     return word(node, "function_name").equals("*");
-  }
-
-  private static boolean isPercentile(JsonObject node) {
-    return PERCENTILES.contains(word(node, "function_name"));
   }
 }

@@ -88,7 +88,9 @@ public final class QueryPlanner implements AutoCloseable {
       for (int place = 0; place < plan.getTablesCount(); place++) {
         run(LeafReader.standIn(plan.getTables(place), place));
       }
-      String bound = withCasts(parsed.withVariables(QueryParameters.listsAmong(parameters)), plan);
+      String written = parsed.withVariables(QueryParameters.listsAmong(parameters));
+      parameters.forEach((name, value) -> refuseRounding(name, value, written, plan));
+      String bound = withCasts(written, plan);
       try {
         plan.addAllNames(
             select("column_name FROM (DESCRIBE FROM query(" + SqlText.literal(bound) + "))"));
@@ -103,6 +105,21 @@ public final class QueryPlanner implements AutoCloseable {
     } finally {
       rollBack();
     }
+  }
+
+  private void refuseRounding(
+      String name, PlanExpression value, String statement, QueryPlan.Builder plan) {
+    RoundedParameters.refuse(
+        name,
+        value,
+        standIn -> {
+          setVariable(name, standIn);
+          try {
+            return addNodes(statement, plan.clone()).build();
+          } finally {
+            setVariable(name, value);
+          }
+        });
   }
 
   /** Also notes in the plan, which has its tables, the results whose types are guessed. */
@@ -218,11 +235,15 @@ public final class QueryPlanner implements AutoCloseable {
                     ? "$" + name + " has two values."
                     : "The statement has no $" + written + ".");
           }
-          run("SET VARIABLE " + SqlText.identifier(name) + " = " + QueryParameters.print(value));
+          setVariable(name, value);
         });
     if (!missing.isEmpty()) {
       throw new RefusedStatementException("$" + missing.getFirst() + " has no value.");
     }
+  }
+
+  private void setVariable(String name, PlanExpression value) {
+    run("SET VARIABLE " + SqlText.identifier(name) + " = " + QueryParameters.print(value));
   }
 
   private List<String> select(String column) {

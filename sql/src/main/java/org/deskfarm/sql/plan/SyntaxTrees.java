@@ -81,6 +81,13 @@ final class SyntaxTrees {
     return tree;
   }
 
+  /** In lower case. Empty unless the expression is a constant. */
+  static String constant(JsonObject expression) {
+    return expression.get("literal") instanceof JsonObject value
+        ? ParsedStatement.word(value, "text")
+        : "";
+  }
+
   private void keepNames(@Nullable JsonElement written, @Nullable JsonElement edited) {
     if (written instanceof JsonArray before && edited instanceof JsonArray after) {
       for (int at = 0; at < before.size(); at++) {

@@ -36,6 +36,11 @@ class GuessedDecimalsTest {
         "SELECT quantile_cont(paid, [0.37, 0.5])[1], median(paid) FILTER (id > 1) + 1 FROM '/t'",
         "SELECT median(paid) OVER (ORDER BY id) FROM '/t' ORDER BY id DESC",
         "SELECT median(COLUMNS('paid|rate|id')) FROM '/t'",
+        "SELECT list_median(l), list_mad(l), list_aggregate(l, 'Quantile_Cont', 0.37),"
+            + " array_aggr(l, 'me' || 'dian') FROM (SELECT list(paid ORDER BY id) l FROM '/t')",
+        "SELECT list(paid ORDER BY id).list_median() FROM '/t'",
+        "SELECT fill(if(id IN (0, 4), paid, NULL)) OVER (ORDER BY id ** 3) FROM '/t' ORDER BY id <>"
+            + " 1",
         "WITH s AS (SELECT sum(paid) x FROM '/t' GROUP BY id) SELECT median(x) * 3, (SELECT mad(x)"
             + " FROM s) FROM s",
         "SELECT \"median(paid)\" FROM (SELECT median(paid) FROM '/t')",
@@ -68,6 +73,8 @@ class GuessedDecimalsTest {
       strings = {
         "SELECT sum(paid), min(rate), quantile_disc(paid, 0.5), median(due), max(id * 2) FROM '/t'",
         "SELECT median(paid::DECIMAL(12, 2)) FROM '/t'",
+        "SELECT typeof(list_aggr(l, 'sum')), list_aggr(l, 'max'), list_median(l::DECIMAL(12, 2)[])"
+            + " FROM (SELECT list(paid ORDER BY id) l FROM '/t')",
         "SELECT median(d.paid), max(d.paid * d.rate), sum(t.paid) FROM '/declared' d JOIN '/t' t"
             + " USING (id)"
       })

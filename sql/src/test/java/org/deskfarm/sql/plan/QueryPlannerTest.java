@@ -177,6 +177,30 @@ class QueryPlannerTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "id > $x",
+        "id = $x",
+        "id IN ($x, 7)",
+        "id BETWEEN $x AND 9",
+        "coalesce(nullif(id, 2), $x) > 1",
+        "id::DECIMAL(9, 1) < $x"
+      })
+  void textIsNotRoundedToANumber(String condition) {
+    for (String text : List.of("01.55", "'1.55'", "1.55 ", "0155e-2")) {
+      assertRefused("FROM '/a' WHERE " + condition, Map.of("x", text), "would be rounded");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id::VARCHAR <> $x", "id / 2 > $x", "id::DECIMAL(9, 1) > $x"})
+  void textThatLosesNothingIsTaken(String condition) {
+    String count = "SELECT count(*) FROM '/a' WHERE " + condition;
+    assertThat(answer(count, Map.of("x", "01.5")))
+        .isEqualTo(TWINS.plain().run(count.replace("$x", "'01.5'")).getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "FROM '/a' ORDER BY $by",
         "SELECT list(k ORDER BY $by) FROM '/a'",
         "SELECT row_number() OVER (ORDER BY $by) FROM '/a'",
