@@ -40,10 +40,42 @@ final class DashboardVerdictIT extends OnOneFarm {
     }
   }
 
+  @Test
+  void aUserWhoIsOverHisQuotaCanRunNoJob(@TempDir Path profile) throws Exception {
+    farm.ok("user", "add", "bob");
+    farm.ok("--profile=bob.profile", "put", write("june.csv", "a\n".repeat(1_000)), "/bob/");
+    farm.ok("user", "quota", "bob", "1kB");
+    try (var browser = new Browser(profile)) {
+      serve(browser, "--profile=bob.profile", "dashboard", "--input", "/bob");
+
+      browser.awaitText("tonight", "Cannot commit", "bob has a quota of 1");
+    }
+  }
+
+  @Test
+  void aUserWhoMayReadNothingIsToldSo(@TempDir Path profile, @TempDir Path later) throws Exception {
+    farm.ok("user", "add", "eve");
+    farm.ok("put", write("july.csv", "a\n"), "/closed/");
+    try (var browser = new Browser(profile)) {
+      serve(browser, "--profile=eve.profile", "dashboard");
+      browser.awaitText("tonight", "Empty", "No stored file is shared with you");
+    }
+
+    farm.ok("share", "/closed", "--with", "eve");
+    try (var browser = new Browser(later)) {
+      serve(browser, "--profile=eve.profile", "dashboard");
+      browser.awaitText("tonight", "In reach");
+    }
+  }
+
   private void open(Browser browser, String input) throws Exception {
-    Deskfarm dashboard = begin("dashboard", "--input", input);
+    serve(browser, "dashboard", "--input", input);
+    browser.awaitText("tonight", input);
+  }
+
+  private void serve(Browser browser, Object... command) throws Exception {
+    Deskfarm dashboard = begin(command);
     Farm.eventually("there is a link", () -> dashboard.out().endsWith("/\n"));
     browser.open(URI.create(dashboard.out().strip()));
-    browser.awaitText("tonight", input);
   }
 }

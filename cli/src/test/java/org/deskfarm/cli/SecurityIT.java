@@ -80,7 +80,7 @@ class SecurityIT extends InOneOffice {
     office.kill("stolen");
     office.ok("peer", "revoke", "stolen");
     assertThat(office.start("stolen").await().expect(4).err()).contains("revoked");
-    assertThat(office.listed("state")).containsEntry("stolen", "lost");
+    assertThat(office.listed("state")).containsEntry("stolen", "removed");
   }
 
   @Test

@@ -89,6 +89,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public ClusterStatus status() throws Unreachable, InterruptedException {
+    requests.refreshSeats();
     return status(requests);
   }
 

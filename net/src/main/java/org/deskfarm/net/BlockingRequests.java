@@ -10,6 +10,7 @@ import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.core.quorum.log.QuorumStatus;
+import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 
@@ -53,6 +54,17 @@ public final class BlockingRequests implements Requests {
       throw new Refused(reply.getRefusal());
     }
     return reply;
+  }
+
+  /** Has the leader name today's seats, ahead of its answer to the next request. */
+  public void refreshSeats() {
+    loop.execute(
+        () -> {
+          Contact leader = directory.leader();
+          if (leader != null) {
+            directory.ask(leader);
+          }
+        });
   }
 
   /** Which seats answer. It needs no quorum, and takes a second and a half. */

@@ -14,6 +14,8 @@ public final class PeerMain {
   /** The exit status after which a service manager should not start the peer again. */
   public static final int REVOKED = 4;
 
+  public static final String REVOKED_WORDS = "This peer has been revoked.";
+
   /** The exit status after which the peer is to be started again, as another release. */
   public static final int SWITCHED = 5;
 
@@ -106,7 +108,7 @@ public final class PeerMain {
   }
 
   private static void stopAsRevoked() {
-    System.err.println("This peer has been revoked.");
+    System.err.println(REVOKED_WORDS);
     System.exit(REVOKED);
   }
 

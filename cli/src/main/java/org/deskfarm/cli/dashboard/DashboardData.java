@@ -1,5 +1,7 @@
 package org.deskfarm.cli.dashboard;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.gson.Gson;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -25,6 +27,7 @@ import org.deskfarm.format.wire.Margin;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.Span;
+import org.deskfarm.format.wire.UserUsage;
 import org.deskfarm.net.Credentials;
 
 /** What the page shows, read from a cluster with the user's own credentials. */
@@ -38,6 +41,8 @@ final class DashboardData implements Server.Source {
   private final Rationed<ClusterStatus> figures;
   private final Rationed<List<JobStatus>> jobs;
   private final Rationed<CensusTotals> census;
+  private final Rationed<List<UserUsage>> usage;
+  private final Rationed<Boolean> mayRead;
   private final Rationed<JsonElement> reach = new Rationed<>(THOROUGH, this::checkInputs);
   private final Rationed<List<String>> problems = new Rationed<>(THOROUGH, this::checkOtherFiles);
 
@@ -47,6 +52,9 @@ final class DashboardData implements Server.Source {
     status = new Rationed<>(QUICK, cluster::status);
     figures = new Rationed<>(QUICK, cluster::statusForMetrics);
     jobs = new Rationed<>(QUICK, () -> cluster.jobs().list());
+    usage = new Rationed<>(THOROUGH, () -> cluster.names().usage());
+    mayRead =
+        new Rationed<>(THOROUGH, () -> !inputs.isEmpty() || !cluster.names().list("/").isEmpty());
     census = new Rationed<>(THOROUGH, () -> CensusTotals.take(cluster.requests()));
   }
 
@@ -69,6 +77,9 @@ final class DashboardData implements Server.Source {
     JsonObject data = new Gson().toJsonTree(census.get()).getAsJsonObject();
     data.add("inputs", reach.get());
     data.add("problems", JsonOption.strings(problems.get()));
+    data.addProperty("nothing_to_read", !mayRead.get());
+    data.addProperty(
+        "over_quota", usage.get().stream().map(UserUsage::getObjection).collect(joining()));
     return data;
   }
 

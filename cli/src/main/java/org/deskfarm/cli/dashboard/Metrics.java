@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import org.deskfarm.cli.office.StatusText;
 import org.deskfarm.cli.text.Escapes;
 import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.format.topology.Tier;
@@ -85,7 +86,7 @@ final class Metrics {
   private void addPeers(List<PeerStatus> peers) {
     Function<PeerStatus, Labels> floor =
         peer -> Labels.of("floor", label(Tier.FLOOR.of(peer.getInfo())));
-    sum("peers", "PCs.", peers, p -> floor.apply(p).add("state", word(p.getPresence())), _ -> 1);
+    sum("peers", "PCs.", peers, p -> floor.apply(p).add("state", StatusText.state(p)), _ -> 1);
     var present = peers.stream().filter(peer -> peer.getPresence() == Presence.PRESENT).toList();
     sum("slots", "Task slots of present PCs.", present, floor, p -> p.getInfo().getSlots());
     sum("running_attempts", "Attempts under way.", present, floor, PeerStatus::getRunningAttempts);

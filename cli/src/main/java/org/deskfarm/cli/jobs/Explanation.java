@@ -16,7 +16,7 @@ import org.deskfarm.format.wire.TaskTimes;
 
 /** Says where a job's time went. */
 final class Explanation {
-  /** A task or key range counts as an outlier at this multiple of the mean. */
+  /** A task or key range counts as an outlier at this multiple of the others' mean. */
   private static final int SKEW = 3;
 
   /** Outliers shorter than this are start-up noise. */
@@ -49,24 +49,39 @@ final class Explanation {
   /** How long each took, in their order. */
   Map<String, String> phases() {
     long elapsed = job.getElapsedMillis();
-    long firstMap = job.getMapsDone() > 0 ? figures.getFirstMapDoneMillis() : elapsed;
-    long allMaps = figures.getMapsDoneMillis() > 0 ? figures.getMapsDoneMillis() : elapsed;
     Map<String, String> phases = new LinkedHashMap<>();
     long start = job.getWaiting() ? elapsed : figures.getAfterMillis();
     if (start > 0) {
       phases.put("waiting for " + JobText.earlierJobs(job), duration(start));
+      if (start >= elapsed) {
+        return phases;
+      }
     }
+    long firstMap = endOfPhase(figures.getFirstMapDoneMillis(), start);
     phases.put(
         (start > 0 ? "start" : "submit") + " to first finished map", duration(firstMap - start));
     if (hasSeveralStages()) {
-      phases.put("the rest of its stages", duration(Math.max(0, elapsed - firstMap)));
-      return phases;
+      phases.put("the rest of its stages", duration(elapsed - firstMap));
+    } else if (reached(figures.getFirstMapDoneMillis())) {
+      long allMaps = endOfPhase(figures.getMapsDoneMillis(), firstMap);
+      phases.put("other maps", duration(allMaps - firstMap));
+      if (reached(figures.getMapsDoneMillis())) {
+        phases.put(
+            job.getReducers() > 0 ? "reduce and commit" : "commit", duration(elapsed - allMaps));
+      }
     }
-    phases.put("other maps", duration(Math.max(0, allMaps - firstMap)));
-    phases.put(
-        job.getReducers() > 0 ? "reduce and commit" : "commit",
-        duration(Math.max(0, elapsed - allMaps)));
     return phases;
+  }
+
+  /** A mark is 0 until the job gets there. One that committed may have had nothing to map. */
+  private boolean reached(long mark) {
+    return mark > 0 || job.getState() == JobState.COMMITTED;
+  }
+
+  private long endOfPhase(long mark, long start) {
+    return mark > 0
+        ? Math.min(Math.max(mark, start), job.getElapsedMillis())
+        : job.getElapsedMillis();
   }
 
   /** Then maps and reduces take turns, and one stage's tasks are no measure for another's. */
@@ -113,11 +128,15 @@ final class Explanation {
     if (after >= LEAST_WAIT_MILLIS) {
       findings.add("Waiting: " + duration(after) + " for " + JobText.earlierJobs(job) + ".");
     }
-    if (figures.getAbsentMillis() >= LEAST_WAIT_MILLIS) {
+    // No number of PCs would have made it quicker than its longest map.
+    long absent =
+        Math.min(
+            figures.getAbsentMillis(),
+            job.getElapsedMillis() - figures.getMapTimes().getLongestRunMillis());
+    if (absent >= LEAST_WAIT_MILLIS) {
       findings.add(
           "Absence: about %s lost with up to %s away or without slots."
-              .formatted(
-                  duration(figures.getAbsentMillis()), count(figures.getMostAbsentPeers(), "PC")));
+              .formatted(duration(absent), count(figures.getMostAbsentPeers(), "PC")));
     }
     if (figures.getRetries() > 0) {
       findings.add(
@@ -171,29 +190,35 @@ final class Explanation {
   private void addSkew(List<String> findings) {
     addSlowTask(findings, "map", job.getMapsDone(), figures.getMapTimes());
     addSlowTask(findings, "reducer", job.getRangesDone(), figures.getReduceTimes());
-    long meanRange = figures.getShuffleBytes() / Math.max(1, job.getRanges());
+    long meanRange =
+        meanOfOthers(figures.getShuffleBytes(), figures.getLargestRangeBytes(), job.getRanges());
     if (figures.getLargestRangeBytes() > SKEW * meanRange) {
       findings.add(
           "Skew: one reducer gets "
               + bytes(figures.getLargestRangeBytes())
-              + " and the mean is "
+              + " and the others' mean is "
               + bytes(meanRange)
               + ". A finer key or a combiner would spread it.");
     }
   }
 
   private static void addSlowTask(List<String> findings, String kind, int done, TaskTimes times) {
-    long mean = times.getRunMillis() / Math.max(1, done);
+    long mean = meanOfOthers(times.getRunMillis(), times.getLongestRunMillis(), done);
     if (times.getLongestRunMillis() > Math.max(SKEW * mean, NOTICEABLE_MILLIS)) {
       findings.add(
           "Skew: the slowest "
               + kind
               + " computed for "
               + duration(times.getLongestRunMillis())
-              + " and the mean is "
+              + " and the others' mean is "
               + duration(mean)
               + ".");
     }
+  }
+
+  /** With no others, the largest is its own measure. */
+  private static long meanOfOthers(long total, long largest, int count) {
+    return count < 2 ? largest : Math.max(0, total - largest) / (count - 1);
   }
 
   private static void addCount(

@@ -66,8 +66,8 @@ public final class JobOptions {
       names = "--token",
       paramLabel = "TEXT",
       description =
-          "Makes the command safe to repeat: it joins your job with this token, unless that one"
-              + " failed.")
+          "Makes the command safe to repeat: it joins your job with this token if the code, options"
+              + " and input are the same, and it is running or its output is intact.")
   private String token = "";
 
   @Option(names = "--detach", description = "Print the job's id, and don't wait.")

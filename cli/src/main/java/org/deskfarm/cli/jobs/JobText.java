@@ -76,8 +76,7 @@ public final class JobText {
     }
     return "waiting for "
         + count(stall.getChunks(), "chunk")
-        + " of "
-        + String.join(", ", stall.getFilesList())
+        + (stall.getFilesCount() == 0 ? "" : " of " + String.join(", ", stall.getFilesList()))
         + "; absent PCs that hold them: "
         + (stall.getAbsentPeersCount() == 0
             ? "none known"

@@ -31,7 +31,8 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
     UNCALLABLE,
     DRAINING,
     QUARANTINED,
-    JOINED;
+    JOINED,
+    REMOVED;
 
     @Override
     public String toString() {
@@ -106,7 +107,9 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
   }
 
   private static State state(ClusterStatus status, PeerStatus peer) {
-    if (peer.getInfo().getDraining()) {
+    if (peer.getRemoved()) {
+      return State.REMOVED;
+    } else if (peer.getInfo().getDraining()) {
       return State.DRAINING;
     }
     return StatusText.quarantined(status, peer)
@@ -124,7 +127,7 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
     fields.put("switch", info.getSwitchName());
     fields.put(
         "address", row.state == State.JOINED ? "" : contact.getHost() + ":" + contact.getPort());
-    fields.put("seat", seat(info));
+    fields.put("seat", seat(row));
     fields.put("version", info.getRelease().getVersion());
     fields.put("last_seen", row.lastSeen().map(date).orElse(""));
     fields.put("invitation", row.invitation);
@@ -133,8 +136,8 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
     return fields;
   }
 
-  private String seat(PeerInfo info) {
-    String name = info.getContact().getName();
+  private String seat(Row row) {
+    String name = row.name();
     if (status.getLeader().equals(name)) {
       return "leader";
     } else if (status.getSeatsList().contains(name)) {
@@ -142,6 +145,6 @@ record PeerListing(ClusterStatus status, List<Row> rows) {
     } else if (status.getStandbysList().contains(name)) {
       return "standby";
     }
-    return info.getMayHoldSeat() ? "allowed" : "never";
+    return row.info().getMayHoldSeat() && row.state != State.REMOVED ? "allowed" : "never";
   }
 }

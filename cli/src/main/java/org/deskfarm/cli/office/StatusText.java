@@ -26,7 +26,7 @@ import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.QuarantinedPeer;
 
 /** The cluster, described for people. */
-final class StatusText {
+public final class StatusText {
   private static final int MOST_NAMED = 8;
 
   private StatusText() {}
@@ -40,7 +40,8 @@ final class StatusText {
             + count(status, Presence.AWAY)
             + " away, "
             + count(status, Presence.LOST)
-            + " lost");
+            + " lost"
+            + (removed(status) > 0 ? ", " + removed(status) + " removed" : ""));
     List<String> uncallable =
         running(status).stream()
             .filter(peer -> peer.getPresence() == Presence.UNCALLABLE)
@@ -115,6 +116,9 @@ final class StatusText {
     var table = new TextTable("ll");
     table.row("leader", "none");
     table.row("seats", names(roll.seats()));
+    if (roll.missing().equals(roll.seats()) && roll.reasons().isEmpty()) {
+      table.row("", "none answers, so these are as this profile last knew them");
+    }
     table.row("missing seats", names(roll.missing()));
     roll.reasons().forEach((peer, why) -> table.row("peer " + peer, "runs, but " + why));
     int needed = roll.seats().size() / 2 + 1;
@@ -167,7 +171,13 @@ final class StatusText {
   }
 
   static long count(ClusterStatus status, Presence presence) {
-    return status.getPeersList().stream().filter(peer -> peer.getPresence() == presence).count();
+    return status.getPeersList().stream()
+        .filter(peer -> peer.getPresence() == presence && !peer.getRemoved())
+        .count();
+  }
+
+  private static long removed(ClusterStatus status) {
+    return status.getPeersList().stream().filter(PeerStatus::getRemoved).count();
   }
 
   static List<String> missingSeats(ClusterStatus status) {
@@ -198,8 +208,8 @@ final class StatusText {
     return peer.getInfo().getContact().getName();
   }
 
-  static String state(PeerStatus peer) {
-    return peer.getPresence().name().toLowerCase(Locale.ROOT);
+  public static String state(PeerStatus peer) {
+    return peer.getRemoved() ? "removed" : peer.getPresence().name().toLowerCase(Locale.ROOT);
   }
 
   /** Those that are in touch with the leader, whether or not they can be called. */

@@ -236,24 +236,28 @@ function advise(advice, holders) {
 
 const destroyed = problem => /no copy is left(, unless on a PC that .*)?$/.test(problem);
 
-function showInputs(checked, elsewhere, total, outOfReach) {
+function showInputs(data, total) {
+  const checked = Object.entries(data.inputs);
+  const elsewhere = data.problems;
+  const stops = [data.over_quota && `${data.over_quota}.`, ...obstacles].filter(Boolean);
   const notes = checked.flatMap(([path, input]) => input.refusal ? [input.refusal] : [
     `${path}: ${number(input.chunks - input.unreachable)} of ${count(input.chunks, 'chunk')} readable`,
     ...(input.unreachable > 0 ? input.problems.toSorted((a, b) => destroyed(b) - destroyed(a)).slice(0, 2) : []),
   ]);
-  if (checked.length === 0 && total > 0) notes.push('Every stored file can be read.');
+  if (data.nothing_to_read && !seesAll) notes.push('No stored file is shared with you.');
+  else if (checked.length === 0 && !data.nothing_to_read) notes.push(`Every ${seesAll ? 'stored file' : 'file that is open to you'} can be read.`);
   const lostElsewhere = elsewhere.filter(problem => destroyed(problem) && !notes.includes(problem)).slice(0, 2);
-  if (outOfReach > 0 && elsewhere.length === 0 && !checked.some(([, input]) => input.unreachable > 0)) {
+  if (data.chunks.OUT_OF_REACH > 0 && elsewhere.length === 0 && !checked.some(([, input]) => input.unreachable > 0)) {
     notes.push(`What is out of reach is in the trash${seesAll ? ' or a snapshot' : ', a snapshot or files that you may not read'}.`);
   }
-  notes.push(...lostElsewhere, ...obstacles, ...doubts);
+  notes.push(...lostElsewhere, ...stops, ...doubts);
   if (checked.some(([, input]) => input.forbidden)) showFigure('tonight', 'bad', 'Not shared', ...notes);
   else if (checked.some(([, input]) => input.refusal)) showFigure('tonight', 'bad', 'Not found', ...notes);
   else if (checked.some(([, input]) => input.problems.some(destroyed))) showFigure('tonight', 'bad', 'Data lost', ...notes);
   else if (checked.some(([, input]) => input.unreachable > 0)) showFigure('tonight', 'bad', 'Out of reach', ...notes);
-  else if (obstacles.length > 0) showFigure('tonight', 'bad', 'Cannot commit', ...notes);
+  else if (stops.length > 0) showFigure('tonight', 'bad', 'Cannot commit', ...notes);
   else if (lostElsewhere.length > 0) showFigure('tonight', 'bad', 'Other data lost', ...notes);
-  else if (total === 0 || checked.some(([, input]) => input.chunks === 0)) showFigure('tonight', 'warn', 'Empty', ...notes);
+  else if (total === 0 || data.nothing_to_read || checked.some(([, input]) => input.chunks === 0)) showFigure('tonight', 'warn', 'Empty', ...notes);
   else if (doubts.length > 0) showFigure('tonight', 'warn', 'May have to wait', ...notes);
   else showFigure('tonight', 'good', 'In reach', ...notes);
 }
@@ -261,7 +265,7 @@ function showInputs(checked, elsewhere, total, outOfReach) {
 async function readData() {
   const data = await read('data', 120);
   const total = sum(Object.values(data.chunks), chunks => chunks);
-  showInputs(Object.entries(data.inputs), data.problems, total, data.chunks.OUT_OF_REACH);
+  showInputs(data, total);
   fill(byId('margins'),
     ...Object.entries(MARGINS).map(([margin, [words, tone]]) => {
       const chunks = data.chunks[margin];

@@ -230,6 +230,30 @@ class ServerTest {
   }
 
   @Test
+  void thePageShowsADrainADeadlineWorkingHoursAndFullDisks(@TempDir Path folder) throws Exception {
+    office.dataLost = false;
+    office.jobChange = job -> job.setDeadlineMillis(1_000).setLate(true);
+    office.statusChange = status -> status.getPeersBuilder(9).getInfoBuilder().setDraining(true);
+    try (var browser = new Browser(folder)) {
+      browser.open(link);
+      browser.awaitText("floors", "1 PC draining");
+      browser.awaitText("jobs", "late");
+      browser.awaitText("story", "It is set to miss its deadline");
+
+      // In working hours a desktop offers no slots.
+      office.statusChange =
+          status -> status.getPeersBuilderList().forEach(peer -> peer.getInfoBuilder().setSlots(0));
+      browser.awaitText("floors", "PCs busy");
+      browser.awaitText("tasks", "sharing 0 slots");
+
+      office.statusChange =
+          status ->
+              status.getPeersBuilderList().forEach(peer -> peer.getDiskBuilder().setFreeBytes(0));
+      browser.awaitText("tonight", "Cannot commit", "have room, and there are 0");
+    }
+  }
+
+  @Test
   void departuresAreCountedThroughAChangeOfLeader(@TempDir Path folder) throws Exception {
     office.jobChange = job -> job.getFiguresBuilder().setLeaderChanges(1);
     try (var browser = new Browser(folder)) {

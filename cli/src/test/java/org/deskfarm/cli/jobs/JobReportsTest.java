@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.Map;
 import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.core.jobs.state.StageFigures;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -71,7 +72,8 @@ final class JobReportsTest {
 
   @Test
   void theExplanationNamesAbsentPcsEarlierJobsAndWhatALeaderTookWithIt() {
-    JobStatus.Builder job = JobStatus.newBuilder().setState(JobState.COMMITTED).addAfter(7);
+    JobStatus.Builder job =
+        JobStatus.newBuilder().setState(JobState.COMMITTED).setElapsedMillis(100_000).addAfter(7);
     job.getFiguresBuilder()
         .setAfterMillis(50_000)
         .setAbsentMillis(23_000)
@@ -120,5 +122,61 @@ final class JobReportsTest {
             "job 4 is waiting for 2 chunks of /claims/a.csv; absent PCs that hold them: pc7",
             "job 4 is waiting for 2 chunks of /claims/a.csv; absent PCs that hold them: pc7, pc9",
             "job 4 is moving again");
+  }
+
+  @Test
+  void anOutlierIsMeasuredAgainstTheOthers() {
+    JobStatus.Builder job = JobStatus.newBuilder().setState(JobState.COMMITTED).setMapsDone(2);
+    job.setReducers(3)
+        .setRanges(3)
+        .setRangesDone(3)
+        .getFiguresBuilder()
+        .setShuffleBytes(100_000_000)
+        .setLargestRangeBytes(98_000_000)
+        .setMapTimes(TaskTimes.newBuilder().setRunMillis(24_400).setLongestRunMillis(24_000));
+
+    assertThat(String.join("\n", new Explanation(job.build()).findings()))
+        .contains("one reducer gets 98.0 MB", "1.0 MB", "slowest map computed for 24.0 s");
+  }
+
+  @Test
+  void aLoneTaskIsNoOutlier() {
+    JobStatus.Builder job = JobStatus.newBuilder().setState(JobState.COMMITTED).setMapsDone(1);
+    job.setReducers(1)
+        .setRanges(1)
+        .getFiguresBuilder()
+        .setShuffleBytes(100_000_000)
+        .setLargestRangeBytes(100_000_000)
+        .setMapTimes(TaskTimes.newBuilder().setRunMillis(24_000).setLongestRunMillis(24_000));
+
+    assertThat(new Explanation(job.build()).toString()).doesNotContain("Skew");
+  }
+
+  @Test
+  void aQueryThatFailedInItsFirstMapHasOnePhase() {
+    JobStatus.Builder query =
+        JobStatus.newBuilder().setState(JobState.FAILED).setElapsedMillis(3_000);
+    StageFigures.add(query, JobStatus.newBuilder().setSubmittedMillis(100).build());
+
+    assertThat(new Explanation(query.build()).phases())
+        .containsExactly(Map.entry("submit to first finished map", "3.0 s"));
+  }
+
+  @Test
+  void aQueryThatIsStillMappingHasNotBegunToCommit() {
+    JobStatus.Builder query = JobStatus.newBuilder().setElapsedMillis(3_000);
+    var stage = JobStatus.newBuilder().setSubmittedMillis(100).setMapsDone(1);
+    stage.getFiguresBuilder().setFirstMapDoneMillis(900);
+    StageFigures.add(query, stage.build());
+
+    assertThat(new Explanation(query.build()).phases())
+        .containsExactly(
+            Map.entry("submit to first finished map", "1.0 s"), Map.entry("other maps", "2.0 s"));
+  }
+
+  @Test
+  void aStallWhoseFilesAreWithheldIsAWholeSentence() {
+    assertThat(JobText.stall(Stall.newBuilder().setChunks(2).addAbsentPeers("pc-1").build()))
+        .isEqualTo("waiting for 2 chunks; absent PCs that hold them: pc-1");
   }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.lab.local.ProcessGroup.Signal;
 import org.deskfarm.net.PrivateFiles;
+import org.deskfarm.peer.PeerMain;
 
 /** One peer of a local cluster, and what an office can do to it and its tasks. */
 public final class LocalPeer {
@@ -120,6 +121,27 @@ public final class LocalPeer {
     if (isRunning()) {
       return;
     }
+    List<String> last = lastWords();
+    // A peer outlives the process that could read its exit status.
+    throw last.contains(PeerMain.REVOKED_WORDS)
+        ? new Revoked(number)
+        : new IOException(
+            "peer %d has stopped. The end of %s:\n%s"
+                .formatted(number, layout.log(number), String.join("\n", last)));
+  }
+
+  static final class Revoked extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final int number;
+
+    Revoked(int number) {
+      super("peer " + number + " has been revoked");
+      this.number = number;
+    }
+  }
+
+  private List<String> lastWords() throws IOException {
     try (var log = new RandomAccessFile(layout.log(number).toFile(), "r")) {
       byte[] tail = new byte[(int) Math.min(log.length(), LOG_TAIL_BYTES)];
       log.seek(log.length() - tail.length);
@@ -127,10 +149,7 @@ public final class LocalPeer {
       // Stack frames would crowd out the cause.
       List<String> lines =
           new String(tail, UTF_8).lines().filter(line -> !line.startsWith("\t")).toList();
-      List<String> last = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
-      throw new IOException(
-          "peer %d has stopped. The end of %s:\n%s"
-              .formatted(number, layout.log(number), String.join("\n", last)));
+      return lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
     }
   }
 }

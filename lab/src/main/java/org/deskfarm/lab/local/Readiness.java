@@ -2,6 +2,7 @@ package org.deskfarm.lab.local;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.core.env.Requests.Unreachable;
@@ -34,15 +35,18 @@ final class Readiness {
   }
 
   void awaitEveryone() throws IOException, InterruptedException {
-    List<Integer> everyone = IntStream.range(0, plan.peers()).boxed().toList();
-    int seats = plan.peers() < 3 ? 1 : plan.peers() < 5 ? 3 : plan.peers() < 9 ? 5 : 7;
+    List<Integer> awaited = new ArrayList<>(IntStream.range(0, plan.peers()).boxed().toList());
     boolean founded = plan.founded();
     try (StartupProbe probe = newProbe()) {
-      while (!plan.addresses().stream().allMatch(probe::isPresent) || probe.seats() < seats) {
+      while (!absent(probe, awaited).isEmpty() || probe.seats() < seatsFor(awaited.size())) {
         if (isLate()) {
-          throw new Unreachable(whatIsMissing(probe, seats));
+          throw new Unreachable(whatIsMissing(probe, awaited));
         }
-        nextRound(probe, everyone);
+        try {
+          nextRound(probe, awaited);
+        } catch (LocalPeer.Revoked revoked) {
+          awaited.remove(Integer.valueOf(revoked.number));
+        }
         if (!founded && probe.hasLeader()) {
           provisioner.markFounded();
           founded = true;
@@ -73,6 +77,18 @@ final class Readiness {
     return new StartupProbe(Profile.read(layout.profile()).credentials());
   }
 
+  private static int seatsFor(int peers) {
+    return peers < 3 ? 1 : peers < 5 ? 3 : peers < 9 ? 5 : 7;
+  }
+
+  private List<String> absent(StartupProbe probe, List<Integer> awaited) {
+    return awaited.stream()
+        .map(plan::contact)
+        .filter(peer -> !probe.isPresent(peer))
+        .map(Contact::getName)
+        .toList();
+  }
+
   private void nextRound(StartupProbe probe, List<Integer> awaited)
       throws IOException, InterruptedException {
     for (int number : awaited) {
@@ -91,17 +107,13 @@ final class Readiness {
     return Duration.ofNanos(System.nanoTime() - start);
   }
 
-  private String whatIsMissing(StartupProbe probe, int seats) {
+  private String whatIsMissing(StartupProbe probe, List<Integer> awaited) {
     if (!probe.hasLeader()) {
       return "the peers found no leader; were most of the seats' disks deleted?";
     }
-    List<String> absent =
-        plan.addresses().stream()
-            .filter(peer -> !probe.isPresent(peer))
-            .map(Contact::getName)
-            .toList();
+    List<String> absent = absent(probe, awaited);
     return absent.isEmpty()
-        ? "only " + probe.seats() + " of " + seats + " seats were filled"
+        ? "only " + probe.seats() + " of " + seatsFor(awaited.size()) + " seats were filled"
         : "these peers never joined: " + String.join(", ", absent);
   }
 }

@@ -124,9 +124,9 @@ public final class Forecasts {
     entry.forecast.update(run.attempts(), entry.shutOut ? all : slots, context.now());
     long wanted = own + (long) entry.forecast.pendingTasks();
     noteAbsence(run, wanted, passed);
-    long usable = Math.min(all, wanted);
-    boolean queued = usable > slots;
-    entry.queuedMillis += queued ? (double) passed * (usable - slots) / usable : 0;
+    double lost = lostShare(wanted, slots, all);
+    boolean queued = lost > 0;
+    entry.queuedMillis += passed * lost;
     if (entry.queuedMillis >= (queued ? TALLY_MILLIS : 1)) {
       var tally = Tally.newBuilder().setQueuedMillis((long) entry.queuedMillis);
       entry.queuedMillis = 0;
@@ -140,10 +140,21 @@ public final class Forecasts {
     int working = context.everyWorker().size();
     int members = context.store.members();
     if (working > 0 && working < members && context.sessionManager.settled()) {
-      double usable = Math.min((double) wantedSlots, (double) context.slots() * members / working);
-      double share = usable > context.slots() ? 1 - context.slots() / usable : 0;
+      double share =
+          lostShare(wantedSlots, context.slots(), (double) context.slots() * members / working);
       run.noteAbsence(members - working, Math.round(passed * share));
     }
+  }
+
+  /**
+   * How much of each moment a job loses for want of slots. If all its tasks could have been
+   * running, the last one's start is put off by the whole moment.
+   */
+  private static double lostShare(long tasks, int slots, double possibleSlots) {
+    if (tasks <= slots) {
+      return 0;
+    }
+    return tasks <= possibleSlots ? 1 : Math.max(0, 1 - slots / possibleSlots);
   }
 
   private static int slotsOf(JobExecution run, long now) {

@@ -228,27 +228,35 @@ public final class JobExecution implements Winners.Listener {
     if (planner.claims.contested(task)) {
       tally.setBackupAttempts(tally.getBackupAttempts() + 1);
     }
-    if (old != null && rerun.add(old.getAttempt())) {
-      if (task.hasRange()) {
-        tally.setFinishedReducesRerun(tally.getFinishedReducesRerun() + 1);
-      } else {
-        tally.setFinishedMapsRerun(tally.getFinishedMapsRerun() + 1);
-      }
+    boolean counted = old != null && rerun.add(old.getAttempt());
+    if (counted) {
+      countReruns(task, 1);
     }
     if (old == null) {
       order(attempt);
     } else {
       // The count is logged first, so that it can't fall with this leader.
-      records.append(JobRecord.newBuilder(), () -> orderIfStillLost(attempt));
+      records.append(JobRecord.newBuilder(), () -> orderIfStillLost(attempt, counted));
     }
   }
 
   /** A holder may have come back while the log was slow. */
-  private void orderIfStillLost(Attempt attempt) {
+  private void orderIfStillLost(Attempt attempt, boolean counted) {
     if (losses.stillLost(attempt.task, attempt.replaces, context.now())) {
       order(attempt);
     } else {
       attempts.discardAll(attempt::equals);
+      if (counted && rerun.remove(attempt.replaces)) {
+        countReruns(attempt.task, -1);
+      }
+    }
+  }
+
+  private void countReruns(TaskName task, int more) {
+    if (task.hasRange()) {
+      tally.setFinishedReducesRerun(tally.getFinishedReducesRerun() + more);
+    } else {
+      tally.setFinishedMapsRerun(tally.getFinishedMapsRerun() + more);
     }
   }
 

@@ -204,24 +204,26 @@ public final class JobHistory {
   }
 
   void started(Admitted admitted, FileList input, long time) {
-
     fingerprint = admitted.getFingerprint();
     var versions =
         Stream.concat(admitted.getVersionsList().stream(), recipe.getVersionsList().stream())
             .distinct()
             .toList();
     recipe = recipe.toBuilder().clearVersions().addAllVersions(versions).build();
-    if (status.getWaiting()) {
-      status.getFiguresBuilder().setAfterMillis(time - status.getSubmittedMillis());
-    }
+    endWait(time);
     status
-        .setWaiting(false)
         .setInputBytes(input.bytes() + admitted.getSkippedFileBytes())
         .setInputFiles(input.count() + admitted.getSkippedFiles())
         .addAllLeftOut(admitted.getLeftOutList())
         .setLeftOutTotal(admitted.getLeftOutTotal())
         .setReducers(admitted.getReducers())
         .setRanges(admitted.getReducers());
+  }
+
+  private void endWait(long time) {
+    if (status.getWaiting()) {
+      status.clearWaiting().getFiguresBuilder().setAfterMillis(time - status.getSubmittedMillis());
+    }
   }
 
   void setPriority(int priority) {
@@ -394,7 +396,7 @@ public final class JobHistory {
 
   void ended(JobState state, String failure, long time) {
     status.setState(state).setFailure(failure).setElapsedMillis(time - status.getSubmittedMillis());
-    status.clearWaiting();
+    endWait(time);
     openAttempts = 0;
     status.setLate(status.getDeadlineMillis() != 0 && time > status.getDeadlineMillis());
     if (state == JobState.COMMITTED) {

@@ -26,10 +26,11 @@ public final class StageFigures {
         .setLargestRangeBytes(Math.max(before.getLargestRangeBytes(), more.getLargestRangeBytes()))
         .setMostAbsentPeers(Math.max(before.getMostAbsentPeers(), more.getMostAbsentPeers()))
         .setFirstMapDoneMillis(
-            query.getMapsDone() > 0
+            before.getFirstMapDoneMillis() > 0
                 ? before.getFirstMapDoneMillis()
-                : began + more.getFirstMapDoneMillis())
-        .setMapsDoneMillis(Math.max(before.getMapsDoneMillis(), began + more.getMapsDoneMillis()));
+                : sinceSubmit(more.getFirstMapDoneMillis(), began))
+        .setMapsDoneMillis(
+            Math.max(before.getMapsDoneMillis(), sinceSubmit(more.getMapsDoneMillis(), began)));
     query
         .setFigures(all)
         .setMappedBytes(
@@ -44,6 +45,11 @@ public final class StageFigures {
     if (stage.hasOutputDigest()) {
       query.setOutputDigest(stage.getOutputDigest());
     }
+  }
+
+  /** A mark that the stage hasn't reached stays 0. */
+  private static long sinceSubmit(long stagesMark, long began) {
+    return stagesMark == 0 ? 0 : began + stagesMark;
   }
 
   private static TaskTimes.Builder sum(TaskTimes one, TaskTimes other) {

@@ -2,6 +2,7 @@ package org.deskfarm.core.store.leader;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -92,10 +93,8 @@ public final class QuotaKeeper {
     if (objection == null) {
       return null;
     }
-    List<Leftover> leftovers =
-        Stream.concat(silentPuts(user, own), failedWork.apply(user)).toList();
-    Usage change =
-        more.minus(leftovers.stream().map(Leftover::usage).reduce(Usage.NONE, Usage::plus));
+    List<Leftover> leftovers = leftovers(user, own);
+    Usage change = more.minus(total(leftovers));
     if (excess(user, change, room) != null) {
       return objection;
     }
@@ -107,6 +106,14 @@ public final class QuotaKeeper {
       }
     }
     return null;
+  }
+
+  private List<Leftover> leftovers(String user, @Nullable Put own) {
+    return Stream.concat(silentPuts(user, own), failedWork.apply(user)).toList();
+  }
+
+  private static Usage total(List<Leftover> leftovers) {
+    return leftovers.stream().map(Leftover::usage).reduce(Usage.NONE, Usage::plus);
   }
 
   private Stream<Leftover> silentPuts(String user, @Nullable Put own) {
@@ -164,6 +171,10 @@ public final class QuotaKeeper {
               .setPacked(account.total().packed());
       if (!account.quota().hasBytes() && ordinary.test(user)) {
         row.setPackedLimit(limit);
+      }
+      if (user.equals(caller.name())) {
+        Usage freed = Usage.NONE.minus(total(leftovers(user, null)));
+        row.setObjection(Objects.requireNonNullElse(excess(user, freed, survey::now), ""));
       }
     }
     return report;

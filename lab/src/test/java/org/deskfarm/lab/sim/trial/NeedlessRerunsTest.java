@@ -63,6 +63,7 @@ class NeedlessRerunsTest {
     scene.office.await("the job ends", 300_000, () -> scene.office.ledger.runningJobs().isEmpty());
 
     assertThat(scene.office.attempts).noneMatch(ModelAttempt::isRerun);
+    assertThat(scene.status(1).getFigures().getFinishedMapsRerun()).isZero();
   }
 
   /** The floor may have no other PC to take the copy. */

@@ -147,6 +147,53 @@ class UnattendedTest {
   }
 
   @EverySeed
+  void aWaitForASlotThatOnlyAbsenceCausedIsLostWhole(long seed) {
+    var scene = new Scene(seed, 8);
+    for (var pc : scene.office.pcs.subList(3, 8)) {
+      pc.crash();
+      scene.office.runFor(30_000);
+    }
+
+    long job = scene.submit(scene.generator(12_000, 6));
+    // With three slots, the sixth task starts when the third has ended.
+    scene.awaitWinners(job, false, 3);
+    long lastStart = scene.status(job).getElapsedMillis();
+
+    assertThat(scene.awaitCommit(job).getAbsentMillis())
+        .isBetween(lastStart * 3 / 4, lastStart + 500);
+  }
+
+  @EverySeed
+  void aJobThatEndsWhileItWaitsHasOnlyWaited(long seed) {
+    var scene = new Scene(seed, 3);
+    long first = scene.submit(scene.generator(60_000, 1));
+    long second = scene.submit(scene.generator(1_000, 1).setOutput("/second").addAfter(first));
+    scene.office.runFor(5_000);
+
+    scene.user.<Reply>await("it is cancelled", done -> scene.user.cancel(first, done));
+    scene.office.runFor(2_000);
+
+    var ended = scene.status(second);
+    assertThat(ended.getFigures().getAfterMillis())
+        .isPositive()
+        .isEqualTo(ended.getElapsedMillis());
+  }
+
+  @EverySeed
+  void everyChangeOfLeaderIsReported(long seed) {
+    var scene = new Scene(seed, 9);
+    long job = scene.submit(scene.generator(120_000, 1));
+    for (int change = 0; change < 3; change++) {
+      var leader = scene.office.leader();
+      leader.crash();
+      scene.office.runFor(3_000);
+      leader.start();
+    }
+
+    assertThat(scene.awaitCommit(job).getLeaderChanges()).isEqualTo(3);
+  }
+
+  @EverySeed
   void aJobThatWillMissItsDeadlineIsLateLongBefore(long seed) {
     var scene = new Scene(seed, 4);
     long job = scene.submit(scene.generator(4_000, 80).setDeadlineMillis(50_000));
