@@ -47,13 +47,6 @@ class LargePutsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "large_sync_into_stored_folder_stalls_every_leader",
-      rank = Rank.OUTAGE,
-      summary =
-          "A sync of some 300,000 files into a folder that is stored already can hold up each"
-              + " leader until it is replaced.",
-      failsWith = "the work for a stored folder")
   void aSyncIntoAStoredFolderCostsLittleMoreThanIntoANewOne() {
     long intoNew = bytesMadeBySync("old");
 

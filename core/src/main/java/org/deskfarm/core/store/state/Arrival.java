@@ -29,7 +29,12 @@ final class Arrival {
 
   /** How the folders above a path keep rights from further up away from it. */
   static Sharing closuresAbove(String path, Namespace names) {
-    List<Spot> way = Clearance.wayTo(Paths.parent(path), names.spot(Paths.ROOT));
+    return closuresIn(Paths.parent(path), names);
+  }
+
+  /** The same for any name in this folder. */
+  static Sharing closuresIn(String folder, Namespace names) {
+    List<Spot> way = Clearance.wayTo(folder, names.spot(Paths.ROOT));
     Audience above = way.getLast().audience();
     var closures =
         Sharing.newBuilder().addAllInputReaders(Sharings.fewest(above.limits().stream()));

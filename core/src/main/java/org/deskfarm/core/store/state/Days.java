@@ -18,6 +18,8 @@ public final class Days {
   /** One day that has every file of the folder. */
   public static final int ALL = 1;
 
+  private static final int SHORTEST_DATE = 8;
+
   private static final Pattern DATE =
       Pattern.compile(
           """
@@ -37,12 +39,18 @@ public final class Days {
 
   /** A path's first date, such as 20260501, or {@link #UNDATED}. */
   public static int of(String path) {
-    Matcher date = DATE.matcher(path);
-    if (!date.find()) {
-      return UNDATED;
+    // A commit asks this of every stored name, and the pattern's own search is far slower.
+    for (int at = 0; at + SHORTEST_DATE <= path.length(); at++) {
+      int century = 10 * (path.charAt(at) - '0') + path.charAt(at + 1) - '0';
+      if (century == 19 || century == 20) {
+        Matcher date = DATE.matcher(path).useTransparentBounds(true).region(at, path.length());
+        if (date.lookingAt()) {
+          int month = date.group(2) != null ? 2 : 4;
+          return 10_000 * number(date, 1) + 100 * number(date, month) + number(date, month + 1);
+        }
+      }
     }
-    int month = date.group(2) != null ? 2 : 4;
-    return 10_000 * number(date, 1) + 100 * number(date, month) + number(date, month + 1);
+    return UNDATED;
   }
 
   /** A day's digest is the sum of those of its files, whose names are relative to the folder. */

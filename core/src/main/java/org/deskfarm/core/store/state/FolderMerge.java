@@ -1,170 +1,202 @@
 package org.deskfarm.core.store.state;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.format.wire.Naming;
+import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.StampedFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commit of a sync: files join a folder, and others leave it, in one step. All that it doesn't
  * name stays, so any number of clients can merge into one folder.
  */
 final class FolderMerge {
+  private record Restamp(Inode file, long stamp) {}
+
   private final Namespace names;
-  private final String folder;
-  private final Identity user;
-  private final List<StampedFile> kept;
+  private final Put put;
+  private final String prefix;
+  private final Clearance clearance;
+  private final long date;
+  private final long number;
+  private final List<Restamp> kept = new ArrayList<>();
 
   /** By path: each file, and each folder that the tree lacks. */
-  private final NavigableMap<String, Inode> added = new TreeMap<>();
+  private final Map<String, Inode> added = new LinkedHashMap<>();
 
-  private final NavigableSet<String> removed = new TreeSet<>();
+  private final Map<String, Spot> removed = new LinkedHashMap<>();
 
-  /** Refuses whatever {@link #apply} couldn't do, and changes nothing. */
-  FolderMerge(Namespace names, String folder, PutTree tree, Identity user) {
+  /** The stored folders in or below which something is added. */
+  private final Set<String> growing = new HashSet<>();
+
+  /** From the synced folder down to each file that is replaced or removed. */
+  private final Set<String> corrected = new LinkedHashSet<>();
+
+  /**
+   * Refuses whatever {@link #apply} couldn't do, and changes only the put's own tree. It relies on
+   * {@link Namespace#checkMergeable} for reservations, and for the right to write.
+   *
+   * @param number that of the commit's preparation
+   */
+  FolderMerge(Namespace names, Put put, PutTree tree, Identity user, long date, long number) {
     this.names = names;
-    this.folder = folder;
-    this.user = user;
-    kept = tree.kept;
-    for (StampedFile file : kept) {
-      if (!isInPlace(file)) {
-        throw new Refused(
-            CHANGED, pathOf(file) + " was changed in the store meanwhile; sync again");
+    this.put = put;
+    this.date = date;
+    this.number = number;
+    prefix = Paths.prefix(put.path());
+    clearance = names.clearance(user);
+    var stored = new TreeCursor(names);
+    for (StampedFile file : tree.kept) {
+      Spot spot = inPlace(file, stored);
+      if (spot == null) {
+        String path = Paths.tidy(prefix + file.getName());
+        throw new Refused(CHANGED, path + " was changed in the store meanwhile; sync again");
+      }
+      kept.add(new Restamp(spot.node(), file.getStamp()));
+    }
+    Spot top = stored.find(put.path());
+    if (top == null) {
+      add(put.path(), tree.top(), names.ownerAt(put.path(), put.owner), null);
+    } else {
+      merge(top, tree.top());
+    }
+    for (StampedFile file : tree.removed) {
+      Spot spot = inPlace(file, stored);
+      if (spot != null && !added.containsKey(spot.path())) {
+        removed.put(spot.path(), spot);
       }
     }
-    place(folder, tree.top());
-    tree.removed.stream()
-        .filter(this::isInPlace)
-        .map(this::pathOf)
-        .filter(path -> !added.containsKey(path))
-        .forEach(removed::add);
-    removeEmptiedFolders();
+    removeEmptiedFolders(stored);
+    removed.keySet().forEach(path -> correct(stored.folderOf(path).path()));
   }
 
-  CommitDraft draft(String maker, long date, long number) {
-    added.forEach(
-        (path, node) -> {
-          node.draftedAs(names.ownerAt(path, maker), date, number).sharedLike(names.find(path));
-          // The new folders of one commit need ids of their own.
-          node.birth = node.birth == 0 ? 0 : Inode.hashed(node.birth, path);
-        });
+  CommitDraft draft() {
     return new CommitDraft(added);
   }
 
-  /** After {@link #draft}. */
   void apply() {
-    correctedFolders().forEach(this::countCorrection);
-    kept.forEach(file -> names.get(pathOf(file)).stamp = file.getStamp());
-    for (String path : removed) {
-      var closures = MissingParts.closuresIn(path, names.get(path));
-      names.moveToTrash(path);
-      names.missingParts.uphold(closures);
-    }
-    added.forEach((path, node) -> names.attach(path, node, node.owner, false));
-  }
-
-  /** From the synced folder down to each file that is replaced or removed. */
-  private Set<String> correctedFolders() {
-    Set<String> lost = new TreeSet<>(removed);
-    added.keySet().stream().filter(path -> names.find(path) != null).forEach(lost::add);
-    Set<String> folders = new TreeSet<>();
-    for (String path : lost) {
-      String above = Paths.parent(path);
-      while (!above.equals(Paths.ROOT) && Paths.within(above, folder) && folders.add(above)) {
-        above = Paths.parent(above);
-      }
-    }
-    return folders;
-  }
-
-  /** Readers see a new naming. Its serial stays, since the folder's identity comes from that. */
-  private void countCorrection(String path) {
-    List<String> name = List.of(Paths.name(path));
-    names.edit(
-        Paths.parent(path),
-        parent -> {
-          Inode node = parent.detach(name);
-          Naming old = requireNonNullElse(node.naming(), Naming.getDefaultInstance());
-          Naming next = old.toBuilder().setCorrected(old.getCorrected() + 1).build();
-          parent.attach(name, node.named(next), parent.owner, 0);
+    kept.forEach(each -> each.file.stamp = each.stamp);
+    TreeCursor.change(
+        names,
+        tree -> {
+          corrected.forEach(tree::countCorrection);
+          for (Spot spot : removed.values()) {
+            tree.keepClosed(spot);
+            tree.moveToTrash(spot);
+          }
+          added.forEach((path, node) -> tree.attach(path, node, node.owner, false));
         });
   }
 
-  private void place(String path, Inode node) {
-    Inode old = names.find(path);
-    Puts.requireSameKind(path, old, node);
-    if (old != null && old.isFolder()) {
-      // Another client may have made a name in its other spelling since this one listed the folder.
-      var stored = new Spellings.Lookup(old.children().keySet());
-      Set<String> placed = new HashSet<>();
-      node.children()
-          .forEach(
-              (name, child) -> {
-                String same = stored.find(name);
-                if (!placed.add(same == null ? Spellings.composed(name) : same)) {
-                  throw Spellings.twins(Paths.join(path, name));
-                }
-                place(Paths.join(path, same == null ? name : same), child);
-              });
-    } else {
-      names.checkReplaceable(path, user);
-      names.checkNewNames(path, node);
-      added.put(path, node);
+  private void correct(String folder) {
+    if (corrected.add(folder) && !folder.equals(put.path())) {
+      correct(Paths.parent(folder));
     }
+  }
+
+  private void merge(Spot folder, Inode arriving) {
+    int before = added.size();
+    // Another client may have made a name in its other spelling since this one listed the folder.
+    var stored = new Spellings.Lookup(folder.node().children().keySet());
+    Set<String> placed = new HashSet<>();
+    for (String name : arriving.children().keySet()) {
+      String same = null;
+      if (!Spellings.isPlain(name)) {
+        same = stored.find(name);
+        String taken = same == null ? Spellings.composed(name) : same;
+        // A few signs, such as Kelvin's, are other spellings of plain letters.
+        if (!placed.add(taken) || (Spellings.isPlain(taken) && arriving.find(taken) != null)) {
+          throw Spellings.twins(Paths.join(folder.path(), name));
+        }
+      }
+      String spelt = same == null ? name : same;
+      arriving.edit(List.of(name), child -> place(folder, spelt, child));
+    }
+    if (added.size() > before) {
+      growing.add(folder.path());
+    }
+  }
+
+  private void place(Spot folder, String name, Inode node) {
+    String path = Paths.join(folder.path(), name);
+    Inode old = folder.node().find(name);
+    Puts.requireSameKind(path, old, node);
+    Audience audience = old == null ? folder.audience() : folder.audience().below(old);
+    if (old != null && old.isFolder()) {
+      merge(new Spot(path, old, audience), node);
+      return;
+    }
+    Namespace.checkNoGuests(folder, clearance);
+    if (old != null) {
+      correct(folder.path());
+    } else if (name.contains("@")) {
+      names.snapshots.requireNoneAt(path);
+    }
+    Audience deciding = audience.isGuest() ? folder.audience() : audience;
+    add(path, node, deciding.isCommon() ? put.owner : deciding.owner(), old);
+  }
+
+  private void add(String path, Inode node, String owner, @Nullable Inode old) {
+    if (node.isFolder()) {
+      names.checkNewNames(path, node);
+    }
+    node.draftedAs(owner, date, number).sharedLike(old);
+    // The new folders of one commit need ids of their own.
+    node.birth = node.birth == 0 ? 0 : Inode.hashed(node.birth, path);
+    added.put(path, node);
   }
 
   /**
    * Such a folder goes to the trash as one thing, and can be restored as one. One with rights of
    * its own stays, so that they cover what comes there later.
    */
-  private void removeEmptiedFolders() {
+  private void removeEmptiedFolders(TreeCursor stored) {
     NavigableSet<String> parents = new TreeSet<>();
-    removed.forEach(path -> parents.add(Paths.parent(path)));
+    removed.keySet().forEach(path -> parents.add(Paths.parent(path)));
     // A folder sorts before all that is in it.
     for (String path = parents.pollLast();
-        path != null && !path.equals(folder);
+        path != null && !path.equals(put.path());
         path = parents.pollLast()) {
-      String prefix = Paths.prefix(path);
-      List<String> children =
-          names.get(path).children().keySet().stream().map(prefix::concat).toList();
-      if (removed.containsAll(children)
-          && !hasOwnRights(path)
-          && added.subMap(prefix, prefix + Character.MAX_VALUE).isEmpty()) {
-        children.forEach(removed::remove);
-        removed.add(path);
+      Spot folder = requireNonNull(stored.find(path));
+      String inside = Paths.prefix(path);
+      Set<String> children = folder.node().children().keySet();
+      if (!growing.contains(path)
+          && !hasOwnRights(folder, stored.folderOf(path))
+          && children.stream().map(inside::concat).allMatch(removed::containsKey)) {
+        children.forEach(name -> removed.remove(inside + name));
+        removed.put(path, folder);
         parents.add(Paths.parent(path));
       }
     }
   }
 
-  private boolean hasOwnRights(String path) {
-    Sharing sharing = names.get(path).sharing();
-    Audience own = names.spot(path).audience();
-    return !own.isGuest()
+  private static boolean hasOwnRights(Spot folder, Spot parent) {
+    Sharing sharing = folder.node().sharing();
+    return !folder.audience().isGuest()
         && (sharing.getGrantsCount() + sharing.getWithheldCount() > 0
-            || !own.owner().equals(names.spot(Paths.parent(path)).audience().owner()));
+            || !folder.audience().owner().equals(parent.audience().owner()));
   }
 
-  private boolean isInPlace(StampedFile file) {
-    Inode node = names.find(pathOf(file));
-    return node != null
-        && !node.isFolder()
-        && !node.isKeptState()
-        && node.packed().start() == file.getStart();
-  }
-
-  private String pathOf(StampedFile file) {
-    return Paths.tidy(Paths.join(folder, file.getName()));
+  private @Nullable Spot inPlace(StampedFile file, TreeCursor stored) {
+    Spot spot = stored.find(prefix + file.getName());
+    return spot != null
+            && !spot.node().isFolder()
+            && !spot.node().isKeptState()
+            && spot.node().packed().start() == file.getStart()
+        ? spot
+        : null;
   }
 }

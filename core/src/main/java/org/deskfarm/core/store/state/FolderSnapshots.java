@@ -206,12 +206,11 @@ public final class FolderSnapshots {
             + " is a snapshot, which can't be changed; `deskfarm snapshot remove` ends it");
   }
 
-  /** To be called before a name is taken away. */
-  void beforeDetaching(String path) {
-    if (!kept.isEmpty()) {
-      overlapping(path).stream()
-          .filter(each -> !each.fact.getDiverged() && each.hasAnyOf(path))
-          .forEach(new SnapshotRights(names)::diverge);
+  /** To be called before anything of it leaves the tree. It may have diverged since it was got. */
+  void diverge(Kept snapshot) {
+    Kept current = kept.get(composed(snapshot.readAs()));
+    if (current != null && !current.fact.getDiverged()) {
+      new SnapshotRights(names).diverge(current);
     }
   }
 
@@ -417,13 +416,17 @@ public final class FolderSnapshots {
     return null;
   }
 
-  private Stream<Kept> of(String path) {
+  Stream<Kept> of(String path) {
     return startingWith(composed(path) + "@")
         .filter(each -> composed(each.path()).equals(composed(path)));
   }
 
   Stream<Kept> atOrBelow(String path) {
-    return Stream.concat(of(path), startingWith(Paths.prefix(composed(path))));
+    return Stream.concat(of(path), below(path));
+  }
+
+  Stream<Kept> below(String path) {
+    return startingWith(Paths.prefix(composed(path)));
   }
 
   private Stream<Kept> startingWith(String prefix) {

@@ -280,8 +280,10 @@ public final class Inode {
    * those that another owner gave.
    */
   Inode sharedLike(@Nullable Inode old) {
-    rewriteRights(node -> node.setSharing(Sharing.newBuilder()));
-    if (old != null) {
+    if (hasSharing() || !isUniform()) {
+      rewriteRights(node -> node.setSharing(Sharing.newBuilder()));
+    }
+    if (old != null && (old.hasSharing() || !old.isUniform())) {
       Sharing.Builder kept = old.sharing().toBuilder().clearMissing();
       setSharing(old.owner.equals(owner) ? kept : kept.clearGrants().clearGivenIn());
       var lookup = new Spellings.Lookup(children.keySet());
@@ -312,6 +314,9 @@ public final class Inode {
           node.owner = owner;
           node.createdMillis = date;
           node.preparation = node.isFolder() ? 0 : number;
+          // A leader may have drafted a part of it by itself.
+          node.birth = 0;
+          node.uniform = null;
         });
     birth = isFolder() && number != 0 ? ObjectIds.hash(ObjectIds.hash(number) + date) : 0;
     return this;
@@ -391,6 +396,10 @@ public final class Inode {
     return node;
   }
 
+  @Nullable Inode find(String name) {
+    return children.get(name);
+  }
+
   /** Whether nothing has this name, and no file is where one of its parents would be. */
   boolean vacant(List<String> names) {
     if (names.isEmpty() || !isFolder()) {
@@ -432,6 +441,18 @@ public final class Inode {
     footprint -= Footprint.ofName(names.getLast().length()) + node.footprint();
     alter();
     return node;
+  }
+
+  /** Has this folder's children changed, and keeps the totals of the folders above it right. */
+  void alterBelow(List<Inode> above, Consumer<Inode> change) {
+    long oldSize = size;
+    long oldFootprint = footprint;
+    change.accept(this);
+    for (Inode folder : above) {
+      folder.size += size - oldSize;
+      folder.footprint += footprint - oldFootprint;
+      folder.alter();
+    }
   }
 
   private void alter() {

@@ -23,6 +23,9 @@ final class MissingParts {
 
   /** Those at or below a path, whether their parts are there or missing. */
   static List<Closure> closuresIn(String path, Inode tree) {
+    if (!tree.hasSharing() && tree.isUniform()) {
+      return List.of();
+    }
     Sharing sharing = tree.sharing();
     List<Closure> closures = new ArrayList<>(noted(path, sharing));
     List<String> withheld =
@@ -53,18 +56,11 @@ final class MissingParts {
     }
   }
 
-  /** To be called when a path has been given to something. */
-  void arrivedAt(String path) {
-    for (String at = Paths.parent(path); !at.equals(Paths.ROOT); at = Paths.parent(at)) {
-      Sharing sharing = names.get(at).sharing();
-      List<Closure> noted = noted(at, sharing);
-      if (noted.stream()
-          .anyMatch(
-              each -> Spellings.within(each.path, path) || Spellings.within(path, each.path))) {
-        names.edit(at, folder -> folder.setSharing(sharing.toBuilder().clearMissing()));
-        uphold(noted);
-      }
-    }
+  /** To be called when a name below this folder has been given to something. */
+  void arrivedIn(String path) {
+    Sharing sharing = names.get(path).sharing();
+    names.edit(path, folder -> folder.setSharing(sharing.toBuilder().clearMissing()));
+    uphold(noted(path, sharing));
   }
 
   private static void note(Inode folder, MissingPart.Builder part) {

@@ -183,44 +183,21 @@ public final class Namespace {
    * @param output whether a job does this, so that the trash need keep only the latest versions
    */
   public void attach(String path, Inode node, String parentOwner, boolean output) {
-    Inode old = find(path);
-    List<MissingParts.Closure> closures =
-        old == null ? List.of() : MissingParts.closuresIn(path, old);
-    if (old != null) {
-      trash.add(
-          path, detach(path), output, Arrival.closuresAbove(path, this), namings.serial() + 1);
-    }
-    Naming naming = namings.give(clock.date);
-    usage.add(node);
-    root.attach(Paths.names(path), node.named(naming), parentOwner, clock.date);
-    missingParts.uphold(closures);
-    missingParts.arrivedAt(path);
+    TreeCursor.change(this, tree -> tree.attach(path, node, parentOwner, output));
   }
 
   Inode detach(String path) {
-    snapshots.beforeDetaching(path);
-    if (get(path).isFolder()) {
-      get(path).birth = folderId(path);
-    }
-    namings.takeAway();
-    usage.remove(get(path));
-    return root.detach(Paths.names(path));
+    Inode node = get(path);
+    TreeCursor.change(this, tree -> tree.detach(spot(path)));
+    return node;
   }
 
-  private long folderId(String path) {
-    return path.equals(Paths.ROOT)
-        ? TaggedTree.TOP
-        : get(path).folderId(folderId(Paths.parent(path)), Paths.name(path));
-  }
 
   /** Refuses a job's output whose parts would be past the limits of a path. */
   void checkRoomForParts(String output) {
     Paths.tidy(Paths.join(output, LONGEST_PART));
   }
 
-  void moveToTrash(String path) {
-    trash.add(path, detach(path), false, Arrival.closuresAbove(path, this), namings.serial());
-  }
 
   /** Gives up what has this name, if anything has, with no stay in the trash. */
   void purge(String path) {
@@ -320,8 +297,11 @@ public final class Namespace {
         : clearance.writes(nearest.audience()))) {
       throw foreign(nearest, user);
     }
-    // What others added would be his, to keep when he is no longer welcome.
-    Clearance.Spot above = spot(Paths.parent(path));
+    checkNoGuests(spot(Paths.parent(path)), clearance);
+  }
+
+  /** What others added to a guest's output would be his, to keep when he is no longer welcome. */
+  static void checkNoGuests(Clearance.Spot above, Clearance clearance) {
     if (above.audience().isGuest() && !clearance.governs(above.audience().owner())) {
       throw new Refused(
           FORBIDDEN,

@@ -64,8 +64,28 @@ public final class Paths {
     return tidy;
   }
 
+  /** Refuses a tree that would be past the limits of a path if it had this one. */
+  static void checkRoomFor(String path, Inode tree) {
+    String tidy = tidy(path);
+    checkRoomFor(tidy, tree, tidy.getBytes(UTF_8).length, names(tidy).size());
+  }
+
+  private static void checkRoomFor(String path, Inode tree, int bytes, int depth) {
+    if (bytes > PATH_BYTES || depth > DEPTH) {
+      var _ = tidy(path);
+    }
+    tree.children()
+        .forEach(
+            (name, child) ->
+                checkRoomFor(
+                    join(path, name), child, bytes + 1 + name.getBytes(UTF_8).length, depth + 1));
+  }
+
   public static List<String> names(String path) {
     WorkBudget.spend(8 + path.length() / 16);
+    if (!path.isEmpty() && path.indexOf('/') < 0) {
+      return List.of(path);
+    }
     return Arrays.stream(path.split("/")).filter(name -> !name.isEmpty()).toList();
   }
 

@@ -111,12 +111,6 @@ public final class Put {
     return finish(last).isAbandoned(chunk);
   }
 
-  /** For a merge, which takes the tree apart, so that it can't be used again. */
-  PutTree takeTree(CommitPut last) {
-    PutTree whole = finish(last);
-    tree = null;
-    return whole;
-  }
 
   public Usage usage() {
     return usage;

@@ -159,7 +159,7 @@ public final class Puts {
 
   /** Refuses whatever the commit would. */
   private Assembly assemble(Put put, CommitPut last, Identity user, Preparation preparation) {
-    PutTree whole = put.request.getMerge() ? put.takeTree(last) : put.finish(last);
+    PutTree whole = put.finish(last);
     checkVacant(put.request, user);
     Inode node = whole.top().paidBy(put.owner);
     Inode old = names.find(put.path());
@@ -183,9 +183,8 @@ public final class Puts {
     long date = clock.dateOf(preparation);
     if (put.request.getMerge()) {
       Days.requireAsListed(whole.days, put.path(), names);
-      var merge = new FolderMerge(names, put.path(), whole, user);
-      return new Assembly(
-          whole, merge.draft(put.owner, date, preparation.getNumber()), merge::apply);
+      var merge = new FolderMerge(names, put, whole, user, date, preparation.getNumber());
+      return new Assembly(whole, merge.draft(), merge::apply);
     }
     names.checkNewNames(put.path(), node);
     node.draftedAs(names.ownerAt(put.path(), put.owner), date, preparation.getNumber())

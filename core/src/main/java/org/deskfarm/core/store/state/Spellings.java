@@ -61,7 +61,12 @@ public final class Spellings {
   /** Whether a path has no other spelling. */
   public static boolean isPlain(String path) {
     WorkBudget.spend(1 + path.length() / 16);
-    return path.chars().allMatch(character -> character < 128);
+    for (int at = 0; at < path.length(); at++) {
+      if (path.charAt(at) >= 128) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A tidy path, with each name as the tree or a job's reservation spells it, if either does. */

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.state;
 
+import org.deskfarm.core.store.state.Clearance.Spot;
+import java.util.ArrayList;
 import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
@@ -47,56 +49,42 @@ final class TreeChanges {
 
   /** Removes all that was matched, or nothing. Returns a notice, which may be empty. */
   String remove(Remove remove, Identity user) {
-    for (Match match : remove.getMatchesList()) {
-      names.snapshots.requireOutside(match.getPath());
-      Inode node = names.find(match.getPath());
-      if (node == null || node.createdMillis != match.getCreatedMillis()) {
-        throw new Refused(CHANGED, match.getPath() + " changed while it was being removed");
-      }
-    }
-    List<String> paths =
-        remove.getMatchesCount() == 0
-            ? List.of(Paths.tidy(remove.getPath()))
-            : remove.getMatchesList().stream().map(Match::getPath).toList();
-    for (String path : paths) {
-      if (!removable(path, user).children().isEmpty() && !remove.getRecursive()) {
-        throw new Refused(INVALID, path + " is a folder that isn't empty; use -r to remove it");
+    Clearance clearance = names.clearance(user);
+    List<Spot> spots = removable(remove, user);
+    for (Spot spot : spots) {
+      if (!remove.getRecursive() && !spot.node().children().isEmpty()) {
+        throw new Refused(
+            INVALID, spot.path() + " is a folder that isn't empty; use -r to remove it");
       }
       if (remove.getPurge()) {
-        checkPurgeable(path, user);
+        checkPurgeable(spot, clearance);
       }
     }
-    List<Inode> purged = remove.getPurge() ? paths.stream().map(names::get).toList() : List.of();
-    names.trash.inOneSweep(
-        paths,
-        path -> {
-          if (remove.getPurge()) {
-            names.purge(path);
-          } else {
-            names.moveToTrash(path);
-          }
-        });
+    if (!remove.getPurge()) {
+      TreeCursor.change(names, tree -> spots.forEach(tree::moveToTrash));
+      return "";
+    }
+    List<Inode> purged = spots.stream().map(Spot::node).toList();
+    TreeCursor.change(names, tree -> spots.forEach(tree::detach));
+    names.trash.inOneSweep(purged, names.trash::destroy);
     return names.snapshots.keepersOf(purged, user);
   }
 
   /** The trash guards an owner against her writers, who may destroy only what they stored. */
-  private void checkPurgeable(String path, Identity user) {
-    Clearance clearance = names.clearance(user);
-    if (clearance.hosts(clearance.audienceAt(path))) {
-      return;
-    }
-    names
-        .get(path)
+  private static void checkPurgeable(Spot spot, Clearance clearance) {
+    String user = clearance.user.name();
+    spot.node()
         .walk(
-            path,
+            spot.path(),
             (at, node) -> {
               if (!node.isFolder()
                   && !clearance.governs(node.owner)
-                  && !node.payer.equals(user.name())) {
+                  && !node.payer.equals(user)
+                  && !clearance.hosts(spot.audience())) {
                 throw new Refused(
                     FORBIDDEN,
                     "%s belongs to %s, and %s did not store it; without --purge it goes to the owner's trash"
-                        .formatted(at, node.owner, user.name()));
+                        .formatted(at, node.owner, user));
               }
             });
   }
@@ -175,8 +163,35 @@ final class TreeChanges {
 
   private void checkFits(String path, Inode node, Identity user, String parentOwner) {
     names.checkVacant(path, user, parentOwner);
-    node.walk(path, (at, _) -> Paths.tidy(at));
+    Paths.checkRoomFor(path, node);
     names.checkHidesNoSnapshot(path, node);
+  }
+
+  private List<Spot> removable(Remove remove, Identity user) {
+    if (remove.getMatchesCount() == 0) {
+      String path = Paths.tidy(remove.getPath());
+      var _ = removable(path, user);
+      return List.of(names.spot(path));
+    }
+    var tree = new TreeCursor(names);
+    List<Spot> spots = new ArrayList<>();
+    List<Audience> passed = List.of();
+    for (Match match : remove.getMatchesList()) {
+      String path = match.getPath();
+      Spot spot = tree.find(path);
+      if (spot == null || spot.node().createdMillis != match.getCreatedMillis()) {
+        names.snapshots.requireOutside(path);
+        throw new Refused(CHANGED, path + " changed while it was being removed");
+      }
+      // Nothing else decides for a thing that has the same rights throughout.
+      List<Audience> rights = List.of(tree.folderOf(path).audience(), spot.audience());
+      if (!spot.node().isUniform() || !rights.equals(passed)) {
+        var _ = removable(path, user);
+        passed = rights;
+      }
+      spots.add(spot);
+    }
+    return spots;
   }
 
   /** The right to write in a folder is no right to take that folder away. */
