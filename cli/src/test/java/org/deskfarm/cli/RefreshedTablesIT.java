@@ -1,5 +1,6 @@
 package org.deskfarm.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.deskfarm.testing.KnownBug;
@@ -8,14 +9,6 @@ import org.junit.jupiter.api.Test;
 
 class RefreshedTablesIT extends InOwnFolders {
   @Test
-  @KnownBug(
-      slug = "waiting_job_fails_when_shipped_output_is_refreshed",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A job can't start after its wait, or be retried, once an output that it ships has been"
-              + " replaced three times.",
-      failsWith = "has been purged",
-      seconds = 120)
   void aWaitingJobRunsWithTheTableThatItShipped() throws Exception {
     put("in", "claim\n");
     stream("~/rates", "cat");
@@ -31,6 +24,25 @@ class RefreshedTablesIT extends InOwnFolders {
 
     run("job", "wait", second);
     assertThat(run("cat", "~/second")).contains("claim");
+  }
+
+  @Test
+  void aFailedJobCanBeRetriedWithItAndThenTheTrashLetsItGo() throws Exception {
+    put("in", "claim\n");
+    stream("~/rates", "cat");
+    String onceMended = "sh -c '[ -e %s ] && cat'".formatted(local("mended"));
+    String job = stream("~/out", onceMended, "--files", "store:~/rates", "--detach");
+    assertThatThrownBy(() -> run("job", "wait", job)).isInstanceOf(Refusal.class);
+
+    for (int hour = 0; hour < 3; hour++) {
+      stream("~/rates", "cat", "--replace");
+    }
+    file("mended", "");
+    run("job", "retry", job);
+    run("job", "wait", job);
+
+    stream("~/rates", "cat", "--replace");
+    assertThat(run("trash", "list", "~/rates").lines().filter(line -> line.contains("/rates"))).hasSize(2);
   }
 
   private String stream(String output, String mapper, String... options) {

@@ -1,5 +1,6 @@
 package org.deskfarm.core.coordinator;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.core.coordinator.Asks.job;
 import static org.deskfarm.core.coordinator.Asks.store;
@@ -126,6 +127,13 @@ class LateStartsTest {
 
     var open = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath("/team/out"));
     assertThat(seat.ask(CAT, store(open)).getRefusal().getMessage()).isEmpty();
+  }
+
+  @Test
+  void aPurgeOfAFileThatItNeverReadLeavesALargeJobItsRetry() {
+    Asks.putChunks(seat, "/claims", 4_098);
+    seat.have(ANN, Asks.move("/claims/0", "/notes/0"));
+    assertThat(startedAfter(true, () -> make(Change.PURGES_IT, "/notes"))).isEmpty();
   }
 
   private static void expect(Change change, String refusal) {

@@ -76,12 +76,6 @@ class UnreadAnswersTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "purge_of_other_file_cuts_answer",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A query of over 4,096 files loses its answer if another file of their put is purged.",
-      failsWith = "the answer is kept")
   void aPurgeOfAFileThatItNeverReadLeavesTheAnswer() {
     Asks.putChunks(seat, "/days", 4_098);
     seat.have(ANN, Asks.move("/days/0", "/notes"));

@@ -34,21 +34,14 @@ final class LateStarts {
 
   /** These two refuse, or return who may now read all that the job will. */
   List<PrincipalSet> check(WaitingJob job) {
-    return check(job.history(), job.spec(), LongStream.empty());
+    return check(job.history(), job.spec(), Stream.empty());
   }
 
   List<PrincipalSet> check(LoggedJob job) {
-    FileList input = storage.input(job.id());
-    return check(
-        job.history,
-        job.spec,
-        IntStream.range(0, input.count())
-            .mapToObj(input::manifest)
-            .filter(file -> file.chunkCount() > 0)
-            .mapToLong(PackedManifest::start));
+    return check(job.history, job.spec, Stream.of(storage.input(job.id())));
   }
 
-  private List<PrincipalSet> check(JobHistory job, SubmitJob spec, LongStream frozen) {
+  private List<PrincipalSet> check(JobHistory job, SubmitJob spec, Stream<FileList> frozen) {
     Identity owner = job.submitter();
     if (principals.isRevoked(owner)) {
       throw new Refused(Reason.FORBIDDEN, owner.name() + " has been revoked");
@@ -59,14 +52,10 @@ final class LateStarts {
             job.recipe().getVersionsList().stream().map(VersionRead::getPath))
         .distinct()
         .forEach(named::requireReadable);
-    LongStream shipped =
-        spec.getShippedList().stream()
-            .flatMap(file -> file.getCopiedFromList().stream())
-            .mapToLong(Long::longValue);
     List<PrincipalSet> readers =
         Stream.concat(
                 named.readers().stream(),
-                storage.readersOf(LongStream.concat(frozen, shipped), owner).stream())
+                storage.readersOf(JobSources.of(spec, frozen), owner).stream())
             .distinct()
             .toList();
     storage.checkMayWrite(spec.getOutput(), owner);

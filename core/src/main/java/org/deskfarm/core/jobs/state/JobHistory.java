@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.state;
 
+import org.deskfarm.core.store.state.GoneFiles;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,17 +170,17 @@ public final class JobHistory {
     filesRead = filesRead == null ? null : filesRead.with(FileMarks.of(input));
   }
 
-  /** Returns whether it read any of these files. A running job has an input. */
-  boolean notePurged(FileMarks files, long oldestMillis, @Nullable FileList input) {
+  /** For a job that no longer knows just which files it read. */
+  boolean mayHaveRead(GoneFiles files) {
     // Before 0.5.0, a job that a recovery ended noted none of its input.
     boolean recovered = inputBytes() > 0 && status.getFailure().equals(JobTable.RECOVERED);
     boolean noted = filesRead != null && !(recovered && filesRead.isEmpty());
-    boolean read =
-        (!noted && oldestMillis <= endedAt())
-            || (filesRead != null && filesRead.overlaps(files))
-            || (input != null && files.hasAnyOf(input));
-    inputPurged |= read;
-    return read;
+    return (!noted && files.oldestMillis() <= endedAt())
+        || (filesRead != null && filesRead.overlaps(files.marks()));
+  }
+
+  void notePurged() {
+    inputPurged = true;
   }
 
   /** Forgets what the tasks said, since they may have quoted their records. */

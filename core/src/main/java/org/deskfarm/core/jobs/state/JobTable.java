@@ -56,7 +56,7 @@ public final class JobTable {
   public JobTable(JobStorage storage, CoordinatorImage image) {
     this.storage = storage;
     queries = new LoggedQueries(storage, running, this::ended);
-    storage.onPurged(purges::purged);
+    storage.onPurged(purges::purged, purges::inUse);
     storage.includeInBackups(new JobReports(this));
     lastJob = image.getLastJob();
     image.getJobsList().forEach(this::enter);
@@ -228,6 +228,10 @@ public final class JobTable {
 
   public Collection<WaitingJob> waiting() {
     return waiting.values();
+  }
+
+  @Nullable WaitingJob waiting(long id) {
+    return waiting.get(id);
   }
 
   public Collection<LoggedJob> suspended() {

@@ -1,5 +1,9 @@
 package org.deskfarm.core.jobs.state;
 
+import org.deskfarm.core.store.state.Footprint;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -63,13 +67,24 @@ public final class KeptAnswers {
     return List.copyOf(byQuery.keySet());
   }
 
-  void keep(long query, long frozen) {
-    enter(
-        query,
-        QueryImage.newBuilder()
-            .setAnswer(frozen)
-            .setAnswerExpires(storage.elapsedMillis() + KEEP_MILLIS)
-            .build());
+  void keep(long query, long frozen, LongStream sources) {
+    var image = QueryImage.newBuilder().setAnswer(frozen);
+    sources.forEach(image::addAnswerSources);
+    enter(query, image.setAnswerExpires(storage.elapsedMillis() + KEEP_MILLIS).build());
+  }
+
+  /** Null if none are kept, as with an answer of release 0.4.0. */
+  @Nullable LongStream sources(long query) {
+    QueryImage kept = byQuery.get(query);
+    return kept == null || kept.getAnswerSourcesCount() == 0
+        ? null
+        : IntStream.range(0, kept.getAnswerSourcesCount()).mapToLong(kept::getAnswerSources);
+  }
+
+  long footprint() {
+    return byQuery.values().stream()
+        .mapToLong(kept -> Footprint.ofMessage(kept.getSerializedSize()))
+        .sum();
   }
 
   void enter(long query, QueryImage image) {

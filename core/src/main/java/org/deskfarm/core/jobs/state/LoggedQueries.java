@@ -1,5 +1,7 @@
 package org.deskfarm.core.jobs.state;
 
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -73,9 +75,22 @@ public final class LoggedQueries {
   }
 
   long footprint() {
-    return running.values().stream()
+    return answers.footprint() + running.values().stream()
         .mapToLong(query -> Footprint.ofMessage(query.spec().getSerializedSize()))
         .sum();
+  }
+
+  /** See {@link JobSources}. Null unless it runs, or they are kept with its answer. */
+  @Nullable LongStream held(long id) {
+    LoggedQuery query = running.get(id);
+    return query == null ? answers.sources(id) : sources(query);
+  }
+
+  private LongStream sources(LoggedQuery query) {
+    return JobSources.of(
+        query.spec(),
+        IntStream.range(0, query.spec().getInputsCount())
+            .mapToObj(place -> storage.input(StageIds.of(query.id(), place))));
   }
 
   /** Freezes all its tables in this one step. */
@@ -124,7 +139,7 @@ public final class LoggedQueries {
       end(query, JobState.FAILED, stage.history.view().getFailure(), time);
     } else if (stage.spec.getProgram().getStage().getSql().getAnswer()) {
       if (!stage.publishes()) {
-        answers.keep(query.id(), query.takeOutput(stage.id()));
+        answers.keep(query.id(), query.takeOutput(stage.id()), sources(query));
       }
       end(query, JobState.COMMITTED, "", time);
     }

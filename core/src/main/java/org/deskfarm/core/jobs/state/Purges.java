@@ -1,5 +1,11 @@
 package org.deskfarm.core.jobs.state;
 
+import java.util.stream.Stream;
+import org.deskfarm.core.store.state.FileList;
+import org.deskfarm.format.wire.SubmitJob;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
+import org.deskfarm.core.store.state.GoneFiles;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,16 +38,17 @@ final class Purges {
   }
 
   /** An unfinished job keeps what it has until it ends, and a query then gives its answer. */
-  void purged(FileMarks files, long oldestMillis) {
-    if (files.isEmpty()) {
+  void purged(GoneFiles files) {
+    if (files.starts().isEmpty()) {
       return;
     }
     KeptAnswers answers = jobs.queries().answers;
     for (JobHistory job : jobs.histories().all().toList()) {
-      LoggedJob reader = jobs.running(job.id());
-      if (!job.notePurged(files, oldestMillis, reader == null ? null : reader.splits.files())) {
+      if (!reads(job, files)) {
         continue;
-      } else if (answers.has(job.id())) {
+      }
+      job.notePurged();
+      if (answers.has(job.id())) {
         answers.giveUp(job.id());
       }
       if (jobs.unfinished(job.id())) {
@@ -51,6 +58,28 @@ final class Purges {
       }
     }
   }
+
+  /** Whether their going would cost a job its start, its retry or its answer. */
+  boolean inUse(GoneFiles files) {
+    return jobs.histories().recent().stream()
+        .anyMatch(job -> jobs.inUse(job.id()) && reads(job, files));
+  }
+
+  /** Exact wherever more than messages could be lost. */
+  private boolean reads(JobHistory job, GoneFiles files) {
+    LongStream held = held(job.id());
+    return held == null ? job.mayHaveRead(files) : held.anyMatch(files.starts()::contains);
+  }
+
+  private @Nullable LongStream held(long id) {
+    LoggedJob begun = suspended.containsKey(id) ? suspended.get(id) : jobs.running(id);
+    WaitingJob waiting = jobs.waiting(id);
+    if (begun != null) {
+      return JobSources.of(begun.spec, Stream.of(begun.splits.files()));
+    }
+    return waiting != null ? JobSources.of(waiting.spec(), Stream.empty()) : jobs.queries().held(id);
+  }
+
 
   void ended(JobHistory job) {
     if (!job.inputPurged()) {

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.state;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
 import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
@@ -287,16 +289,9 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
-  public void onPurged(ObjLongConsumer<FileMarks> listener) {
-    names.trash.onDestroyed(
-        gone ->
-            listener.accept(
-                FileMarks.ofPurged(gone),
-                gone.stream()
-                    .flatMap(Inode::files)
-                    .mapToLong(file -> file.createdMillis)
-                    .min()
-                    .orElse(0)));
+  public void onPurged(Consumer<GoneFiles> listener, Predicate<GoneFiles> inUse) {
+    trash.onDestroyed(gone -> listener.accept(GoneFiles.of(gone)));
+    trash.spare(version -> inUse.test(GoneFiles.of(List.of(version))));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
@@ -105,6 +106,14 @@ public final class FileList {
 
   public long chunks() {
     return IntStream.range(0, count()).mapToLong(file -> manifest(file).chunkCount()).sum();
+  }
+
+  /** The {@link PackedManifest#start} of each that isn't empty. */
+  public LongStream starts() {
+    return Arrays.stream(files)
+        .map(Inode::packed)
+        .filter(file -> file.chunkCount() > 0)
+        .mapToLong(PackedManifest::start);
   }
 
   public FileList withoutEmptyFiles() {

@@ -45,10 +45,9 @@ public final class FileMarks {
   }
 
   /** With both kinds of mark, so that it overlaps whatever has one of these files. */
-  static FileMarks ofPurged(List<Inode> trees) {
+  static FileMarks ofPurged(List<Inode> files) {
     return new FileMarks(
-        withRecords(trees.stream().flatMap(Inode::files).filter(file -> !file.isKeptState()))
-            .flatMapToInt(file -> IntStream.of(ofFile(file), ofWriter(file))));
+        withRecords(files.stream()).flatMapToInt(file -> IntStream.of(ofFile(file), ofWriter(file))));
   }
 
   public static FileMarks parse(ByteString bytes) {
@@ -76,10 +75,6 @@ public final class FileMarks {
         : Arrays.stream(sorted).anyMatch(other::has);
   }
 
-  /** For the marks of purged files. */
-  public boolean hasAnyOf(FileList files) {
-    return withRecords(files).mapToInt(FileMarks::ofFile).anyMatch(this::has);
-  }
 
   private boolean has(int mark) {
     return Arrays.binarySearch(sorted, mark) >= 0;
@@ -98,6 +93,6 @@ public final class FileMarks {
   }
 
   private static int ofWriter(PackedManifest file) {
-    return ObjectIds.lease(file.chunk(0).getObject().getId());
+    return ObjectIds.lease(file.object(0));
   }
 }

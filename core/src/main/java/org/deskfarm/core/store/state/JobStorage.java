@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.state;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -159,8 +161,9 @@ public interface JobStorage {
   List<Long> failedAfterCommit();
 
   /**
-   * The listener hears of the files that are gone for good, and the date of the oldest, within the
-   * record that ends them.
+   * The listener hears of files that have gone for good.
+   *
+   * @param inUse whether the trash is to keep an old version of an output, though it has later ones
    */
-  void onPurged(ObjLongConsumer<FileMarks> listener);
+  void onPurged(Consumer<GoneFiles> listener, Predicate<GoneFiles> inUse);
 }

@@ -53,6 +53,7 @@ public final class Trash {
   private final FrozenInputs inputs;
   private Consumer<List<Inode>> destroyed = _ -> {};
   private Predicate<Inode> keptElsewhere = _ -> false;
+  private Predicate<Inode> inUse = _ -> false;
 
   /** During a sweep, what it has destroyed. */
   private @Nullable List<Inode> swept;
@@ -79,9 +80,10 @@ public final class Trash {
               .filter(item -> item.node.owner.equals(node.owner))
               .filter(item -> payerOf(item.node).equals(payerOf(node)))
               .toList();
-      if (versions.size() > REPLACED_VERSIONS) {
-        purge(versions.getFirst());
-      }
+      versions.stream()
+          .limit(Math.max(0, versions.size() - REPLACED_VERSIONS))
+          .filter(item -> !inUse.test(item.node))
+          .forEach(this::purge);
     }
   }
 
@@ -152,6 +154,11 @@ public final class Trash {
    */
   void offerFilesTo(Predicate<Inode> keeper) {
     keptElsewhere = keeper;
+  }
+
+  /** No later version pushes such a one out, so its owner can still close or purge it. */
+  void spare(Predicate<Inode> versions) {
+    inUse = versions;
   }
 
   /** Adds one who is to hear of what is gone for good. */

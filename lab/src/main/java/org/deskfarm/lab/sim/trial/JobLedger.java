@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim.trial;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -85,6 +86,12 @@ final class JobLedger {
     this.committer = committer;
     trace = office.trace;
     grants = new Grants();
+    names.spare(this::needs);
+  }
+
+  private boolean needs(List<Long> chunks) {
+    return jobs.values().stream()
+        .anyMatch(job -> job.phase != Phase.OVER && !Collections.disjoint(job.input, chunks));
   }
 
   List<Long> unfinished() {

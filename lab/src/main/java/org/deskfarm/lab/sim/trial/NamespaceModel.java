@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim.trial;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class NamespaceModel {
   private final AgreedLog history;
   private final Map<String, NavigableMap<Integer, Optional<List<Long>>>> versions = new TreeMap<>();
   private final List<Trashed> trash = new ArrayList<>();
+  private Predicate<List<Long>> inUse = _ -> false;
   private final Map<String, Set<String>> shares = new TreeMap<>();
 
   NamespaceModel(AgreedLog history) {
@@ -77,13 +79,19 @@ final class NamespaceModel {
     return all.tailMap(requireNonNull(all.floorKey(length)), true).containsValue(value);
   }
 
+  /** Says which replaced versions stay in the trash, however many follow them. */
+  void spare(Predicate<List<Long>> versions) {
+    inUse = versions;
+  }
+
   void create(String name, List<Long> chunks) {
     if (exists(name)) {
       trash.add(new Trashed(name, chunks(name), true, new TreeSet<>(sharedWith(name))));
       var older = trash.stream().filter(item -> item.replaced && item.name.equals(name)).toList();
-      if (older.size() > REPLACED_VERSIONS_KEPT) {
-        trash.remove(older.getFirst());
-      }
+      older.stream()
+          .limit(Math.max(0, older.size() - REPLACED_VERSIONS_KEPT))
+          .filter(item -> !inUse.test(item.chunks))
+          .forEach(trash::remove);
     }
     versionsOf(name).put(history.length(), Optional.of(chunks));
   }
