@@ -1,10 +1,8 @@
 package org.deskfarm.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 class RefreshedTablesIT extends InOwnFolders {
@@ -42,7 +40,8 @@ class RefreshedTablesIT extends InOwnFolders {
     run("job", "wait", job);
 
     stream("~/rates", "cat", "--replace");
-    assertThat(run("trash", "list", "~/rates").lines().filter(line -> line.contains("/rates"))).hasSize(2);
+    assertThat(run("trash", "list", "~/rates").lines().filter(line -> line.contains("/rates")))
+        .hasSize(2);
   }
 
   private String stream(String output, String mapper, String... options) {

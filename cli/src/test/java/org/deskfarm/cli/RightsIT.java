@@ -180,6 +180,26 @@ final class RightsIT extends OnOneFarm {
   }
 
   @Test
+  void smallFilesOfOneFolderShareAnObjectButHaveKeysOfTheirOwn() throws Exception {
+    int files = 40;
+    for (int each = 0; each < files; each++) {
+      write("letters/" + each + ".txt", "x\n");
+    }
+    ok("ann", "put letters /letters");
+    try (Cluster client = farm.connect()) {
+      var chunks =
+          client.names().open("/letters").getFilesList().stream()
+              .map(file -> file.getManifest().getChunks(0))
+              .toList();
+      assertThat(chunks.stream().map(chunk -> chunk.getObject().getId()).distinct())
+          .hasSizeLessThan(files);
+      assertThat(chunks)
+          .map(chunk -> chunk.getKey().concat(chunk.getEnclosureKey()))
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void rightsComeBackFromTags() throws Exception {
     ok("ann", "put own /kept/first");

@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.Enclosures;
 import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.scan.LineDigest;
 import org.deskfarm.format.text.Cut;
@@ -32,7 +33,7 @@ final class SealedChunks {
   private final OtherCopies others;
   private byte[] frame = new byte[0];
 
-  /** The object whose first frame is in {@link #frame}, if any. Small files share one. */
+  /** The object whose body begins in {@link #frame}, if any. Small files share one. */
   private long decodedObject;
 
   private int decodedLength;
@@ -65,7 +66,7 @@ final class SealedChunks {
       throws IOException, InterruptedException {
     int start = part.chunk().getBodyStart();
     long end = (long) start + part.chunk().getLength();
-    if (part.id() == decodedObject && end <= decodedLength) {
+    if (!part.chunk().getEnclosed() && part.id() == decodedObject && end <= decodedLength) {
       out.write(frame, start, part.chunk().getLength());
       return;
     }
@@ -75,6 +76,10 @@ final class SealedChunks {
       ByteBuffer body = Objects.requireNonNull(bodies.get(part.piece()));
       try {
         SectionReader reader = SectionReader.ofChunk(part.chunk(), key, Cut.BODY_SECTION, body);
+        if (part.chunk().getEnclosed()) {
+          out.write(Enclosures.open(part.chunk(), key, wholeBody(part.id(), reader)).readAll());
+          return;
+        }
         for (long at = 0; at < end; ) {
           int length = readFrame(reader, part.id(), at == 0);
           int from = Math.clamp(written - at, 0, length);
@@ -85,6 +90,7 @@ final class SealedChunks {
         }
         return;
       } catch (DamagedObjectException e) {
+        decodedObject = 0;
         rejected.add(body);
         ByteBuffer other = others.fetch(part, rejected);
         if (other == null) {
@@ -95,8 +101,17 @@ final class SealedChunks {
     }
   }
 
+  private ByteBuffer wholeBody(long object, SectionReader reader) throws IOException {
+    if (object != decodedObject) {
+      frame = reader.readAll();
+      decodedObject = object;
+      decodedLength = frame.length;
+    }
+    return ByteBuffer.wrap(frame, 0, decodedLength);
+  }
+
   private int readFrame(SectionReader reader, long object, boolean first) throws IOException {
-    decodedLength = 0;
+    decodedObject = 0;
     int length = reader.nextLength();
     if (length < 0) {
       throw new DamagedObjectException(object, "it is shorter than its chunk");

@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.get.Download;
 import org.deskfarm.format.BulkOutputStream;
+import org.deskfarm.format.object.Enclosures;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
@@ -59,6 +60,7 @@ public final class Comparison {
               options.readings().of(local.name()),
               manifest.hasReading() ? manifest.getReading() : null)
           || Judgements.hasOutdatedIndex(manifest)
+          || sharesItsKey(manifest)
           || !checksumsMatch(local, manifest)) {
         return Optional.empty();
       }
@@ -68,6 +70,11 @@ public final class Comparison {
             && bytesMatch(source.files, files, transfers)
         ? Optional.of(new PutResult(files.size(), source.bytes(), 0, true, EmptyRows.NONE))
         : Optional.empty();
+  }
+
+  /** As small files did before 0.5.0. Only storing them again can part them. */
+  private static boolean sharesItsKey(Manifest file) {
+    return file.getChunksCount() > 0 && Enclosures.startOfText(file.getChunks(0)) > 0;
   }
 
   /** Those of these files that have just the bytes of their stored ones, three times over. */

@@ -1,6 +1,5 @@
 package org.deskfarm.core.coordinator;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.core.coordinator.Asks.job;
 import static org.deskfarm.core.coordinator.Asks.store;
@@ -33,6 +32,7 @@ import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskFailure;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;

@@ -1,10 +1,5 @@
 package org.deskfarm.core.coordinator;
 
-import org.deskfarm.core.store.state.Principals;
-import org.deskfarm.core.store.state.Catalogue;
-import org.deskfarm.format.wire.Preparation;
-import org.deskfarm.format.wire.RightsChange;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.core.coordinator.Asks.begin;
 import static org.deskfarm.core.coordinator.Asks.commit;
@@ -14,14 +9,19 @@ import static org.deskfarm.core.coordinator.LoneSeat.ANN;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.function.BiConsumer;
+import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.PackedManifest;
+import org.deskfarm.core.store.state.Principals;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RightsChange;
 import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreRequest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,19 +47,26 @@ class ManyNamesTest {
     long before = threads.getCurrentThreadAllocatedBytes();
     seat.have(ANN, request);
 
-    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / FILES).isLessThan(change.equals("rm") || change.equals("purge") ? 4_000 : 1_800);
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / FILES)
+        .isLessThan(change.equals("rm") || change.equals("purge") ? 4_000 : 1_800);
   }
 
   @Test
   void aDraftThatWasOvertakenLeavesNoTraceInTheLeader() {
     seat.have(ANN, sync((part, name) -> part.addFilesBuilder().setName(name)));
     var share = StoreRequest.newBuilder();
-    share.getChangeRightsBuilder().setKind(RightsChange.Kind.SHARE).setName(Principals.EVERYONE).setPath(FOLDER + "/region0/claim-0");
+    share
+        .getChangeRightsBuilder()
+        .setKind(RightsChange.Kind.SHARE)
+        .setName(Principals.EVERYONE)
+        .setPath(FOLDER + "/region0/claim-0");
     seat.have(ANN, store(share));
     seat.have(ANN, Asks.remove(FOLDER + "/region1"));
     Request.Builder last = sync((part, name) -> part.addFilesBuilder().setName(name));
     Catalogue leader = seat.coordinator.catalogue();
-    var _ = leader.puts.draft(last.getStore().getCommitPut(), ANN, Preparation.newBuilder().setNumber(9).build());
+    var _ =
+        leader.puts.draft(
+            last.getStore().getCommitPut(), ANN, Preparation.newBuilder().setNumber(9).build());
 
     seat.have(ANN, Asks.remove(FOLDER));
     seat.have(ANN, last);

@@ -9,6 +9,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.Enclosures;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.object.SeekableSection;
 import org.deskfarm.format.text.Cut;
@@ -59,7 +60,7 @@ final class StoredBytes implements FileBytes {
       Chunk chunk = found.getValue();
       int count = (int) Math.min(length - done, chunk.getLength() - start);
       try {
-        done += body(chunk).read(chunk.getBodyStart() + (int) start, bytes, done, count);
+        done += body(chunk).read(Enclosures.startOfText(chunk) + (int) start, bytes, done, count);
       } catch (DamagedObjectException e) {
         throw TaskException.damaged(e.object(), split.getPath() + ": " + e.getMessage(), e);
       }
@@ -79,20 +80,18 @@ final class StoredBytes implements FileBytes {
     bodies.clear();
   }
 
-  private SeekableSection body(Chunk chunk) {
+  private SeekableSection body(Chunk chunk) throws IOException {
     long id = chunk.getObject().getId();
     Extent extent = extents.get(id);
     if (extent == null) {
       throw new TaskException(Blame.NOBODY, "The task wasn't given object " + ObjectIds.name(id));
     }
-    SeekableSection body =
-        bodies.computeIfAbsent(
-            chunk,
-            _ ->
-                new SeekableSection(
-                    id,
-                    files.openChunk(
-                        extent, ChunkKeys.of(chunk, split.getKey()), Cut.BODY_SECTION)));
+    SeekableSection body = bodies.get(chunk);
+    if (body == null) {
+      var whole = files.openChunk(extent, ChunkKeys.of(chunk, split.getKey()), Cut.BODY_SECTION);
+      body = new SeekableSection(id, Enclosures.text(chunk, split.getKey(), whole));
+      bodies.put(chunk, body);
+    }
     if (bodies.size() > MOST_OPEN_CHUNKS) {
       bodies.pollFirstEntry();
     }

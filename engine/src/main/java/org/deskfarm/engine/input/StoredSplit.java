@@ -9,6 +9,7 @@ import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.Enclosures;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.object.SectionReader;
 import org.deskfarm.format.object.SectionStream;
@@ -195,8 +196,9 @@ final class StoredSplit {
     private SectionStream current() throws IOException {
       if (body == null || leftInChunk == 0) {
         Chunk chunk = split.getChunks(opened++);
-        body = section(files, chunk, Cut.BODY_SECTION).asStream();
-        body.skipNBytes(chunk.getBodyStart());
+        SectionReader whole = section(files, chunk, Cut.BODY_SECTION);
+        body = Enclosures.text(chunk, split.getKey(), whole).asStream();
+        body.skipNBytes(Enclosures.startOfText(chunk));
         leftInChunk = chunk.getLength();
       }
       return body;

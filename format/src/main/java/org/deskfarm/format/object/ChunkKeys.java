@@ -45,13 +45,30 @@ public final class ChunkKeys {
     return ByteString.copyFrom(ObjectWriter.objectKey(fileKey.toByteArray(), id).getEncoded());
   }
 
+  static SecretKey ofEnclosure(Chunk chunk, ByteString fileKey) {
+    return chunk.getEnclosureKey().isEmpty()
+        ? ofEnclosure(chunk.getObject().getId(), chunk.getBodyStart(), fileKey.toByteArray())
+        : new SecretKeySpec(chunk.getEnclosureKey().toByteArray(), "AES");
+  }
+
+  static SecretKey ofEnclosure(long id, int bodyStart, byte[] fileKey) {
+    try (Workspace workspace = Workspace.borrow()) {
+      return workspace.cipher.enclosureKey(fileKey, id, bodyStart);
+    }
+  }
+
   private static List<Chunk> withKeys(List<Chunk> chunks, ByteString fileKey) {
     return chunks.stream().map(chunk -> withKey(chunk, fileKey)).toList();
   }
 
   private static Chunk withKey(Chunk chunk, ByteString fileKey) {
-    return fileKey.isEmpty()
-        ? chunk
-        : chunk.toBuilder().setKey(ofObject(chunk.getObject().getId(), fileKey)).build();
+    if (fileKey.isEmpty()) {
+      return chunk;
+    }
+    Chunk.Builder given = chunk.toBuilder().setKey(ofObject(chunk.getObject().getId(), fileKey));
+    if (chunk.getEnclosed()) {
+      given.setEnclosureKey(ByteString.copyFrom(ofEnclosure(chunk, fileKey).getEncoded()));
+    }
+    return given.build();
   }
 }

@@ -35,9 +35,18 @@ final class FrameCipher {
 
   /** Each object has its own key, so that a frame's place in it is a nonce that never repeats. */
   SecretKey objectKey(byte[] key, long id) {
+    return derive(key, ByteBuffer.allocate(8).putLong(id));
+  }
+
+  /** It comes from the put's key, since the readers of the file's neighbours have the object's. */
+  SecretKey enclosureKey(byte[] key, long id, int bodyStart) {
+    return derive(key, ByteBuffer.allocate(12).putLong(id).putInt(bodyStart));
+  }
+
+  private SecretKey derive(byte[] key, ByteBuffer place) {
     try {
       mac.init(new SecretKeySpec(key, MAC));
-      return new SecretKeySpec(mac.doFinal(ByteBuffer.allocate(8).putLong(id).array()), "AES");
+      return new SecretKeySpec(mac.doFinal(place.array()), "AES");
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("not a usable key", e);
     }

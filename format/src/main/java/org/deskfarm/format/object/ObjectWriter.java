@@ -65,7 +65,7 @@ public final class ObjectWriter {
     this(id, objectKey(key, id), out);
   }
 
-  private ObjectWriter(long id, @Nullable SecretKey key, WritableByteChannel out) {
+  ObjectWriter(long id, @Nullable SecretKey key, WritableByteChannel out) {
     this.id = id;
     this.key = key;
     this.out = out;

@@ -1,18 +1,16 @@
 package org.deskfarm.core.jobs.leader;
 
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.access.state.PrincipalRegistry;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.state.JobHistory;
+import org.deskfarm.core.jobs.state.JobSources;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.WaitingJob;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.JobStorage;
-import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.core.store.state.Selection;
 import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Refusal.Reason;

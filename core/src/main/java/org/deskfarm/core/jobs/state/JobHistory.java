@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.state;
 
-import org.deskfarm.core.store.state.GoneFiles;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.FileMarks;
 import org.deskfarm.core.store.state.Footprint;
+import org.deskfarm.core.store.state.GoneFiles;
 import org.deskfarm.format.CounterLimits;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.AttemptDone;

@@ -1,9 +1,5 @@
 package org.deskfarm.core.jobs.state;
 
-import org.deskfarm.core.store.state.Footprint;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -12,11 +8,15 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.deskfarm.core.store.state.Footprint;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.JobImage;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.QueryImage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answers of committed queries that have no output, until their clients have read them. They

@@ -1,7 +1,5 @@
 package org.deskfarm.core.jobs.state;
 
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -11,6 +9,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.state.FileList;
 import org.deskfarm.core.store.state.Footprint;
@@ -75,9 +75,10 @@ public final class LoggedQueries {
   }
 
   long footprint() {
-    return answers.footprint() + running.values().stream()
-        .mapToLong(query -> Footprint.ofMessage(query.spec().getSerializedSize()))
-        .sum();
+    return answers.footprint()
+        + running.values().stream()
+            .mapToLong(query -> Footprint.ofMessage(query.spec().getSerializedSize()))
+            .sum();
   }
 
   /** See {@link JobSources}. Null unless it runs, or they are kept with its answer. */

@@ -1,18 +1,15 @@
 package org.deskfarm.core.jobs.state;
 
-import java.util.stream.Stream;
-import org.deskfarm.core.store.state.FileList;
-import org.deskfarm.format.wire.SubmitJob;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.LongStream;
-import org.deskfarm.core.store.state.GoneFiles;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.deskfarm.core.store.state.FileMarks;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.deskfarm.core.store.state.GoneFiles;
 import org.deskfarm.format.wire.Reply;
+import org.jspecify.annotations.Nullable;
 
 /** What becomes of all that jobs have of a file, when it goes for good. */
 final class Purges {
@@ -77,9 +74,10 @@ final class Purges {
     if (begun != null) {
       return JobSources.of(begun.spec, Stream.of(begun.splits.files()));
     }
-    return waiting != null ? JobSources.of(waiting.spec(), Stream.empty()) : jobs.queries().held(id);
+    return waiting != null
+        ? JobSources.of(waiting.spec(), Stream.empty())
+        : jobs.queries().held(id);
   }
-
 
   void ended(JobHistory job) {
     if (!job.inputPurged()) {

@@ -1,7 +1,5 @@
 package org.deskfarm.core.store.state;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
 import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 
@@ -9,8 +7,9 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

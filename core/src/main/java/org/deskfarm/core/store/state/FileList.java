@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.state;
 
-import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.WorkBudget;
 import org.deskfarm.format.wire.ChosenFiles;

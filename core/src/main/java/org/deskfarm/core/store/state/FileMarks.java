@@ -47,7 +47,8 @@ public final class FileMarks {
   /** With both kinds of mark, so that it overlaps whatever has one of these files. */
   static FileMarks ofPurged(List<Inode> files) {
     return new FileMarks(
-        withRecords(files.stream()).flatMapToInt(file -> IntStream.of(ofFile(file), ofWriter(file))));
+        withRecords(files.stream())
+            .flatMapToInt(file -> IntStream.of(ofFile(file), ofWriter(file))));
   }
 
   public static FileMarks parse(ByteString bytes) {
@@ -74,7 +75,6 @@ public final class FileMarks {
         ? other.overlaps(this)
         : Arrays.stream(sorted).anyMatch(other::has);
   }
-
 
   private boolean has(int mark) {
     return Arrays.binarySearch(sorted, mark) >= 0;

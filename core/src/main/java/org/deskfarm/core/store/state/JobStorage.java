@@ -1,11 +1,10 @@
 package org.deskfarm.core.store.state;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;

@@ -8,7 +8,6 @@ import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -192,12 +191,10 @@ public final class Namespace {
     return node;
   }
 
-
   /** Refuses a job's output whose parts would be past the limits of a path. */
   void checkRoomForParts(String output) {
     Paths.tidy(Paths.join(output, LONGEST_PART));
   }
-
 
   /** Gives up what has this name, if anything has, with no stay in the trash. */
   void purge(String path) {

@@ -111,7 +111,6 @@ public final class Put {
     return finish(last).isAbandoned(chunk);
   }
 
-
   public Usage usage() {
     return usage;
   }

@@ -30,7 +30,9 @@ final class SnapshotsAround {
     }
     child.anyBelow = anyBelow && names.snapshots.below(path).findAny().isPresent();
     if (anyBelow) {
-      names.snapshots.of(path)
+      names
+          .snapshots
+          .of(path)
           .filter(each -> !each.fact().getDiverged())
           .forEach(each -> child.views.add(new View(each, each.node())));
     }

@@ -1,16 +1,16 @@
 package org.deskfarm.core.store.state;
 
-import org.deskfarm.core.store.state.Clearance.Spot;
-import java.util.ArrayList;
 import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
 import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Match;
 import org.deskfarm.format.wire.Move;

@@ -2,14 +2,18 @@ package org.deskfarm.core.jobs.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.core.store.state.Reads;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.DamagedObjectException;
+import org.deskfarm.format.object.Enclosures;
 import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.object.ObjectWriter;
 import org.deskfarm.format.object.Seals;
@@ -22,14 +26,14 @@ import org.deskfarm.format.wire.SealCheck;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TaskName;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Any member can fetch a sealed object, so only its key keeps a closed file from them. */
 final class HandedOutKeysTest extends OnAJobLog {
   private static final List<String> FILES = List.of("large", "other", "small", "neighbour");
+
+  private static final int SECOND_START = 100;
 
   /** One put. Its last two files share an object. */
   @BeforeEach
@@ -38,7 +42,11 @@ final class HandedOutKeysTest extends OnAJobLog {
     var commit = StoreRecord.newBuilder();
     for (int file = 0; file < FILES.size(); file++) {
       Chunk.Builder chunk =
-          addChunk(add, Math.min(file, 2)).setOffset(0).setLength(1).setBodyStart(file / 3);
+          addChunk(add, Math.min(file, 2))
+              .setOffset(0)
+              .setLength(1)
+              .setEnclosed(file >= 2)
+              .setBodyStart(file / 3 * SECOND_START);
       add.getChunksBuilder(file).setFile(file);
       commit
           .getCommitPutBuilder()
@@ -80,15 +88,9 @@ final class HandedOutKeysTest extends OnAJobLog {
   }
 
   @Test
-  @KnownBug(
-      slug = "small_files_share_a_key",
-      rank = Rank.SECURITY,
-      summary =
-          "With a client of their own making, a reader of a small file can read the closed ones"
-              + " that a put packed with it.",
-      failsWith = "neighbour")
   void aSmallFilesKeyOpensNoNeighbour() throws IOException {
     assertThat(openedByReaderOf("small")).containsExactly("small");
+    assertThat(openedByReaderOf("neighbour")).containsExactly("neighbour");
   }
 
   private List<String> openedByReaderOf(String name) throws IOException {
@@ -116,7 +118,8 @@ final class HandedOutKeysTest extends OnAJobLog {
           fileKey.isEmpty()
               ? SealCheck.newBuilder().setObject(object).setKey(given.getKey()).build()
               : Seals.checkOf(object, fileKey);
-      if (opens(check, sealed)) {
+      if (opens(check, sealed)
+          && (!stored.getChunks(0).getEnclosed() || opensEnclosure(stored, fileKey, given))) {
         opened.add(name);
       }
     }
@@ -130,5 +133,28 @@ final class HandedOutKeysTest extends OnAJobLog {
     } catch (DamagedObjectException _) {
       return false;
     }
+  }
+
+  /** Tries each key that was given, as it is and as the put's. */
+  private static boolean opensEnclosure(Manifest stored, ByteString fileKey, Chunk given)
+      throws IOException {
+    Chunk chunk = stored.getChunks(0);
+    var body = ByteBuffer.allocate(2 * SECOND_START);
+    body.put(
+        chunk.getBodyStart(),
+        Enclosures.seal(
+            new byte[1],
+            chunk.getObject().getId(),
+            chunk.getBodyStart(),
+            stored.getKey().toByteArray()));
+    return Stream.of(fileKey, given.getKey(), given.getEnclosureKey())
+        .filter(key -> !key.isEmpty())
+        .flatMap(
+            key ->
+                Stream.of(
+                    Enclosures.open(chunk, key, body),
+                    Enclosures.open(
+                        chunk.toBuilder().setEnclosureKey(key).build(), ByteString.EMPTY, body)))
+        .anyMatch(reader -> catchThrowable(reader::readAll) == null);
   }
 }

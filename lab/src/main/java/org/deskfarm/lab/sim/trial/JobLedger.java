@@ -1,9 +1,9 @@
 package org.deskfarm.lab.sim.trial;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package org.deskfarm.lab.sim.trial;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What every name must hold, now and after each earlier record: a model of a flat namespace. */
