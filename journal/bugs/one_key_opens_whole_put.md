@@ -12,4 +12,4 @@
 
 **Cost.** One HMAC in the leader for each chunk that is opened or mapped, and 34 bytes for each in a listing. A tree with few small files in each folder takes more objects: 3,000 folders of one file took 3,000 and 7.5 s, against 24 and 6.9 s. That is one run each, on three peers and a loaded machine. The HMACs were not timed.
 
-**On the way.** Small files in one object still share its key, and one compressed frame. Parting them means rewriting the object when one is closed, which was not tried. `HandedOutKeysTest` has that as a known bug. Checking rights in `locate` would not help, since peers serve any member.
+**On the way.** Small files in one object were [parted later](small_files_share_a_key.md). Checking rights in `locate` would not help, since peers serve any member.

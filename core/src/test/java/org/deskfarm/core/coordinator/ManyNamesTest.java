@@ -58,7 +58,7 @@ class ManyNamesTest {
     share
         .getChangeRightsBuilder()
         .setKind(RightsChange.Kind.SHARE)
-        .setName(Principals.EVERYONE)
+        .setName(Principals.EVERYONE_TYPED)
         .setPath(FOLDER + "/region0/claim-0");
     seat.have(ANN, store(share));
     seat.have(ANN, Asks.remove(FOLDER + "/region1"));
