@@ -40,7 +40,7 @@ class RefreshedTablesIT extends InOwnFolders {
     run("job", "wait", job);
 
     stream("~/rates", "cat", "--replace");
-    assertThat(run("trash", "list", "~/rates").lines().filter(line -> line.contains("/rates")))
+    assertThat(run("trash", "list").lines().filter(line -> line.contains(own + "/rates")))
         .hasSize(2);
   }
 
