@@ -35,18 +35,18 @@ final class FrameCipher {
 
   /** Each object has its own key, so that a frame's place in it is a nonce that never repeats. */
   SecretKey objectKey(byte[] key, long id) {
-    return derive(key, ByteBuffer.allocate(8).putLong(id));
+    return derive(key, ByteBuffer.allocate(8).putLong(id).array());
   }
 
   /** It comes from the put's key, since the readers of the file's neighbours have the object's. */
   SecretKey enclosureKey(byte[] key, long id, int bodyStart) {
-    return derive(key, ByteBuffer.allocate(12).putLong(id).putInt(bodyStart));
+    return derive(key, ByteBuffer.allocate(12).putLong(id).putInt(bodyStart).array());
   }
 
-  private SecretKey derive(byte[] key, ByteBuffer place) {
+  private SecretKey derive(byte[] key, byte[] place) {
     try {
       mac.init(new SecretKeySpec(key, MAC));
-      return new SecretKeySpec(mac.doFinal(place.array()), "AES");
+      return new SecretKeySpec(mac.doFinal(place), "AES");
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("not a usable key", e);
     }

@@ -145,7 +145,9 @@ public final class PackedManifest {
   }
 
   private static @Nullable ChunkTable tabulate(Manifest manifest) {
+    // A table has no column for what only small files have.
     return manifest.getChunksCount() < FEWEST_IN_A_TABLE
+            || manifest.getChunksList().stream().anyMatch(Chunk::getEnclosed)
         ? null
         : new ChunkTable(manifest.getChunksList());
   }

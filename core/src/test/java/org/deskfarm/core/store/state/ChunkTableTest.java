@@ -48,6 +48,15 @@ class ChunkTableTest {
   }
 
   @Test
+  void soDoesThatOfAnEnclosedChunk() {
+    var file = Manifest.newBuilder();
+    for (int chunk = 0; chunk < 100; chunk++) {
+      file.addChunksBuilder().setEnclosed(chunk == 7).getObjectBuilder().setId(chunk + 1);
+    }
+    assertThat(new PackedManifest(file.build()).unpack()).isEqualTo(file.build());
+  }
+
+  @Test
   void aFlippedBitIsNeverReadAndNeverSaved() throws ReflectiveOperationException {
     List<Chunk> chunks = longFile(20).getChunksList();
     var table = new ChunkTable(chunks);
@@ -114,8 +123,8 @@ class ChunkTableTest {
       switch (field.getJavaType()) {
         case LONG -> message.setField(field, value);
         case INT -> message.setField(field, (int) value);
-        // A key is handed out with a chunk, and never stored.
-        default -> assertThat(field.getName()).isIn("object", "key");
+        // Keys are never stored, and enclosed chunks are in no table.
+        default -> assertThat(field.getName()).isIn("object", "key", "enclosed", "enclosure_key");
       }
       if (value == 0) {
         message.clearField(field);
