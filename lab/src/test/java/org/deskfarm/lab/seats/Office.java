@@ -1,5 +1,6 @@
 package org.deskfarm.lab.seats;
 
+import org.deskfarm.core.env.Releases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -73,6 +74,7 @@ final class Office {
       var info =
           PeerInfo.newBuilder()
               .setContact(contact)
+              .setRelease(Releases.own())
               .setMachine("pc" + number)
               .setSwitchName("switch" + number / 4)
               .setMayHoldSeat(number < desktops);
