@@ -144,7 +144,7 @@ class PackageIT {
         """
         set -e; ln -s '%s/releases/%s' . && cp -Rs "$PWD/%2$s/" 99.0.0 && cd 99.0.0
         cp --remove-destination ../%2$s/bin/deskfarm bin && rm lib/examples.jar && : >lib/examples.jar
-        rm -rf cache
+        rm -rf cache && mkdir cache && ln -s .. cache/home
         """
             .formatted(home, version));
     Path launcher = releases.resolve("99.0.0/bin/deskfarm");
