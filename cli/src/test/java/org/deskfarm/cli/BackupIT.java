@@ -99,6 +99,8 @@ final class BackupIT {
       Files.move(hidden, folder.resolve("hidden"));
       assertThat(next.refused(restore)).contains("missing or damaged");
       assertThat(next.ok("ls").out()).isEmpty();
+      assertThat(next.refused("admin", "backup", backup)).contains("a restore is unfinished");
+      assertThat(next.ok("admin", "backup", "meanwhile").err()).contains("are not in this backup");
       Files.move(folder.resolve("hidden"), hidden);
       next.peer(next.leader()).crash();
       next.up();

@@ -98,14 +98,15 @@ public final class BackupRun {
     List<Moment.Needed> objects = taken.moment().objects();
     moments.makeFolder();
     var earlier = new EarlierMoments(moments, seal, taken.history());
-    requireWelcome(earlier, objects, extras.contains(Extra.PRUNE));
+    requireWelcome(earlier, taken.history(), objects, extras.contains(Extra.PRUNE));
     List<String> notices = new ArrayList<>();
-    known.adopt(extras.contains(Extra.NEW_FOLDER), turn, notices::add);
+    known.adopt(extras.contains(Extra.NEW_FOLDER), earlier.names.isEmpty(), turn, notices::add);
     chunks.makeFolders();
     share.syncFolder(folder);
 
     var copier =
         new ChunkCopier(source, chunks, earlier, turn, crew, extras.contains(Extra.VERIFY));
+    EarlierMoments judged = earlier;
     for (int tries = 1; ; tries++) {
       try {
         copier.supply(objects, progress);
@@ -117,30 +118,37 @@ public final class BackupRun {
         taken = source.take();
         objects = taken.moment().objects();
         // The catalogue may have been recovered since.
-        requireWelcome(
-            new EarlierMoments(moments, seal, taken.history()),
-            objects,
-            extras.contains(Extra.PRUNE));
+        judged = new EarlierMoments(moments, seal, taken.history());
+        requireWelcome(judged, taken.history(), objects, extras.contains(Extra.PRUNE));
       }
     }
     requireNoMomentBut(earlier.names);
     LongSet ids = LongOpenHashSet.toSet(objects.stream().mapToLong(Moment.Needed::id));
-    String name =
-        moments.write(
-            earlier.nextNumber(), taken.moment(), taken.history().eras().now(), ids, seal, turn);
+    String name = moments.write(earlier.nextNumber(), taken, ids, seal, turn);
 
     List<String> damage = List.of();
+    var inherited = new InheritedMoments(share, folder, moments);
     if (extras.contains(Extra.PRUNE)) {
+      if (!judged.areAllOwn()) {
+        throw new IOException(
+            "backup %s is written, but nothing was pruned, since a moment is damaged: it seems that %s. Delete it if nobody needs it"
+                .formatted(name, judged.objection()));
+      }
       moments.delete(earlier.names, turn);
+      inherited.forget(turn);
       requireNoMomentBut(List.of(name));
       chunks.deleteAllBut(ids, turn);
     } else {
-      damage = EarlierDamage.find(earlier.names, moments, copier, ids);
+      inherited.note(earlier.ofVersion1, copier.listed(), turn);
+      damage = EarlierDamage.find(earlier.names, moments, inherited, copier, ids);
     }
     turn.requireHeld();
     if (copier.replaced() > 0) {
       notices.add(
           "replaced %d damaged chunks in %s; check its disk".formatted(copier.replaced(), folder));
+    }
+    if (taken.history().restoring()) {
+      notices.add("a restore is unfinished, and its files are not in this backup");
     }
     return new Done(name, Moment.bytesOf(objects), copier.copiedBytes(), notices, damage);
   }
@@ -149,11 +157,19 @@ public final class BackupRun {
    * A cluster that was restored from here has some of these objects, and may add to them. It may be
    * only a drill, so it never prunes the other's moments.
    */
-  private void requireWelcome(EarlierMoments earlier, List<Moment.Needed> objects, boolean prune)
+  private void requireWelcome(
+      EarlierMoments earlier,
+      BackupSource.History history,
+      List<Moment.Needed> objects,
+      boolean prune)
       throws IOException {
-    if (earlier.areAllOthers() && !opensAny(objects)) {
+    if (history.restoring() && earlier.mayBeBeingRestored()) {
+      throw new IOException(
+          "a restore is unfinished. Run `deskfarm admin restore` again first, or back up to a new"
+              + " folder");
+    } else if (earlier.areAllOthers() && !opensAny(objects)) {
       throw earlier.refusal("Restore that into a new cluster first, or back up to another folder");
-    } else if (prune && !earlier.areAllOwn()) {
+    } else if (prune && !earlier.areAllOwn() && !(known.isKnown() && earlier.areOwnOrDamaged())) {
       throw earlier.refusal("Leave out --prune, or delete such moments if nobody needs them");
     }
   }

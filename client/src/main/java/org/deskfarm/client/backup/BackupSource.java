@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a backup asks of a cluster. */
 interface BackupSource {
-  /** {@code recovered} says whether the catalogue ever was. */
-  record History(Eras eras, boolean recovered) {
+  /**
+   * {@code recovered} says whether the catalogue ever was, and {@code restoring} whether a restore
+   * is unfinished.
+   */
+  record History(Eras eras, boolean recovered, boolean restoring) {
     /** Whether it is certain that no commit of then has been lost. */
     boolean includes(Era then) {
       return then.getMark() == 0 ? !recovered : !eras.isForeign(then);

@@ -62,6 +62,10 @@ final class ChunkCopier {
     return replaced.get();
   }
 
+  Set<Long> listed() {
+    return listed.keySet();
+  }
+
   boolean wasListed(long id) {
     return listed.containsKey(id);
   }

@@ -27,7 +27,8 @@ record ClusterSource(Requests requests, Transfers transfers) implements BackupSo
     var history =
         new BackupSource.History(
             Eras.of(ErasFact.parseFrom(page.getBackup().getEras())),
-            first.getSeen().getEpoch() != 1);
+            first.getSeen().getEpoch() != 1,
+            page.getBackup().getRestoring());
     var moment =
         new Moment(
             page.getBackup().getHead(), new ArrayList<>(List.of(page.getBackup().getPart())));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what only earlier moments need, as far as it is on the rota, and mends what it can. */
@@ -15,20 +16,25 @@ final class EarlierDamage {
 
   /** Returns a line for each moment that is left damaged. */
   static List<String> find(
-      List<String> names, MomentFiles moments, ChunkCopier copier, LongSet supplied)
+      List<String> names,
+      MomentFiles moments,
+      InheritedMoments inherited,
+      ChunkCopier copier,
+      LongSet supplied)
       throws IOException, InterruptedException {
     Map<String, String> found = new TreeMap<>();
     Set<Long> lost = copier.damagedBesides(supplied);
+    Predicate<Long> missing = id -> !supplied.contains((long) id) && !copier.wasListed(id);
+    inherited.objects().stream().filter(missing).forEach(lost::add);
     for (String name : names.stream().filter(copier.rota::hasMoment).toList()) {
-      for (long id : Objects.requireNonNullElse(objectsOf(name, moments, found), List.<Long>of())) {
-        if (!supplied.contains(id) && !copier.wasListed(id)) {
-          lost.add(id);
-        }
-      }
+      Objects.requireNonNullElse(objectsOf(name, moments, inherited, found), List.<Long>of())
+          .stream()
+          .filter(missing)
+          .forEach(lost::add);
     }
     copier.mend(lost);
     for (String name : lost.isEmpty() ? List.<String>of() : names) {
-      List<Long> objects = objectsOf(name, moments, found);
+      List<Long> objects = objectsOf(name, moments, inherited, found);
       if (objects == null) {
         found.put(name, "may need a chunk that is damaged and can't be replaced");
       } else if (objects.stream().anyMatch(lost::contains)) {
@@ -41,8 +47,9 @@ final class EarlierDamage {
   }
 
   private static @Nullable List<Long> objectsOf(
-      String name, MomentFiles moments, Map<String, String> found) {
+      String name, MomentFiles moments, InheritedMoments inherited, Map<String, String> found) {
     try {
+      inherited.check(name);
       return moments.check(name);
     } catch (IOException e) {
       found.put(name, "is damaged or can't be read (" + e.getMessage() + ")");

@@ -6,7 +6,9 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import javax.security.auth.x500.X500Principal;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.MomentStart;
@@ -23,30 +25,40 @@ final class EarlierMoments {
   final List<String> names;
 
   /** For each that is not known to be this cluster's own, the reason. */
-  private final List<String> objections = new ArrayList<>();
+  private final SequencedMap<String, String> objections = new LinkedHashMap<>();
 
+  final List<String> ofVersion1 = new ArrayList<>();
+
+  private final MomentFiles files;
+  private int madeDuringRestore;
   private long lastOwnMillis = Long.MIN_VALUE;
 
   EarlierMoments(MomentFiles files, CatalogueSeal seal, BackupSource.History history)
       throws IOException {
+    this.files = files;
     names = files.list();
     X500Principal authority =
         authorityOf(seal.seal(CopyLabel.getDefaultInstance(), ByteString.EMPTY).getContent());
     for (String name : names) {
       try {
         MomentStart start = files.start(name);
+        if (!start.hasEra()) {
+          ofVersion1.add(name);
+        }
         if (!authorityOf(start.getContent()).equals(authority)) {
-          objections.add(files.pathOf(name) + " is another cluster's moment");
+          objections.put(name, files.pathOf(name) + " is another cluster's moment");
         } else if (!history.includes(start.getEra())) {
-          objections.add(
+          objections.put(
+              name,
               files.pathOf(name)
                   + " is from before the catalogue was recovered or put back, and may have files"
                   + " that the cluster has lost");
         } else {
           lastOwnMillis = files.writtenMillis(name);
+          madeDuringRestore += start.getRestoring() ? 1 : 0;
         }
       } catch (IOException e) {
-        objections.add("%s can't be read (%s)".formatted(files.pathOf(name), e.getMessage()));
+        objections.put(name, "%s can't be read (%s)".formatted(files.pathOf(name), e.getMessage()));
       }
     }
   }
@@ -68,9 +80,32 @@ final class EarlierMoments {
     return file.writtenMillis() < lastOwnMillis;
   }
 
+  /** Whether an unfinished restore may be of one of these. */
+  boolean mayBeBeingRestored() {
+    return madeDuringRestore < names.size();
+  }
+
+  /** Damage can make a moment seem anybody's. */
+  boolean areOwnOrDamaged() {
+    return objections.keySet().stream().noneMatch(this::isWhole);
+  }
+
   /** Only unless they {@link #areAllOwn}. */
+  String objection() {
+    return objections.sequencedValues().getLast();
+  }
+
   IOException refusal(String advice) {
-    return new IOException(objections.getLast() + ", so nothing was changed. " + advice);
+    return new IOException(objection() + ", so nothing was changed. " + advice);
+  }
+
+  private boolean isWhole(String name) {
+    try {
+      var _ = files.check(name);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Each authority draws a name of its own. */

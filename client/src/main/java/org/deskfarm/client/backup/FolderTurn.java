@@ -66,7 +66,14 @@ final class FolderTurn implements Closeable {
   /** The file gets its name only when it is whole and synced. */
   void write(Path target, ByteString bytes) throws IOException {
     Path draft = own.resolve(target.getFileName() + ".part");
-    share.writeSynced(draft, bytes);
+    try {
+      share.writeSynced(draft, bytes);
+    } catch (IOException e) {
+      throw new IOException(
+          "the backup is unfinished: %s can't be written (%s). It needs room beside the earlier moments, even with --prune"
+              .formatted(folder, e.getMessage()),
+          e);
+    }
     if (!UnsafeByteOperations.unsafeWrap(share.read(draft)).equals(bytes)) {
       throw new IOException(draft + " does not read back as it was written");
     }

@@ -21,6 +21,11 @@ import java.util.function.Consumer;
 final class KnownFolders {
   private static final int VERSION = 1;
 
+  /**
+   * Marks a folder that nobody vouched for. It may be a bare mount point, so any other ousts it.
+   */
+  private static final String ASSUMED = " assumed";
+
   private final Share share;
   private final Path folder;
   private final Path identityFile;
@@ -43,8 +48,13 @@ final class KnownFolders {
     requireKnown(identity());
   }
 
+  boolean isKnown() throws IOException {
+    return known().contains(identity());
+  }
+
   /** Gives the folder an identity if it has none, and remembers that. */
-  void adopt(boolean mayBeNew, FolderTurn turn, Consumer<String> notices) throws IOException {
+  void adopt(boolean mayBeNew, boolean empty, FolderTurn turn, Consumer<String> notices)
+      throws IOException {
     String identity = identity();
     if (!mayBeNew) {
       requireKnown(identity);
@@ -53,11 +63,11 @@ final class KnownFolders {
       identity = UUID.randomUUID().toString();
       turn.write(identityFile, ByteString.copyFromUtf8(identity + "\n"));
     }
-    if (!remembered().contains(identity)) {
+    if (!(mayBeNew ? remembered() : known()).contains(identity)) {
       try {
         Files.writeString(
             memory,
-            lineStart + identity + "\n",
+            lineStart + identity + (empty && !mayBeNew ? ASSUMED : "") + "\n",
             StandardOpenOption.CREATE,
             StandardOpenOption.APPEND,
             StandardOpenOption.SYNC);
@@ -70,7 +80,7 @@ final class KnownFolders {
   }
 
   private void requireKnown(String identity) throws IOException {
-    List<String> known = remembered();
+    List<String> known = known();
     if (!known.isEmpty() && !known.contains(identity)) {
       throw new IOException(
           folder
@@ -86,6 +96,13 @@ final class KnownFolders {
     } catch (NoSuchFileException _) {
       return "";
     }
+  }
+
+  private List<String> known() throws IOException {
+    List<String> all = remembered();
+    return all.size() == 1
+        ? List.of(all.getFirst().replace(ASSUMED, ""))
+        : all.stream().filter(line -> !line.endsWith(ASSUMED)).toList();
   }
 
   private List<String> remembered() throws IOException {

@@ -7,6 +7,7 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
@@ -24,7 +25,6 @@ import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.BackupHead;
 import org.deskfarm.format.wire.CopyLabel;
 import org.deskfarm.format.wire.CopyPiece;
-import org.deskfarm.format.wire.Era;
 import org.deskfarm.format.wire.MomentEnd;
 import org.deskfarm.format.wire.MomentStart;
 import org.deskfarm.net.CatalogueSeal;
@@ -69,8 +69,9 @@ final class MomentFiles {
 
   /** To be called once its objects are synced. Returns its name. */
   String write(
-      int number, Moment moment, Era era, LongSet objects, CatalogueSeal seal, FolderTurn turn)
+      int number, BackupSource.Taken taken, LongSet objects, CatalogueSeal seal, FolderTurn turn)
       throws IOException {
+    Moment moment = taken.moment();
     int parts = moment.parts().size();
     ByteString.Output file = ByteString.newOutput();
     var out = new DigestOutputStream(file, Digests.sha256());
@@ -78,7 +79,8 @@ final class MomentFiles {
     MomentStart.newBuilder()
         .setLabel(head.getLabel())
         .setContent(head.getContent())
-        .setEra(era)
+        .setEra(taken.history().eras().now())
+        .setRestoring(taken.history().restoring())
         .build()
         .writeDelimitedTo(out);
     for (int piece = 1; piece <= parts; piece++) {
@@ -123,6 +125,13 @@ final class MomentFiles {
         throw new IOException("it fails its checksum");
       }
       return end == null ? null : end.getObjectsList();
+    }
+  }
+
+  ByteString checksum(String name) throws IOException {
+    try (var in = new DigestInputStream(share.open(pathOf(name)), Digests.sha256())) {
+      in.transferTo(OutputStream.nullOutputStream());
+      return ByteString.copyFrom(in.getMessageDigest().digest());
     }
   }
 

@@ -38,7 +38,90 @@ class BackupRunTest {
   void aMomentThatCannotBeReadIsNotPruned() throws Exception {
     var share = new FaultyShare();
     share.unreadable.add(site.moment(first));
-    requireRefusal(cluster.holding(2), share, "can't be read", PRUNE);
+    Map<Path, ByteString> before = site.contents();
+    var drill = new Offsite(site.folder(), temporary.resolve("another memory"));
+    assertThatThrownBy(() -> drill.backUp(new FakeCluster(1).holding(1, 2), share, PRUNE))
+        .hasMessageContaining("can't be read");
+    assertThat(site.contents()).isEqualTo(before);
+    assertThatThrownBy(() -> site.backUp(cluster.holding(2), share, PRUNE))
+        .hasMessageContaining("can't be read");
+    assertThat(site.contents()).containsAllEntriesOf(before);
+  }
+
+  @Test
+  void noDamageToAMomentKeepsTheNextFromBeingWritten() throws Exception {
+    int length = (int) Files.size(site.moment(first));
+    for (int place = 0; place < length - 10; place += 13) {
+      var own = Offsite.in(temporary);
+      Path moment = own.moment(own.backUp(cluster.holding(1, 2)).moment());
+      byte[] bytes = Files.readAllBytes(moment);
+      bytes[place] ^= 1;
+      Files.write(moment, bytes);
+      try {
+        own.backUp(cluster.holding(2, 3), PRUNE);
+      } catch (IOException e) {
+        assertThat(e).hasMessageContainingAll("nothing was pruned", moment.toString());
+        assertThat(own.chunk(1)).exists();
+      }
+      assertThat(own.restore(cluster, null)).containsExactly(2L, 3L);
+    }
+  }
+
+  @Test
+  void aBareMountPointThatGotTheFirstBackupIsForgottenOnceTheShareIsKnown() throws Exception {
+    Path bare = Files.move(site.folder(), temporary.resolve("bare"));
+    assertThatThrownBy(() -> site.backUp(cluster)).hasMessageContaining("Is the share mounted?");
+    site.backUp(cluster, NEW_FOLDER);
+    Files.move(site.folder(), temporary.resolve("share"));
+    Files.move(bare, site.folder());
+    requireRefusal(cluster, Share.REAL, "Is the share mounted?");
+  }
+
+  @Test
+  void anUnfinishedRestoreBarsOnlyFoldersThatItMayBeFrom() throws Exception {
+    cluster.restoring = true;
+    requireRefusal(cluster.holding(3), Share.REAL, "a restore is unfinished");
+    var other = Offsite.in(temporary);
+    other.backUp(cluster);
+    assertThat(other.backUp(cluster.holding(4), PRUNE).notices())
+        .singleElement()
+        .asString()
+        .contains("a restore is unfinished");
+    assertThat(other.restore(cluster, null)).containsExactly(4L);
+  }
+
+  @Test
+  void damageToAMomentOfVersion1IsNoticed() throws Exception {
+    site.rewriteAsVersion1(first);
+    assertThat(site.restore(cluster, first)).containsExactly(1L, 2L);
+    cluster.purge(1);
+    assertThat(site.backUp(cluster.holding(3), VERIFY).damage()).isEmpty();
+
+    Files.delete(site.chunk(2));
+    assertThat(site.backUp(cluster, VERIFY).damage()).isEmpty();
+    assertThat(site.restore(cluster, first)).containsExactly(1L, 2L);
+
+    Path away = Files.move(site.chunk(1), temporary.resolve("away"));
+    assertThat(site.backUp(cluster, VERIFY).damage()).singleElement().asString().contains(first);
+    Files.move(away, site.chunk(1));
+
+    Offsite.rot(site.moment(first));
+    assertThat(site.backUp(cluster, VERIFY).damage())
+        .singleElement()
+        .asString()
+        .contains(first, "fails its checksum");
+  }
+
+  @Test
+  void aFullShareIsNamed() throws Exception {
+    var full =
+        new Share() {
+          @Override
+          public void writeSynced(Path file, ByteString bytes) throws IOException {
+            throw new IOException("No space left on device");
+          }
+        };
+    requireRefusal(cluster.holding(3), full, site.folder() + " can't be written (No space", PRUNE);
   }
 
   @Test
@@ -75,6 +158,7 @@ class BackupRunTest {
 
   @Test
   void aPathThatLeadsToAnotherFolderIsRefusedUntilThatIsAskedFor() throws Exception {
+    site.backUp(cluster, NEW_FOLDER);
     Path away = Files.move(site.folder(), temporary.resolve("unmounted"));
     assertThatThrownBy(() -> site.backUp(cluster)).hasMessageContaining("Is the share mounted?");
     assertThat(site.folder()).doesNotExist();

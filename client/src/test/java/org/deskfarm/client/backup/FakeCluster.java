@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeCluster implements BackupSource {
   final Map<String, Long> files = new TreeMap<>();
   boolean holdersAway;
+  boolean restoring;
   Runnable beforeFetch = () -> {};
 
   private final CatalogueSeal seal;
@@ -108,7 +109,7 @@ final class FakeCluster implements BackupSource {
         BackupHead.newBuilder().setVersion(Restoration.VERSION).setTimeMillis(1000L * ++moments);
     return new BackupSource.Taken(
         new Moment(head.build(), List.of(part.build().toByteString())),
-        new BackupSource.History(Eras.of(eras.build()), eras.getBegunCount() > 1));
+        new BackupSource.History(Eras.of(eras.build()), eras.getBegunCount() > 1, restoring));
   }
 
   @Override

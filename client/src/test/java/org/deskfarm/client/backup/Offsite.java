@@ -3,6 +3,7 @@ package org.deskfarm.client.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.deskfarm.client.backup.BackupRun.Extra;
+import org.deskfarm.format.wire.CopyPiece;
+import org.deskfarm.format.wire.MomentStart;
 import org.jspecify.annotations.Nullable;
 
 /** A backup's folder, and the memory of the PC that writes to it. */
@@ -66,6 +69,18 @@ record Offsite(Path folder, Path memory) {
       }
     }
     return contents;
+  }
+
+  /** As 0.4.0 wrote it: just the pieces. */
+  void rewriteAsVersion1(String name) throws IOException {
+    var in = new ByteArrayInputStream(Files.readAllBytes(moment(name)));
+    try (var out = Files.newOutputStream(moment(name))) {
+      MomentStart start = MomentStart.parseDelimitedFrom(in);
+      start.toBuilder().clearEra().build().writeDelimitedTo(out);
+      for (int piece = 0; piece < start.getLabel().getBaseParts(); piece++) {
+        CopyPiece.parseDelimitedFrom(in).writeDelimitedTo(out);
+      }
+    }
   }
 
   /** As if it were written long before any moment. */

@@ -1,7 +1,6 @@
 package org.deskfarm.lab.seats;
 
 import java.util.stream.Stream;
-import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -14,6 +13,7 @@ import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;

@@ -19,8 +19,6 @@ import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,7 +29,10 @@ class SwitchTest {
   private static final Release NEXT =
       Release.newBuilder().setVersion("99.0.0").setLogFormat(999).build();
 
-  /** In 844 the founder stands by. In 1307 a log that lacks the switch has two memberships. In 2866 the configured peers forget every other. */
+  /**
+   * In 844 the founder stands by. In 1307 a log that lacks the switch has two memberships. In 2866
+   * the configured peers forget every other.
+   */
   static LongStream seeds() {
     return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(844, 1307, 2866));
   }

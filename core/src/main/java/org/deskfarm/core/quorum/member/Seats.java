@@ -91,7 +91,8 @@ public final class Seats implements Network.Receiver {
   }
 
   /**
-   * The listener hears of the office's release once that may have the disk, and if a switch is called off.
+   * The listener hears of the office's release once that may have the disk, and if a switch is
+   * called off.
    */
   public void onHandover(Consumer<ReleaseSwitch> listener) {
     handedOver = listener;

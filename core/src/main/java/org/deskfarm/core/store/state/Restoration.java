@@ -65,17 +65,14 @@ public final class Restoration {
 
   /** For the leader. It has every file's key. */
   public PagedAnswers.Answer backUp() {
-    if (run != 0) {
-      throw new Refused(
-          INVALID, "a restore is unfinished; run `deskfarm admin restore` again first");
-    }
     var out = new Snapshot.Writer();
     out.isOutput = file -> outputs.writtenByJob(file.packed());
     catalogue.names.backUp(out);
     List<ByteString> reports = requireNonNull(jobs).images();
     reports.forEach(job -> out.add(StoreFact.newBuilder().setEndedJob(job)));
     var page = BackupPage.newBuilder().setEras(catalogue.holdings.eras.toFact().toByteString());
-    page.getHeadBuilder()
+    page.setRestoring(run != 0)
+        .getHeadBuilder()
         .setVersion(VERSION)
         .setTimeMillis(catalogue.clock.date)
         .setLastJob(jobs.lastJob())
@@ -163,7 +160,7 @@ public final class Restoration {
       throw new Refused(
           EXISTS,
           "a restore needs a new, empty cluster, and this one has files, trash, snapshots, puts or"
-              + " jobs"
+              + " jobs, or has been recovered"
               + (run == 0
                   ? ""
                   : ". Only the moment that was begun here can still be finished; --moment names"
