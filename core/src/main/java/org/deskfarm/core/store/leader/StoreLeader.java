@@ -241,11 +241,11 @@ public final class StoreLeader implements SessionManager.Listener {
     DecommissionCheck decommissions = replicaReports.repairer.decommissions;
     UnnamedObjects unnamed = replicaReports.tagger.unnamed;
     if (request.getToRevokeCount() > 0) {
-      unnamed.requireSpare(request.getToRevokeList(), 1);
-      return decommissions.ofRevoked(request.getToRevokeList());
+      return decommissions.ofRevoked(
+          request.getToRevokeList(), unnamed.requireSpare(request.getToRevokeList(), 1));
     }
-    unnamed.requireSpare(List.of(request.getRelianceOn()), COPIES);
-    return decommissions.ofDraining(request.getRelianceOn()).toBuilder()
+    var others = unnamed.requireSpare(List.of(request.getRelianceOn()), COPIES);
+    return decommissions.ofDraining(request.getRelianceOn(), others).toBuilder()
         .setDraining(catalogue.departures().isDraining(request.getRelianceOn()))
         .build();
   }

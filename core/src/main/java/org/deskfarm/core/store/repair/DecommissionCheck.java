@@ -86,28 +86,25 @@ public final class DecommissionCheck {
 
   /**
    * For a drain, which needs three sound copies of everything on peers that stay, with any tags.
+   * {@code unnamed} has the other holders of what the peer holds outside the catalogue.
    */
-  public Reliance ofDraining(String name) {
+  public Reliance ofDraining(String name, Map<Long, List<PeerRecord>> unnamed) {
     PeerRecord peer = catalogue.peers.named(name);
     Handover handover = handover(true, List.of(name));
     if (peer == null) {
       return Reliance.getDefaultInstance();
     }
-    long wanting = 0;
+    long wanting = lackingSoundCopies(unnamed, COPIES, handover);
     boolean moreToCopy = false;
     for (long id : table.objectsOf(peer)) {
       if (servesOnlyItsGroup(id)) {
         wanting += restingOn(id).anyMatch(locator::rebuildableOnceAllReturn) ? 1 : 0;
       } else {
-        Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
         List<PeerRecord> staying =
             table.holders(id).stream()
                 .filter(other -> other.stays() && !other.equals(peer))
                 .toList();
-        if (!read(id, readers, staying, COPIES)) {
-          readers.failed.clear();
-        }
-        wanting += readers.sound.size() < COPIES ? 1 : 0;
+        wanting += lacksSoundCopies(id, staying, COPIES, handover) ? 1 : 0;
         moreToCopy |= staying.size() < COPIES;
       }
     }
@@ -130,12 +127,14 @@ public final class DecommissionCheck {
    * rotted. A peer that is absent may have been stolen, and is not kept waiting for that, once it
    * is known to be absent.
    */
-  public Reliance ofRevoked(List<String> names) {
+  public Reliance ofRevoked(List<String> names, Map<Long, List<PeerRecord>> unnamed) {
     List<PeerRecord> leaving =
         names.stream().map(catalogue.peers::named).filter(Objects::nonNull).toList();
     Handover handover = handover(false, names);
     Set<String> without = Set.copyOf(names);
-    long unread = leaving.stream().filter(members::mayBeArriving).count();
+    long unread =
+        leaving.stream().filter(members::mayBeArriving).count()
+            + lackingSoundCopies(unnamed, 1, handover);
     long only = 0;
     for (Member member : members.reconciled(leaving)) {
       for (long id : table.objectsOf(member.peer)) {
@@ -273,6 +272,24 @@ public final class DecommissionCheck {
     return group == null
         ? LongStream.empty()
         : group.data().filter(id -> table.holds(id) > 0 && !members.anyCopyCounts(id, table));
+  }
+
+  private long lackingSoundCopies(
+      Map<Long, List<PeerRecord>> holders, int needed, Handover handover) {
+    long lacking = 0;
+    for (var object : holders.entrySet()) {
+      lacking += lacksSoundCopies(object.getKey(), object.getValue(), needed, handover) ? 1 : 0;
+    }
+    return lacking;
+  }
+
+  private boolean lacksSoundCopies(
+      long id, List<PeerRecord> holders, int needed, Handover handover) {
+    Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
+    if (!read(id, readers, holders, needed)) {
+      readers.failed.clear();
+    }
+    return readers.sound.size() < needed;
   }
 
   /** Has more of these holders read, if need be. False if there is nothing more to wait for. */

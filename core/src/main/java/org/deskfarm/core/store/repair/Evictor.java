@@ -3,9 +3,6 @@ package org.deskfarm.core.store.repair;
 import static java.util.Objects.requireNonNull;
 import static org.deskfarm.format.Replication.COPIES;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,8 +29,6 @@ final class Evictor {
   /** The first report after a deletion was ordered may have been sent before the order came. */
   private static final int REPORTS_AWAITED = 2;
 
-  private static final long TRASH_STAYS_SOUND_MILLIS = Duration.ofDays(1).toMillis();
-
   /**
    * A disk that has too little to give up is searched to its end, which is paid for with a rest.
    */
@@ -46,8 +41,6 @@ final class Evictor {
   private final Trimmer trimmer;
   private final GroupChecks groupChecks;
   private final Function<Member, Reconciler> reconcilers;
-  private final LongSet soundTrash = new LongOpenHashSet();
-  private long forgetsAt = Long.MIN_VALUE;
   private long restsUntil = Long.MIN_VALUE;
 
   Evictor(
@@ -68,10 +61,6 @@ final class Evictor {
   }
 
   void tick(long now) {
-    if (now >= forgetsAt) {
-      forgetsAt = now + TRASH_STAYS_SOUND_MILLIS;
-      soundTrash.clear();
-    }
     if (now < restsUntil) {
       return;
     }
@@ -136,22 +125,10 @@ final class Evictor {
     if (holders.isEmpty() || !needsNoParity(group)) {
       return true;
     }
-    // Its holders may come one by one, and the group is not read again for each.
-    if (soundTrash.contains(group.key())) {
-      dropIfSound(holders.getFirst(), id, underway.rest(id)).accept(true);
-    } else if (groupChecks.haveRoom(group) && groupChecks.haveTime(group)) {
-      Consumer<Boolean> drop = dropIfSound(holders.getFirst(), id, underway.rest(id));
-      groupChecks.check(
-          group,
-          sound -> {
-            if (sound) {
-              soundTrash.add(group.key());
-            }
-            drop.accept(sound);
-          });
-    } else {
+    if (!groupChecks.haveRoom(group) || !groupChecks.haveTime(group)) {
       return false;
     }
+    groupChecks.check(group, dropIfSound(holders.getFirst(), id, underway.rest(id)));
     return true;
   }
 

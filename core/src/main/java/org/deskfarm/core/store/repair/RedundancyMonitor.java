@@ -322,7 +322,8 @@ public final class RedundancyMonitor {
     if (need == null && present > 0 && trials.pending(id)) {
       return Need.LAST_MAP_OUTPUT;
     }
-    if ((need == null || !need.urgent()) && holdsUpARemoval(id, present)) {
+    // Thin cover is urgent, but gets no copy beyond the disks' limit.
+    if ((need == null || !need.urgent() || need.optional()) && holdsUpARemoval(id, present)) {
       return Need.LOST_COPY;
     }
     // A part is lost with any one of its many chunks, and the job's end then waits for its reduce.

@@ -27,6 +27,9 @@ public final class ReplicaVerifier {
   /** A fifth of a slow disk. */
   private static final long VERIFIED_BYTES_PER_MILLI = 20_000;
 
+  /** The catalogue doesn't know the size of an object that has no name. */
+  private static final long UNNAMED_BYTES = 4_000_000;
+
   private static final long BOOKED_AHEAD_MILLIS = 1_000;
 
   /** A trim is seven messages and a record, and thousands of disks could swamp the leader. */
@@ -80,10 +83,11 @@ public final class ReplicaVerifier {
       verdict.accept(false);
       return;
     }
+    long size = table.contains(id) ? table.size(id) : UNNAMED_BYTES;
     long readBy = loop.now();
     for (Member reader : readers) {
       reader.verifyingUntil =
-          Math.max(loop.now(), reader.verifyingUntil) + table.size(id) / VERIFIED_BYTES_PER_MILLI;
+          Math.max(loop.now(), reader.verifyingUntil) + size / VERIFIED_BYTES_PER_MILLI;
       readBy = Math.max(readBy, reader.verifyingUntil);
       reader.session.order(StoreOrder.newBuilder().setVerify(id).build());
     }

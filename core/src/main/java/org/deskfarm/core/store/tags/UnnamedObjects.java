@@ -2,12 +2,14 @@ package org.deskfarm.core.store.tags;
 
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -59,30 +61,36 @@ public final class UnnamedObjects {
    * Refuses to give up these peers while a lost history's file may need them. Repair doesn't hand
    * unnamed objects over, so {@code copies} others must be present already. A peer that is absent
    * may have every copy of a file that nothing else shows.
+   *
+   * @return their unnamed objects, each with its other holders, whose copies have yet to be read
    */
-  public void requireSpare(List<String> leaving, int copies) {
+  public Map<Long, List<PeerRecord>> requireSpare(List<String> leaving, int copies) {
     List<Member> others = new ArrayList<>(members.everyReconciled());
     List<Member> present = others.stream().filter(peer -> leaving.contains(peer.name())).toList();
     others.removeIf(peer -> leaving.contains(peer.name()) || !peer.peer.stays());
-    var elsewhere = new Long2IntOpenHashMap();
-    present.forEach(peer -> strays(catalogue, peer).forEach(id -> elsewhere.put(id, 0)));
+    Map<Long, List<PeerRecord>> elsewhere = new LinkedHashMap<>();
+    present.forEach(
+        peer -> strays(catalogue, peer).forEach(id -> elsewhere.put(id, new ArrayList<>())));
     if (!elsewhere.isEmpty()) {
       others.forEach(
           peer ->
               strays(catalogue, peer)
-                  .forEach(id -> elsewhere.computeIfPresent(id, (_, n) -> n + 1)));
+                  .mapToObj(elsewhere::get)
+                  .filter(Objects::nonNull)
+                  .forEach(holders -> holders.add(peer.peer)));
     }
     boolean anyAbsent =
         leaving.stream()
             .map(catalogue.peers::named)
             .anyMatch(peer -> peer != null && !members.counts(peer));
-    if (elsewhere.values().intStream().anyMatch(count -> count < copies)
+    if (elsewhere.values().stream().anyMatch(holders -> holders.size() < copies)
         || (anyAbsent && catalogue.leases.anyUndecided())) {
       throw new Refused(
           UNAVAILABLE,
           "files that the catalogue lost may still need %s. First run `deskfarm admin recover` with every PC on that will return, and once nothing is missing, again with --discard-unnamed. `peer revoke --force` doesn't wait"
               .formatted(leaving.size() == 1 ? "peer " + leaving.getFirst() : "these PCs"));
     }
+    return elsewhere;
   }
 
   public void list(ListUnnamed request, Call call) {

@@ -59,6 +59,24 @@ class LessDiskTest {
     assertThat(office.fetch(id, "low")).isEqualTo(office.truth.get(id));
   }
 
+  @Test
+  void parityThatReturnsLateIsNotGivenUpOnAnOldReading() {
+    var office = new FakeOffice(66, 7);
+    office.catalogue.holdings.limitDisks(4.25);
+    long id = office.putProtected("/old", CHUNKS).getFirst();
+    long parity = office.catalogue.objects.group(id).parity().findFirst().orElseThrow();
+    FakePeer late = office.holders(parity).getFirst();
+    late.leave();
+    office.ask(StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath("/old")));
+    office.run(120_000);
+
+    office.holders(id).forEach(holder -> holder.rotten.add(id));
+    late.join();
+    office.run(120_000);
+
+    assertThat(office.holders(id)).anyMatch(holder -> holder.canRead(id));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"low high", "/a/1 /b/1 /c/1"})
   void aLowerLimitTakesTheFourthCopyOfOldAndNewDataUntilItIsRaised(String places) {

@@ -3,7 +3,10 @@ package org.deskfarm.core.store.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.deskfarm.core.store.leader.FakeOffice;
 import org.deskfarm.core.store.leader.FakePeer;
 import org.deskfarm.core.store.leader.StoreLeader;
@@ -68,6 +71,23 @@ class DeparturesTest {
 
     assertThat(stillNeeded(office, holders.getFirst())).isZero();
     assertThat(office.holders(id)).hasSize(1 + 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void aDrainEndsUnderALowerLimitWithHalfThePcsOff(int seed) {
+    var office = new FakeOffice(8, seed);
+    office.catalogue.holdings.limitDisks(4.25);
+    office.put("/claims", 40);
+    office.run(120_000);
+    List<FakePeer> peers = new ArrayList<>(office.peers);
+    Collections.shuffle(peers, new Random(seed));
+    peers.subList(4, 8).forEach(FakePeer::leave);
+    office.run(30_000);
+
+    drain(office, peers.getFirst());
+
+    assertThat(stillNeeded(office, peers.getFirst())).isZero();
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.deskfarm.format.wire.Entry;
 import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.QuarantinedPeer;
+import org.deskfarm.format.wire.Reliance;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreRequest;
@@ -122,6 +123,45 @@ class SalvageTest {
     admin.salvage(true);
     office.runFor(CALM_MILLIS);
     assertThat(admin.ask(Request.newBuilder().setAccess(drain)).hasAccess()).isTrue();
+  }
+
+  @Test
+  void noPcIsGivenUpOnTheStrengthOfUnnamedCopiesThatHaveRotted() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    long chunk = put(scene, "/put", 1).getFirst();
+    office.runFor(CALM_MILLIS);
+    List<Pc> late = office.contents.holders(chunk);
+    assertThat(late).hasSizeGreaterThan(3);
+    Rescuer admin = loseCatalogue(office, late);
+    office.pcs.forEach(pc -> pc.disk.refusesObjects = true);
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+    String only = late.getFirst().name();
+    var drain = Request.newBuilder().setAccess(AccessRequest.newBuilder().setRelianceOn(only));
+    var revoke =
+        Request.newBuilder()
+            .setAccess(AccessRequest.newBuilder().setRelianceOn("").addToRevoke(only));
+    assertThat(mayGo(office, admin, drain) && mayGo(office, admin, revoke)).isTrue();
+    office.runFor(CALM_MILLIS);
+
+    late.stream().skip(1).forEach(pc -> pc.disk.rot(chunk));
+
+    for (Request.Builder question : List.of(revoke, drain)) {
+      assertThatThrownBy(() -> mayGo(office, admin, question))
+          .hasMessageContaining("admin recover");
+    }
+  }
+
+  private static boolean mayGo(Office office, Rescuer admin, Request.Builder question) {
+    for (int second = 0; second < 30; second++) {
+      Reliance reliance = admin.ask(question).getAccess().getReliance();
+      if (reliance.getShortOfCopies() + reliance.getUnread() == 0) {
+        return true;
+      }
+      office.runFor(1_000);
+    }
+    return false;
   }
 
   @Test
