@@ -1,39 +1,28 @@
 package org.deskfarm.sql.plan;
 
-import static org.deskfarm.sql.plan.ParsedStatement.word;
-
-import com.google.gson.JsonArray;
-import com.google.gson.JsonObject;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import org.deskfarm.format.schema.ColumnTypes;
-import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
-import org.deskfarm.format.wire.SqlType;
+import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType.Kind;
-import org.deskfarm.sql.plan.GuessedValues.Value;
+import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.plan.DecimalLosses.Cure;
+import org.deskfarm.sql.plan.GuessedValues.Origin;
 
 /**
- * Keeps a guessed DECIMAL from giving a worse answer than a DOUBLE would: DuckDB cuts its
- * percentiles to its scale, and its products to 18 digits.
- *
- * <p>The casts go into the statement, since all the types above them follow from theirs. To find
- * where, a trial statement is planned in which each such call is inside a struct with a label.
+ * Keeps a guessed DECIMAL from giving a worse answer than a DOUBLE would. While the plan has {@link
+ * DecimalLosses}, the statement is shown the columns that cause them with more digits, or as
+ * doubles. A percentile gets a cast of its own first, so that a sum beside it stays exact.
  */
 final class GuessedDecimals {
-  /** An exact product with more decimals would have under 14 whole digits. */
-  private static final int MOST_EXACT_SCALE = 24;
-
-  private static final String AS_DOUBLE = "CAST(x AS DOUBLE)";
-  private static final String AS_DOUBLES = "CAST(x AS DOUBLE[])";
-
-  /** Unlike a cast, it keeps whatever scale the value has, and leaves a DOUBLE as it is. */
-  private static final String WIDENED = "coalesce(x, NULL::DECIMAL(19, 0))";
-
   /**
    * A statement with its casts.
    *
@@ -42,161 +31,131 @@ final class GuessedDecimals {
   record Rewritten(String statement, List<Integer> guessedResults) {}
 
   private final SyntaxTrees trees;
+  private final List<QueryTable> tables;
+  private final ObjIntConsumer<QueryTable> viewMaker;
   private final Function<String, QueryPlan> planner;
-  private final Map<String, String> labels = new HashMap<>();
-
-  GuessedDecimals(SyntaxTrees trees, Function<String, QueryPlan> planner) {
-    this.trees = trees;
-    this.planner = planner;
-  }
-
-  Rewritten rewrite(String statement) {
-    JsonObject tree = trees.parse(statement);
-    QueryPlan plain;
-    try {
-      plain = planner.apply(statement);
-    } catch (RefusedStatementException refusal) {
-      if (!String.valueOf(refusal.getMessage()).contains("Needed scale")) {
-        // Planning it in earnest explains the refusal.
-        return new Rewritten(statement, List.of());
-      }
-      try {
-        return withCasts(statement, tree, true);
-      } catch (RefusedStatementException _) {
-        throw refusal;
-      }
-    }
-    var values = new GuessedValues(plain);
-    List<PlanExpression> calls =
-        values.all().stream().filter(Value::guessed).map(Value::expression).toList();
-    boolean cut = calls.stream().anyMatch(Interpolations::include);
-    boolean multiplies = calls.stream().anyMatch(call -> call.getFunction().equals("*"));
-    try {
-      if (cut || multiplies || !values.results().isEmpty()) {
-        if (!planner.apply(trees.print(tree)).equals(plain)) {
-          throw RefusedStatementException.unsupported("what DuckDB prints with another meaning");
-        }
-        return withCasts(statement, tree, false);
-      }
-    } catch (RefusedStatementException _) {
-      // A product that is left as it is fails if it overflows, but a percentile would just be
-      // wrong.
-      if (cut) {
-        throw new RefusedStatementException(
-            "A median or a percentile here would be cut to as many decimals as its column has. Cast"
-                + " its values with ::DOUBLE.");
-      }
-    }
-    return new Rewritten(statement, values.results());
-  }
+  private final List<Origin> guessed = new ArrayList<>();
+  private final Map<Origin, Cure> applied = new HashMap<>();
 
   /**
-   * @param overlong some product has more decimals than any DECIMAL, so the trial can only add
+   * @param viewMaker changes how later plans see the table at a place
    */
-  private Rewritten withCasts(String statement, JsonObject tree, boolean overlong) {
-    JsonObject trial = trees.edit(tree, (written, node) -> labelled(written, node, overlong));
-    var values = new GuessedValues(planner.apply(trees.print(trial)));
-    Map<String, List<Value>> found =
-        values.all().stream()
-            .collect(Collectors.groupingBy(each -> GuessedValues.label(each.expression())));
-    JsonObject cast =
-        trees.edit(
-            tree,
-            (written, node) -> {
-              if (isProduct(node) || Interpolations.mayInclude(node)) {
-                cast(node, found.getOrDefault(label(written), List.of()), overlong);
-              }
-              return node;
-            });
-    return new Rewritten(cast.equals(tree) ? statement : trees.print(cast), values.results());
-  }
-
-  private JsonObject labelled(JsonObject written, JsonObject node, boolean overlong) {
-    if (isProduct(node)) {
-      if (overlong) {
-        node.addProperty("function_name", "+");
-        node.add("qualified_name", trees.wrap(node, "x + 1").get("qualified_name"));
+  GuessedDecimals(
+      SyntaxTrees trees,
+      List<QueryTable> tables,
+      ObjIntConsumer<QueryTable> viewMaker,
+      Function<String, QueryPlan> planner) {
+    this.trees = trees;
+    this.tables = tables;
+    this.viewMaker = viewMaker;
+    this.planner = planner;
+    for (int table = 0; table < tables.size(); table++) {
+      List<SqlColumn> columns = tables.get(table).getColumnsList();
+      for (int at = 0; at < columns.size(); at++) {
+        if (columns.get(at).getGuessed()) {
+          guessed.add(new Origin(table, at, columns.get(at).getType().getScale()));
+        }
       }
-      return trees.wrap(node, inStruct(label(written)));
-    } else if (Interpolations.mayInclude(node)) {
-      if (!word(node, "schema").isEmpty()) {
-        // In paid.median(), only the binder knows that paid is the argument.
-        throw RefusedStatementException.unsupported("a percentile after a dot");
+    }
+  }
+
+  /** Leaves the views as the statement needs them. */
+  Rewritten rewrite(String written) {
+    Optional<GuessedValues> onDoubles = guessed.isEmpty() ? Optional.empty() : onDoubles(written);
+    String statement = written;
+    boolean percentilesCast = false;
+    while (!guessed.isEmpty()) {
+      QueryPlan plain;
+      try {
+        plain = planner.apply(statement);
+      } catch (RefusedStatementException refusal) {
+        if (String.valueOf(refusal.getMessage()).contains("Needed scale")
+            && apply(finestAsDoubles())) {
+          continue;
+        }
+        // Planning it in earnest explains the refusal.
+        break;
       }
-      wrapOperand(node, inStruct(label(written)));
-    } else if (word(node, "class").equals("cast") && node.toString().contains("COLUMN_REF")) {
-      return trees.wrap(node, inStruct(GuessedValues.CHOSEN));
+      var values = new GuessedValues(plain);
+      GuessedValues reference = onDoubles.orElse(values);
+      if (values.results().isEmpty() && DecimalLosses.cures(values, reference).isEmpty()) {
+        break;
+      }
+      var labelled = new LabelledStatement(trees, statement);
+      Optional<GuessedValues> trial = tried(labelled, plain);
+      values = trial.orElse(values);
+      if (trial.isPresent() && !percentilesCast && hasPercentile(values)) {
+        statement = labelled.withPercentilesOfDoubles(values);
+        percentilesCast = true;
+      } else if (!apply(DecimalLosses.cures(values, reference))) {
+        return new Rewritten(statement, values.results());
+      }
     }
-    return node;
+    return new Rewritten(statement, List.of());
   }
 
-  /** One call may stand for several, as with {@code COLUMNS}. */
-  private void cast(JsonObject call, List<Value> structs, boolean overlong) {
-    List<SqlType> guessed =
-        structs.stream().filter(Value::guessed).map(GuessedDecimals::type).toList();
-    String template;
-    if (guessed.stream()
-        .anyMatch(
-            type ->
-                Interpolations.mayInclude(call)
-                    || overlong
-                    || type.getScale() > MOST_EXACT_SCALE)) {
-      template = Interpolations.takesList(call) ? AS_DOUBLES : AS_DOUBLE;
-    } else if (guessed.stream()
-        .anyMatch(type -> type.getPrecision() == ColumnTypes.SHORT_PRECISION)) {
-      template = WIDENED;
-    } else {
-      return;
-    }
-    if (structs.stream().anyMatch(each -> type(each).getKindValue() > Kind.DECIMAL_VALUE)) {
-      throw RefusedStatementException.unsupported("one call on both numbers and other values");
-    }
-    wrapOperand(call, template);
-  }
-
-  private void wrapOperand(JsonObject call, String template) {
-    JsonArray operands = call.getAsJsonArray("arguments");
-    // WITHIN GROUP has the values in its order.
-    if (operands.size() == 1
-        && word(call, "function_name").equals("quantile_cont")
-        && call.get("order_bys") instanceof JsonObject order) {
-      operands = order.getAsJsonArray("orders");
-    }
-    if (!operands.isEmpty() && operands.get(0) instanceof JsonObject first) {
-      first.add("expression", trees.wrap(first.getAsJsonObject("expression"), template));
+  private Optional<GuessedValues> onDoubles(String statement) {
+    show(guessed.stream().collect(Collectors.toMap(each -> each, _ -> Cure.DOUBLE)));
+    try {
+      return Optional.of(new GuessedValues(planner.apply(statement)));
+    } catch (RefusedStatementException _) {
+      return Optional.empty();
+    } finally {
+      show(applied);
     }
   }
 
-  /** Calls that may be equal share one, so that a SELECT still matches its GROUP BY. */
-  private String label(JsonObject call) {
-    String shape =
-        SyntaxTrees.copy(
-                call,
-                (_, node) -> {
-                  PlanJson.REMARKS.forEach(node::remove);
-                  if (node.get("column_names") instanceof JsonArray names) {
-                    node.add("column_names", names.asList().getLast());
-                  }
-                  return node;
-                })
-            .toString()
-            .toLowerCase(Locale.ROOT);
-    return labels.computeIfAbsent(shape, _ -> "deskfarm_call_" + labels.size());
+  /** Without a trial the written casts pass for DuckDB's, which costs exactness but no digits. */
+  private Optional<GuessedValues> tried(LabelledStatement statement, QueryPlan plain) {
+    try {
+      String trial = statement.trial();
+      String unlabelled = statement.unlabelled();
+      return !trial.equals(unlabelled) && planner.apply(unlabelled).equals(plain)
+          ? Optional.of(new GuessedValues(planner.apply(trial)))
+          : Optional.empty();
+    } catch (RefusedStatementException _) {
+      return Optional.empty();
+    }
   }
 
-  /** It has the value's own type and value. Without the list, the optimiser would remove it. */
-  private static String inStruct(String label) {
-    return "struct_extract(list_extract(list_value(struct_pack(%s := x)), 1), '%s')"
-        .formatted(label, label);
+  private static boolean hasPercentile(GuessedValues values) {
+    return values.all().stream()
+        .anyMatch(each -> each.guessed() && Interpolations.include(each.expression()));
   }
 
-  /** That of its value, or of that list's elements. */
-  private static SqlType type(Value struct) {
-    SqlType type = struct.expression().getArguments(0).getType();
-    return type.getKind() == Kind.LIST ? type.getMembers(0).getType() : type;
+  /** For a product with more decimals than any DECIMAL, which leaves no plan to look at. */
+  private Map<Origin, Cure> finestAsDoubles() {
+    List<Origin> exact = guessed.stream().filter(each -> applied.get(each) != Cure.DOUBLE).toList();
+    int scale = exact.stream().mapToInt(Origin::scale).max().orElse(0);
+    return exact.stream()
+        .filter(each -> each.scale() == scale)
+        .collect(Collectors.toMap(each -> each, _ -> Cure.DOUBLE));
   }
 
-  private static boolean isProduct(JsonObject node) {
-    return word(node, "function_name").equals("*");
+  /** Returns whether anything has changed. A column that is wide in vain becomes a DOUBLE. */
+  private boolean apply(Map<Origin, Cure> cures) {
+    Map<Origin, Cure> before = Map.copyOf(applied);
+    cures.forEach((origin, cure) -> applied.merge(origin, cure, (_, _) -> Cure.DOUBLE));
+    if (applied.equals(before)) {
+      return false;
+    }
+    show(applied);
+    return true;
+  }
+
+  private void show(Map<Origin, Cure> cures) {
+    List<QueryTable.Builder> seen = tables.stream().map(QueryTable::toBuilder).toList();
+    cures.forEach(
+        (origin, cure) -> {
+          SqlColumn.Builder column = seen.get(origin.table()).getColumnsBuilder(origin.column());
+          int digits = Math.max(column.getType().getPrecision(), ColumnTypes.SHORT_PRECISION + 1);
+          column.setOriginal(
+              cure == Cure.WIDE
+                  ? SqlTypes.decimal(digits, origin.scale())
+                  : SqlTypes.of(Kind.DOUBLE));
+        });
+    for (int place = 0; place < seen.size(); place++) {
+      viewMaker.accept(seen.get(place).build(), place);
+    }
   }
 }

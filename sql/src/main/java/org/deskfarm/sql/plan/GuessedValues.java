@@ -1,8 +1,10 @@
 package org.deskfarm.sql.plan;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanExpression.Form;
@@ -11,17 +13,35 @@ import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the values of a plan that are DECIMAL only because a column's type was guessed. */
 final class GuessedValues {
   /** The name of a struct's field whose value has a type that the statement chose. */
   static final String CHOSEN = "deskfarm_chosen";
 
-  /** An expression of the plan, at any depth. */
-  record Value(PlanExpression expression, boolean guessed) {}
+  /** A guessed column, by its table's place and its own. */
+  record Origin(int table, int column, int scale) {}
+
+  /**
+   * An expression of the plan, at any depth.
+   *
+   * @param origin of the guessed columns that its type comes from, the one with most decimals
+   * @param chosen it is the field of a struct that is labelled {@link #CHOSEN}
+   */
+  record Value(PlanExpression expression, @Nullable Origin origin, boolean chosen) {
+    boolean guessed() {
+      return origin != null;
+    }
+  }
+
+  private static final Comparator<Origin> FINENESS =
+      Comparator.comparingInt(Origin::scale)
+          .thenComparingInt(Origin::table)
+          .thenComparingInt(Origin::column);
 
   private final QueryPlan plan;
-  private final BitSet columns = new BitSet();
+  private final Map<Integer, Origin> columns = new HashMap<>();
   private final List<Value> values = new ArrayList<>();
 
   GuessedValues(QueryPlan plan) {
@@ -29,10 +49,10 @@ final class GuessedValues {
     int known;
     // A recursion feeds nodes that come before it.
     do {
-      known = columns.cardinality();
+      known = columns.size();
       values.clear();
       plan.getNodesList().forEach(this::follow);
-    } while (columns.cardinality() > known);
+    } while (columns.size() > known);
   }
 
   List<Value> all() {
@@ -42,7 +62,7 @@ final class GuessedValues {
   /** The places of the answer's columns that are guessed. */
   List<Integer> results() {
     return IntStream.range(0, plan.getResultsCount())
-        .filter(place -> columns.get(plan.getResults(place).getId()))
+        .filter(place -> columns.containsKey(plan.getResults(place).getId()))
         .boxed()
         .toList();
   }
@@ -55,10 +75,15 @@ final class GuessedValues {
   private void follow(PlanNode node) {
     switch (node.getKindCase()) {
       case SCAN -> {
-        List<SqlColumn> own = plan.getTables(node.getScan().getTable()).getColumnsList();
+        int table = node.getScan().getTable();
+        List<SqlColumn> own = plan.getTables(table).getColumnsList();
         IntStream.range(0, own.size())
             .filter(at -> own.get(at).getGuessed())
-            .forEach(at -> columns.set(node.getMade(at).getId()));
+            .forEach(
+                at ->
+                    columns.put(
+                        node.getMade(at).getId(),
+                        new Origin(table, at, own.get(at).getType().getScale())));
       }
       case COMPUTE -> make(node, 0, node.getCompute().getItemsList());
       case REUSE -> make(node, 0, node.getReuse().getItemsList());
@@ -86,32 +111,38 @@ final class GuessedValues {
     }
   }
 
-  private boolean follow(PlanExpression value) {
-    boolean guessed = value.hasColumn() && columns.get(value.getColumn());
+  private void follow(PlanExpression value) {
+    var _ = originOf(value, false);
+  }
+
+  private @Nullable Origin originOf(PlanExpression value, boolean chosen) {
+    Origin origin = value.hasColumn() ? columns.get(value.getColumn()) : null;
+    boolean choice = label(value).equals(CHOSEN);
     for (PlanExpression argument : value.getArgumentsList()) {
-      if (guessed && argument.getForm() == Form.LAMBDA) {
+      if (origin != null && argument.getForm() == Form.LAMBDA) {
         // Its parameters take the values of the list before it.
-        argument
-            .getArgumentsList()
-            .subList(0, argument.getArgumentsCount() - 1)
-            .forEach(parameter -> columns.set(parameter.getColumn()));
+        for (int at = 0; at < argument.getArgumentsCount() - 1; at++) {
+          columns.put(argument.getArguments(at).getColumn(), origin);
+        }
       }
-      guessed |= follow(argument);
+      Origin own = originOf(argument, choice);
+      origin = origin == null || (own != null && FINENESS.compare(own, origin) > 0) ? own : origin;
     }
     value.getOrderList().forEach(key -> follow(key.getValue()));
     value.getOver().getOrderList().forEach(key -> follow(key.getValue()));
     if (value.hasFilter()) {
       follow(value.getFilter());
     }
-    guessed &= holdsDecimals(value.getType()) && !label(value).equals(CHOSEN);
-    values.add(new Value(value, guessed));
-    return guessed;
+    origin = holdsDecimals(value.getType()) && !choice ? origin : null;
+    values.add(new Value(value, origin, chosen));
+    return origin;
   }
 
   private void make(PlanNode node, int first, List<PlanExpression> made) {
     for (int at = 0; at < made.size(); at++) {
-      if (follow(made.get(at))) {
-        columns.set(node.getMade(first + at).getId());
+      Origin origin = originOf(made.get(at), false);
+      if (origin != null) {
+        columns.put(node.getMade(first + at).getId(), origin);
       }
     }
   }

@@ -44,7 +44,7 @@ final class LeafReader {
    */
   static String standIn(QueryTable table, int place) {
     List<SqlColumn> columns = allColumns(table);
-    return "CREATE VIEW %s AS SELECT %s FROM repeat_row(%s, %s, num_rows := %s)"
+    return "CREATE OR REPLACE VIEW %s AS SELECT %s FROM repeat_row(%s, %s, num_rows := %s)"
         .formatted(
             SqlText.identifier(table.getPath()),
             IntStream.range(0, columns.size())

@@ -16,7 +16,6 @@ import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
-import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.RecursiveSteps;
 import org.deskfarm.query.SqlText;
@@ -86,7 +85,7 @@ public final class QueryPlanner implements AutoCloseable {
     try {
       bind(parsed.parameters(), parameters);
       for (int place = 0; place < plan.getTablesCount(); place++) {
-        run(LeafReader.standIn(plan.getTables(place), place));
+        makeView(plan.getTables(place), place);
       }
       String written = parsed.withVariables(QueryParameters.listsAmong(parameters));
       parameters.forEach((name, value) -> refuseRounding(name, value, written, plan));
@@ -124,17 +123,20 @@ public final class QueryPlanner implements AutoCloseable {
 
   /** Also notes in the plan, which has its tables, the results whose types are guessed. */
   private String withCasts(String statement, QueryPlan.Builder plan) {
-    if (plan.getTablesList().stream()
-        .flatMap(table -> table.getColumnsList().stream())
-        .noneMatch(SqlColumn::getGuessed)) {
-      return statement;
-    }
     var trees = new SyntaxTrees(value -> select(value).getFirst());
     GuessedDecimals.Rewritten rewritten =
-        new GuessedDecimals(trees, trial -> addNodes(trial, plan.clone()).build())
+        new GuessedDecimals(
+                trees,
+                plan.getTablesList(),
+                this::makeView,
+                trial -> addNodes(trial, plan.clone()).build())
             .rewrite(statement);
     plan.addAllGuessedResults(rewritten.guessedResults());
     return rewritten.statement();
+  }
+
+  private void makeView(QueryTable table, int place) {
+    run(LeafReader.standIn(table, place));
   }
 
   private QueryPlan.Builder addNodes(String statement, QueryPlan.Builder plan) {

@@ -94,6 +94,7 @@ final class SyntaxTrees {
         JsonObject item = before.get(at).getAsJsonObject();
         if (!item.equals(after.get(at))
             && ParsedStatement.word(item, "alias").isEmpty()
+            && !ParsedStatement.word(item, "class").equals("star")
             && !item.toString().contains("\"columns\":true")) {
           JsonObject select = parse("SELECT 1");
           items(select).set(0, item);

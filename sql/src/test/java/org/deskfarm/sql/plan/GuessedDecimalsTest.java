@@ -1,18 +1,24 @@
 package org.deskfarm.sql.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.QueryPlan;
+import org.deskfarm.query.SqlTypes;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A guessed DECIMAL answers no worse than the DOUBLE that DuckDB would read from the same file. */
+@Tag("slow")
 class GuessedDecimalsTest {
   private static final String ROWS =
       """
@@ -51,8 +57,20 @@ class GuessedDecimalsTest {
         "SELECT sum(paid * rate * rate * rate * rate * rate * rate * rate) FROM '/t'",
         "SELECT count(*) FROM '/t' WHERE rate * rate * paid > 2 * 14000",
         "SELECT t.paid * rate * rate FROM '/t' t GROUP BY paid * RATE * rate ORDER BY ALL",
-        "SELECT sum(x * rate) FROM (SELECT paid * rate x, rate FROM '/t' UNION ALL SELECT 1, 1)"
+        "SELECT sum(x * rate) FROM (SELECT paid * rate x, rate FROM '/t' UNION ALL SELECT 1, 1)",
+        "SELECT paid.median() FROM '/t'",
+        "SELECT paid, rate FROM (SELECT median(COLUMNS(*)) FROM '/t')",
+        "SELECT * EXCLUDE (due) REPLACE (paid * rate AS paid) FROM '/t' ORDER BY paid",
+        "SELECT * EXCLUDE (due) REPLACE (median(paid) OVER () AS paid) FROM '/t' ORDER BY id",
+        "SELECT median(paid) FROM (SELECT * REPLACE (paid * rate AS paid, id::INT AS id) FROM"
+            + " '/t')",
+        "SELECT max(t.paid * 3), max(i.paid * 3 // 2) FROM '/t' t, (SELECT id paid FROM '/t') i",
+        "SELECT least(sum(t.paid), max(d.rate)) FROM '/t' t JOIN '/declared' d USING (id)",
+        "SELECT count(*) FROM '/t' WHERE paid > '25000.505'",
+        "SELECT weighted_avg(paid * rate, paid) FROM '/t'",
+        "SELECT list_reduce(list(rate ORDER BY id), lambda a, b: a * b) FROM '/t'"
       })
+  @MethodSource("mixtures")
   void answersAsDoublesDo(String statement) {
     String reference = statement.replace("'/t'", "'/doubles'");
     List<String> right = TWINS.plain().run(reference).getFirst();
@@ -95,10 +113,54 @@ class GuessedDecimalsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"median(COLUMNS(*))", "paid.median()"})
-  void aPercentileThatCannotBeCastIsRefused(String call) {
-    assertThatThrownBy(() -> plan("SELECT " + call + " FROM '/t'"))
-        .hasMessageContaining("::DOUBLE");
+  @ValueSource(
+      strings = {
+        "median(paid)",
+        "least(max(rate), sum(paid))",
+        "sum(if(id > 4, paid * rate, paid * rate * rate))",
+        "sum(paid * 1.0325)::DECIMAL(18, 1)",
+        "count(*) FILTER (paid > 25000.505 OR paid = 25000.51)"
+      })
+  void aSumOfAmountsStaysExactBeside(String other) {
+    QueryPlan plan = plan("SELECT sum(paid), " + other + " FROM '/t'");
+    assertThat(plan.getResults(0).getType()).isEqualTo(SqlTypes.decimal(38, 2));
+  }
+
+  /** Sums, products and constants meet in every way that gives them one type. */
+  static Stream<String> mixtures() {
+    var random = new Random(1);
+    List<String> forms =
+        List.of(
+            "SELECT least(%s, %s), greatest(%1$s, %2$s) FROM '/t'",
+            "SELECT if(count(*) > 3, %s, %s), coalesce(%2$s, %1$s) FROM '/t'",
+            "SELECT [%s, %s][1], [{'x': %2$s}, {'x': %1$s}][1].x FROM '/t'",
+            "SELECT %s + %s, %1$s * %2$s, %1$s / %2$s FROM '/t'",
+            "SELECT min(x), max(x) FROM (SELECT %s x FROM '/t' UNION ALL SELECT %s FROM '/t')",
+            "SELECT min(value) FROM (UNPIVOT (SELECT %s a, %s b FROM '/t') ON a, b)",
+            "SELECT lag(%s, 1, %s) OVER (ORDER BY count(*)) FROM '/t'",
+            "WITH RECURSIVE s AS (SELECT %s a, %s b FROM '/t'), r(n, x) AS (SELECT 0, a FROM s"
+                + " UNION ALL SELECT n + 1, x * b FROM r, s WHERE n < 2) SELECT x FROM r WHERE n ="
+                + " 2");
+    return IntStream.range(0, 160)
+        .mapToObj(
+            at ->
+                forms
+                    .get(at % forms.size())
+                    .formatted(
+                        total(random), random.nextInt(5) == 0 ? "0.0004125" : total(random)));
+  }
+
+  private static String total(Random random) {
+    var term = new StringBuilder(pick(random, "paid", "rate"));
+    for (int more = random.nextInt(3); more > 0; more--) {
+      term.append(pick(random, " * ", " * ", " + "))
+          .append(pick(random, "paid", "rate", "(id + 1)", "1.035"));
+    }
+    return pick(random, "sum", "sum", "max", "median") + "(" + term + ")";
+  }
+
+  private static String pick(Random random, String... choices) {
+    return choices[random.nextInt(choices.length)];
   }
 
   private static QueryPlan plan(String statement) {
