@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
+import org.deskfarm.core.jobs.state.JobStates;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -63,6 +64,13 @@ public final class JobStatusView {
   }
 
   private static String obstacleToWork(JobExecution run, SchedulerContext context) {
+    List<String> hosts = run.planner.failures.awaitedHosts(run.attempts());
+    if (!hosts.isEmpty()) {
+      return "its tasks have run only on PCs that are away or busy: "
+          + named(hosts)
+          + JobStates.LAST_FAILURE
+          + run.planner.failures.lastLack;
+    }
     if (run.attempts().stream().allMatch(each -> each.stage == Stage.FETCHING)) {
       List<String> holders = run.losses.awaitedHolders(context.now());
       holders = holders.isEmpty() ? run.base.awaitedHolders() : holders;

@@ -87,7 +87,7 @@ final class Planner {
   private final ReducePlanner reduces;
   final Backups backups;
   private final PeerBlocklist blocklist = new PeerBlocklist();
-  private final FailureClassifier failures;
+  final FailureClassifier failures;
   private final TaskCosts costs;
   private final Speculator speculator;
   private final AttemptQuota quota;
@@ -122,7 +122,7 @@ final class Planner {
     job.winners
         .all()
         .filter(winner -> winner.getKeptFrom() == 0)
-        .forEach(winner -> blocklist.succeeded(Tasks.key(winner.getTask()), winner.getPeer()));
+        .forEach(winner -> failures.succeeded(winner.getTask(), winner.getPeer()));
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
     merges = new DueMerges(job);
@@ -175,7 +175,7 @@ final class Planner {
 
   /** Returns whether the peer was gathering an unfinished range. */
   boolean left(WorkerState worker) {
-    failures.left(worker, costs.hasRun(worker, false), costs.hasRun(worker, true));
+    failures.left(worker);
     costs.left(worker);
     speculator.peerLeft();
     return homes.left(worker, slackMillis());
@@ -438,7 +438,7 @@ final class Planner {
         crossings.finishedAtHome(done.getTimes());
       }
     }
-    blocklist.succeeded(Tasks.key(attempt.task), attempt.worker.name());
+    failures.succeeded(attempt.task, attempt.worker.name());
     if (claims.retries.isEmpty()) {
       context.eligible.succeeded(job, attempt.worker);
     }

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.state;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,8 @@ final class RetryBudget {
     return isSpent(peers, setback.getAlone());
   }
 
-  boolean failedOn(int task, String peer) {
-    return byTask.getOrDefault(task, Map.of()).containsKey(peer);
+  Set<String> failedOn(int task) {
+    return byTask.getOrDefault(task, Map.of()).keySet();
   }
 
   /** Whether the job would fail if the task's code now failed on this PC, among several. */

@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.deskfarm.format.wire.TaskFailed;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -75,6 +76,22 @@ final class Fences {
         "promise 4: the finished map",
         map,
         "runs again, and the log has not counted that");
+  }
+
+  /** Promise 5: a departure never counts as a failure. */
+  void requireRealFailure(JobRecord record) {
+    TaskFailed logged = record.getFailed();
+    // A PC refuses a task that needs more memory than it allows without beginning it.
+    long allowance = office.named(logged.getPeer()).info.getTaskMemoryBytes();
+    office.trace.require(
+        (allowance > 0 && allowance < office.ledger.jobs.spec(record.getJob()).getProgram().getMemoryBytes()) ||
+        office.attempts.stream()
+            .filter(each -> each.task.getJob() == record.getJob() && each.failed())
+            .anyMatch(
+                each ->
+                    each.name.equals(logged.getTask()) && each.pc.name().equals(logged.getPeer())),
+        "promise 5: no such attempt has failed:",
+        record);
   }
 
   /** The winners that this record, which is about to be applied, must leave in place. */
