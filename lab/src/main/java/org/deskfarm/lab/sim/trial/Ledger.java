@@ -105,6 +105,8 @@ final class Ledger {
     if (record.hasJob() || record.getStore().hasRemove() || record.getStore().hasEmptyTrash()) {
       jobs.followPurges();
       queries.followPurges();
+    } else if (record.getStore().hasChangeSnapshot()) {
+      queries.followPurges();
     }
     if (first == null) {
       rights.follow(record, reply);
