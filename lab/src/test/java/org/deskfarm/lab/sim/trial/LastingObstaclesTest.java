@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -193,6 +194,12 @@ class LastingObstaclesTest {
       assertThat(scene.awaitEnd(job).getState())
           .isEqualTo(freed ? JobState.COMMITTED : JobState.FAILED);
     }
+  }
+
+  /** Here the task twice goes back to a PC whose failures no longer count. */
+  @Test
+  void thatWaitDoesNotBeginAgain() {
+    aLastTryWaitsTwoMinutesForThePcThatHasYetToTry(19);
   }
 
   @EverySeed
