@@ -10,6 +10,6 @@
 
 **Test.** `LastingObstaclesTest.noRangeWaitsForAPcThatNeverListsItsDisk` and `norDoesAJobThatNoOtherPcCanHost` each failed in 5 seeds of 5 without it.
 
-**Cost.** Such a PC still costs two minutes. A shorter wait would have ranges gathered again whenever a new leader is slow.
+**Cost.** Such a PC still costs two minutes. A shorter wait would have ranges gathered again whenever a new leader is slow. A run that only such PCs hold is then made again, and the check of the fourth promise allows that (seed 60000545).
 
 **On the way.** The seeds' first draft also slowed a PC 100,000 times, and one job waited for it. A real task would time out, which the model lacks, so they now slow it 50 times. It still holds that the only PC of a floor behind a narrow trunk gets no backup for a slow reduce.

@@ -135,6 +135,6 @@ final class Fences {
     return office.wiring.soundMillis() >= REACHABLE_MILLIS
         && office.contents.holders(object).stream()
             .anyMatch(
-                pc -> pc.steadyMillis() >= REACHABLE_MILLIS && !office.dropsStreams(pc.name()));
+                pc -> pc.steadyMillis() >= REACHABLE_MILLIS && !office.dropsStreams(pc.name()) && !pc.disk.unlistable);
   }
 }
