@@ -331,7 +331,8 @@ public final class SessionManager {
 
   /** A peer that is given an attempt reports at once, however slow its idle beat was. */
   void expectReport(Session session) {
-    session.dueAt = Math.min(session.dueAt, loop.now() + Math.max(busyBeatMillis, spacing.millis()));
+    session.dueAt =
+        Math.min(session.dueAt, loop.now() + Math.max(busyBeatMillis, spacing.millis()));
   }
 
   void flushSoon(Session session) {

@@ -1,9 +1,5 @@
 package org.deskfarm.lab.night;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.deskfarm.format.wire.ListJobs;
-import org.deskfarm.format.wire.JobRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +13,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.ListJobs;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Evening;
@@ -26,6 +24,8 @@ import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two full switches on each floor, with a small share of the history. It fails on a bad schedule.

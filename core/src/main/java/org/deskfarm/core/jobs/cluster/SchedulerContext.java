@@ -1,12 +1,12 @@
 package org.deskfarm.core.jobs.cluster;
 
-import org.deskfarm.core.env.Timing;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Session;

@@ -1,15 +1,14 @@
 package org.deskfarm.core.jobs.schedule;
 
-import org.deskfarm.core.roster.Session;
-import java.util.stream.Stream;
-import java.util.Collection;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -17,6 +16,7 @@ import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.GroupSummary;
@@ -145,10 +145,8 @@ final class FailureClassifier {
   /** A PC that was running its first task of a kind may be the only one that can. */
   void left(WorkerState worker) {
     long until = context.now() + Timing.NAP_MILLIS;
-    mapperAwaitedUntil =
-        hosts(worker, false, PROVING_MILLIS) ? until : mapperAwaitedUntil;
-    reducerAwaitedUntil =
-        hosts(worker, true, PROVING_MILLIS) ? until : reducerAwaitedUntil;
+    mapperAwaitedUntil = hosts(worker, false, PROVING_MILLIS) ? until : mapperAwaitedUntil;
+    reducerAwaitedUntil = hosts(worker, true, PROVING_MILLIS) ? until : reducerAwaitedUntil;
   }
 
   /** A missing library looks like the code's fault, until another PC has run the same task. */

@@ -102,7 +102,8 @@ public final class JobExecution implements Winners.Listener {
     attempts = new RunningAttempts(job, context, planner, this::discarded);
     records = new JobLogWriter(job, context, attempts::open, changed);
     tally = records.tally;
-    losses = new LostOutputs(job, context.store, peer -> context.sessionManager.session(peer) != null);
+    losses =
+        new LostOutputs(job, context.store, peer -> context.sessionManager.session(peer) != null);
     liveCopies = new LiveCopies(context.loop, job, context.store);
     stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
     stallDetector = new JobStallDetector(context.now());
@@ -242,7 +243,8 @@ public final class JobExecution implements Winners.Listener {
 
   /** A holder may have come back while the log was slow. */
   private void orderIfStillLost(Attempt attempt, boolean counted) {
-    if (losses.stillLost(attempt.task, attempt.replaces, context.now()) && !losses.isComingBack(attempt.replaces, context.now())) {
+    if (losses.stillLost(attempt.task, attempt.replaces, context.now())
+        && !losses.isComingBack(attempt.replaces, context.now())) {
       order(attempt);
     } else {
       attempts.discardAll(attempt::equals);

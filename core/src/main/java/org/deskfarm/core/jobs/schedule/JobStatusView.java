@@ -1,12 +1,12 @@
 package org.deskfarm.core.jobs.schedule;
 
-import org.deskfarm.core.jobs.state.JobStates;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.JobInput;
+import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.store.leader.ObjectLocations;

@@ -123,7 +123,8 @@ final class TaskCosts {
    */
   List<String> awaitedForLastTry(WorkerState worker, TaskName task) {
     if (!job.endsIfFailsAgainOn(task, worker.name())
-        || context.now() - lastTrySince.computeIfAbsent(task, _ -> context.now()) >= LONGEST_WAIT_MILLIS) {
+        || context.now() - lastTrySince.computeIfAbsent(task, _ -> context.now())
+            >= LONGEST_WAIT_MILLIS) {
       return List.of();
     }
     return context.eligible.of(job).stream()

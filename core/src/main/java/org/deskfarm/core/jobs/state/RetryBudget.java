@@ -1,9 +1,9 @@
 package org.deskfarm.core.jobs.state;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.deskfarm.format.wire.Strike;
 import org.deskfarm.format.wire.TaskFailed;

@@ -1,7 +1,7 @@
 package org.deskfarm.core.store.repair;
 
-import static org.deskfarm.format.Replication.COPIES;
 import static org.deskfarm.core.store.state.AvailabilityHistory.staysByDay;
+import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -97,10 +97,15 @@ final class RepairTargets {
     var sources = new Spread(present.stream().map(member -> member.peer).toList());
     if (Placer.isLargeRun(table, id)) {
       // Such runs fill the uplinks, which a copy within a source's switch doesn't use.
-      boolean beside = present.stream().anyMatch(any -> sources.onSwitch(any.peer) < present.size());
+      boolean beside =
+          present.stream().anyMatch(any -> sources.onSwitch(any.peer) < present.size());
       return placer.choose(
           table.size(id),
-          beside ? present.stream().flatMap(source -> members.sampleBeside(source.peer).stream()).toList() : members.sampleMissed(sources.eachFloor()),
+          beside
+              ? present.stream()
+                  .flatMap(source -> members.sampleBeside(source.peer).stream())
+                  .toList()
+              : members.sampleMissed(sources.eachFloor()),
           member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
           member ->
               Spread.rank(

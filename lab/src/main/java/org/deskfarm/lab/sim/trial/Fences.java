@@ -1,6 +1,5 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.format.wire.TaskFailed;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Set;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.StartAttempt;
+import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskWon;
 import org.deskfarm.format.wire.Winner;
@@ -84,12 +84,15 @@ final class Fences {
     // A PC refuses a task that needs more memory than it allows without beginning it.
     long allowance = office.named(logged.getPeer()).info.getTaskMemoryBytes();
     office.trace.require(
-        (allowance > 0 && allowance < office.ledger.jobs.spec(record.getJob()).getProgram().getMemoryBytes()) ||
-        office.attempts.stream()
-            .filter(each -> each.task.getJob() == record.getJob() && each.failed())
-            .anyMatch(
-                each ->
-                    each.name.equals(logged.getTask()) && each.pc.name().equals(logged.getPeer())),
+        (allowance > 0
+                && allowance
+                    < office.ledger.jobs.spec(record.getJob()).getProgram().getMemoryBytes())
+            || office.attempts.stream()
+                .filter(each -> each.task.getJob() == record.getJob() && each.failed())
+                .anyMatch(
+                    each ->
+                        each.name.equals(logged.getTask())
+                            && each.pc.name().equals(logged.getPeer())),
         "promise 5: no such attempt has failed:",
         record);
   }
@@ -135,6 +138,9 @@ final class Fences {
     return office.wiring.soundMillis() >= REACHABLE_MILLIS
         && office.contents.holders(object).stream()
             .anyMatch(
-                pc -> pc.steadyMillis() >= REACHABLE_MILLIS && !office.dropsStreams(pc.name()) && !pc.disk.unlistable);
+                pc ->
+                    pc.steadyMillis() >= REACHABLE_MILLIS
+                        && !office.dropsStreams(pc.name())
+                        && !pc.disk.unlistable);
   }
 }

@@ -1,11 +1,9 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.format.wire.StoreRequest;
-import org.deskfarm.format.wire.Refusal;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,9 +14,11 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoreRequest;
 
 /** Follows the merges into one folder, and the quota of the user who makes them. */
 final class MergeModel {
@@ -69,7 +69,10 @@ final class MergeModel {
       Merge merge = open.get(record.getAddChunks().getLease());
       record.getAddChunks().getChunksList().forEach(chunk -> merge.chunks.add(chunk.getChunk()));
     } else if (record.hasAddChunks()) {
-      record.getAddChunks().getChunksList().forEach(chunk -> codeBytes += chunk.getChunk().getLength());
+      record
+          .getAddChunks()
+          .getChunksList()
+          .forEach(chunk -> codeBytes += chunk.getChunk().getLength());
     } else if (record.hasAbortPut()) {
       open.remove(record.getAbortPut().getLease());
     } else if (open.containsKey(record.getCommitPut().getLease())) {
@@ -80,7 +83,10 @@ final class MergeModel {
       return;
     }
     long unfinished =
-        open.values().stream().flatMap(merge -> merge.chunks.stream()).mapToLong(Chunk::getLength).sum();
+        open.values().stream()
+            .flatMap(merge -> merge.chunks.stream())
+            .mapToLong(Chunk::getLength)
+            .sum();
     room.put(office.history.length(), quota - bytes() - codeBytes - unfinished);
   }
 
@@ -90,9 +96,12 @@ final class MergeModel {
    */
   void requireDeserved(StoreRequest step, int askedAt, Refusal refusal) {
     Merge merge =
-        open.get(step.hasAddChunks() ? step.getAddChunks().getLease() : step.getCommitPut().getLease());
+        open.get(
+            step.hasAddChunks() ? step.getAddChunks().getLease() : step.getCommitPut().getLease());
     long more =
-        step.getAddChunks().getChunksList().stream().mapToLong(each -> each.getChunk().getLength()).sum();
+        step.getAddChunks().getChunksList().stream()
+            .mapToLong(each -> each.getChunk().getLength())
+            .sum();
     boolean deserved =
         switch (refusal.getReason()) {
           case FORBIDDEN -> Collections.min(room.tailMap(room.floorKey(askedAt)).values()) < more;

@@ -68,8 +68,7 @@ final class QueryLedger {
 
   /** The chunks of running queries' tables. */
   Stream<Long> pinned() {
-    return running.values().stream()
-        .flatMap(Query::chunks);
+    return running.values().stream().flatMap(Query::chunks);
   }
 
   /** By identity, as for a job. */
@@ -135,7 +134,9 @@ final class QueryLedger {
       Set<Long> stored = stored();
       answers.keySet().removeIf(query -> !stored.containsAll(requireNonNull(sources.get(query))));
       Set<Long> lasting = lasting();
-      answers.keySet().removeIf(query -> !lasting.containsAll(requireNonNull(lastingSources.get(query))));
+      answers
+          .keySet()
+          .removeIf(query -> !lasting.containsAll(requireNonNull(lastingSources.get(query))));
     }
   }
 
@@ -144,7 +145,8 @@ final class QueryLedger {
   }
 
   private Set<Long> lasting() {
-    return Stream.concat(names.kept(), names.snapshots().stream().flatMap(name -> names.chunks(name).stream()))
+    return Stream.concat(
+            names.kept(), names.snapshots().stream().flatMap(name -> names.chunks(name).stream()))
         .collect(Collectors.toSet());
   }
 

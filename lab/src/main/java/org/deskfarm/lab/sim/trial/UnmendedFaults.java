@@ -68,7 +68,8 @@ final class UnmendedFaults {
     var kind = random.nextInt(3) == 0 ? Code.Kind.RANDOM : Code.Kind.STEADY;
     var spec =
         SubmitJob.newBuilder()
-            .setProgram(new Code(kind, random.nextLong(300, 3_000), random.nextInt(4) == 0).toProgram())
+            .setProgram(
+                new Code(kind, random.nextLong(300, 3_000), random.nextInt(4) == 0).toProgram())
             .setPureMap(random.nextBoolean())
             .addInputs(INPUT)
             .setOutput(output)

@@ -1,15 +1,16 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Plays a scripted story under several seeds, which vary its placements and timings. There are
- * five, or as many as {@code -Dseeds} says. {@code -Dtrace=7} plays only that seed, and prints its trace.
+ * five, or as many as {@code -Dseeds} says. {@code -Dtrace=7} plays only that seed, and prints its
+ * trace.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @ParameterizedTest
@@ -21,7 +22,9 @@ import org.junit.jupiter.params.provider.MethodSource;
     private Source() {}
 
     static LongStream seeds() {
-      return TRACED == null ? LongStream.rangeClosed(1, Long.getLong("seeds", 5)) : LongStream.of(TRACED);
+      return TRACED == null
+          ? LongStream.rangeClosed(1, Long.getLong("seeds", 5))
+          : LongStream.of(TRACED);
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.format.wire.SnapshotChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,6 +11,7 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
@@ -170,7 +170,9 @@ class QueriesTest {
     long query = submit(1, 5, "", 0);
     var snapshot = SnapshotChange.newBuilder().setPath(Scene.INPUT).setName("0");
     change(StoreRequest.newBuilder().setChangeSnapshot(snapshot));
-    change(StoreRequest.newBuilder().setRemove(Remove.newBuilder().setPath(Scene.INPUT).setPurge(true)));
+    change(
+        StoreRequest.newBuilder()
+            .setRemove(Remove.newBuilder().setPath(Scene.INPUT).setPurge(true)));
     scene.office.await("it commits", 60_000, () -> !scene.office.ledger.queries.keeps(query));
     long chunk = scene.office.history.answer(query).getChunks(0).getObject().getId();
     scene.office.runFor(5_000);
