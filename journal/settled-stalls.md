@@ -33,6 +33,7 @@ A model, as fixer, went through these for 0.5.0.
 | `rerun_waits_in_idle_office`, `nights_missed`, `slow_link_overrun`, `untraced_waits` | only slow | Reading of their journal pages. None was run again |
 | Many jobs at once are slow | only slow | Reading. All of them committed |
 | `fleet_storms_barely_commit`, `workday_recovery_timeouts` | not tried | The seeds of endless churn pass, on up to 120 PCs |
-| `unchecked_answers`: the job on three sites | not tried | That output is gone |
+| `unchecked_answers`: the job on three sites | not tried | That output is gone, and its bed was not run again. A small job on 12 real peers in three sites, half of which left, had each record once |
 | Two threads for each job that a PC gathers for | not tried | By reading, it is still so |
 | `peer drain` counts twice | not tried | By reading, the second count is of tags, under the same words |
+| `JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` | not tried | It failed in its one run, at a load of 110: no stall was told within a minute. Untraced, and these fixes may be the cause |
