@@ -36,13 +36,6 @@ final class CallersStreamsIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "java_read_deadlocks_on_wrapped_stream",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "The Java client's `read` never returns if its caller holds the lock of a stream that is"
-              + " inside the one that it writes to.",
-      failsWith = "the read has ended")
   void orThatOfAStreamInsideIt() throws Exception {
     farm.ok("put", write("memo", "lapsed\n"), "/memo");
     try (var client = org.deskfarm.client.Deskfarm.connect(farm.profile())) {
