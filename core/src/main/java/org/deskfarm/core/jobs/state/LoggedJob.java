@@ -490,6 +490,7 @@ public final class LoggedJob {
         .setMillis(done.getTimes().getRunMillis())
         .setPeer(won.getPeer())
         .setLocalInputBytes(won.getLocalInputBytes())
+        .setDoubts(done.getResult().getDoubtsCount())
         .build();
   }
 
