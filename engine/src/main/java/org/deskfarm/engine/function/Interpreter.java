@@ -1,5 +1,6 @@
 package org.deskfarm.engine.function;
 
+import org.deskfarm.engine.process.FailedStarts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -37,6 +38,7 @@ public final class Interpreter {
   final String program;
   private final Path folder;
   private final long memoryBytes;
+  private final FailedStarts failedStarts = FailedStarts.ofThisThread();
   private final ProcessFamily family;
   private final OutputStream orders;
   private final DataInputStream replies;
@@ -75,6 +77,7 @@ public final class Interpreter {
   /** Ends the task, with all that it started and wrote. */
   void end() throws IOException {
     converse('E', new byte[0], (_, _) -> {});
+    failedStarts.take().forEach(context::doubt);
     synchronized (this) {
       busy = false;
       family.killAllButHead();

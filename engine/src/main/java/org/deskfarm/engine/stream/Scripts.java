@@ -1,5 +1,6 @@
 package org.deskfarm.engine.stream;
 
+import org.deskfarm.engine.process.FailedStarts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,6 +90,8 @@ final class Scripts {
         ProcessBuilder builder = describe(command, variables, workingFolder, temporaryFolder);
         long fed = runProcess(subject, starter, builder, folder, feed, tolerance, output);
         starter.denials().requireNone();
+        // For each process, so that a task of many files has no more doubts than a task of one.
+        FailedStarts.ofThisThread().take().forEach(context::doubt);
         return fed;
       }
     } finally {
