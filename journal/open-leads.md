@@ -28,12 +28,8 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 ## Scripts and clients
 
-- No doubt is raised by Python's `ImportError`, R's missing package, Perl's missing module or an old C library.
 - One task's `chmod` of a linked shipped file may reach the next task.
-- Naps were tried with SIGSTOP only, and doubted tasks not across a change of leader.
-- An error in the Java client's loop ends the host program. Its reads and piped puts each budget the heap apart.
-- `map_batches` may drop a timestamp's time when it casts to `DATE`.
-- A pandas result of 40 rows by 10,000 columns took 14 s once, where 0.4.0 took 2 s.
+- Naps were tried with SIGSTOP only.
 - Ties with negative sums may not come in value order. A `Row` that a helper class keeps escapes the check.
 
 ## Tables and SQL

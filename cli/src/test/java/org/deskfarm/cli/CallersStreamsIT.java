@@ -8,8 +8,6 @@ import java.io.DataOutputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** The Java client writes to a stream as its caller's own code would. */

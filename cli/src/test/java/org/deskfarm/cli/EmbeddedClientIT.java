@@ -153,19 +153,20 @@ final class EmbeddedClientIT extends OnOneFarm {
     new Random(1).nextBytes(noise);
     Path large = Files.write(folder.resolve("noise"), noise);
     runProgram(
-            """
-            void main(String[] given) throws Exception {
-              try (var farm = org.deskfarm.client.Deskfarm.connect(Path.of(given[0]));
-                  var threads = Executors.newCachedThreadPool()) {
-                List<Future<String>> puts = new ArrayList<>();
-                for (int thread = 0; thread < 8; thread++) {
-                  String name = "/noise" + thread;
-                  puts.add(threads.submit(() -> { farm.put(Path.of(given[1]), name); return name; }));
-                }
-                for (Future<String> put : puts) put.get();
-              }
+        """
+        void main(String[] given) throws Exception {
+          try (var farm = org.deskfarm.client.Deskfarm.connect(Path.of(given[0]));
+              var threads = Executors.newCachedThreadPool()) {
+            List<Future<String>> puts = new ArrayList<>();
+            for (int thread = 0; thread < 8; thread++) {
+              String name = "/noise" + thread;
+              puts.add(threads.submit(() -> { farm.put(Path.of(given[1]), name); return name; }));
             }
-            """, large);
+            for (Future<String> put : puts) put.get();
+          }
+        }
+        """,
+        large);
 
     assertThat(farm.ok("ls", "/noise?").out().lines()).hasSize(8);
   }

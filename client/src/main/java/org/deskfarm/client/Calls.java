@@ -1,9 +1,9 @@
 package org.deskfarm.client;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that are under way on a shared connection. Closing interrupts them, and the connection

@@ -1,13 +1,13 @@
 package org.deskfarm.client;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -120,7 +120,9 @@ public final class Crew implements AutoCloseable {
 
   /** A crew's only task needs no loan, so a transfer that is stalled stops no other. */
   private int borrow(int share) throws InterruptedException {
-    for (long wait = 0; !shared.tryAcquire(share, wait, TimeUnit.MILLISECONDS); wait = LOOK_MILLIS) {
+    for (long wait = 0;
+        !shared.tryAcquire(share, wait, TimeUnit.MILLISECONDS);
+        wait = LOOK_MILLIS) {
       if (running.compareAndSet(0, 1)) {
         return 0;
       }

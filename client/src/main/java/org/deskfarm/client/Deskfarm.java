@@ -1,7 +1,5 @@
 package org.deskfarm.client;
 
-import org.deskfarm.net.Profile;
-import org.deskfarm.net.EventLoop;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -16,6 +14,8 @@ import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.net.EventLoop;
+import org.deskfarm.net.Profile;
 
 /**
  * A cluster, for Java programs: see docs/java-client.md. This class, {@link JobRun} and {@link

@@ -1,12 +1,12 @@
 package org.deskfarm.client;
 
-import java.nio.channels.ClosedByInterruptException;
-import java.net.Socket;
-import java.lang.management.ManagementFactory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.net.Socket;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.Pipe;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -1,6 +1,5 @@
 package org.deskfarm.engine.function;
 
-import org.deskfarm.engine.process.FailedStarts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -14,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.FailedStarts;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.engine.stream.ScriptExit;

@@ -41,8 +41,8 @@ final class HeaderVariable {
   private HeaderVariable() {}
 
   /**
-   * Whether the command's code has the name, or that of a shipped file that it names. Any other file
-   * may be one that the mapper never opens.
+   * Whether the command's code has the name, or that of a shipped file that it names. Any other
+   * file may be one that the mapper never opens.
    */
   static boolean isNamedIn(List<String> command, Path shipped) throws IOException {
     for (String word :
@@ -61,6 +61,7 @@ final class HeaderVariable {
   private static boolean reads(String program) {
     boolean compiled = program.indexOf(0) >= 0;
     return program.contains(NAME)
-        && (compiled || READING.matcher(STRING_OR_COMMENT.matcher(program).replaceAll("$1")).find());
+        && (compiled
+            || READING.matcher(STRING_OR_COMMENT.matcher(program).replaceAll("$1")).find());
   }
 }

@@ -1,6 +1,5 @@
 package org.deskfarm.engine.stream;
 
-import org.deskfarm.engine.process.FailedStarts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Alias;
+import org.deskfarm.engine.process.FailedStarts;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.InputPipe;

@@ -1,6 +1,5 @@
 package org.deskfarm.engine.worker;
 
-import org.deskfarm.engine.process.FailedStarts;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import org.deskfarm.engine.function.Interpreters;
 import org.deskfarm.engine.isolation.Isolator;
 import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.job.JavaTasks;
+import org.deskfarm.engine.process.FailedStarts;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.LogTail;

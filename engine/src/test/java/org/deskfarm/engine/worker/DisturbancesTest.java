@@ -23,8 +23,6 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -109,7 +107,8 @@ class DisturbancesTest {
 
   @Test
   void aScriptsOwnComplaintsAreNot() throws Exception {
-    TaskResult result = run(script("echo 'P17: not found' >&2; cat absent; command -v absent; echo whole"));
+    TaskResult result =
+        run(script("echo 'P17: not found' >&2; cat absent; command -v absent; echo whole"));
 
     assertThat(result.getDoubtsList()).isEmpty();
     assertThat(output(result)).isEqualTo("whole");

@@ -129,10 +129,11 @@ final class Planner {
     job.winners
         .all()
         .filter(winner -> winner.getKeptFrom() == 0)
-        .forEach(winner -> {
- failures.succeeded(winner.getTask(), winner.getPeer());
- opinions.counted(winner.getTask(), winner.getPeer(), winner.getDoubts());
-});
+        .forEach(
+            winner -> {
+              failures.succeeded(winner.getTask(), winner.getPeer());
+              opinions.counted(winner.getTask(), winner.getPeer(), winner.getDoubts());
+            });
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
     merges = new DueMerges(job);

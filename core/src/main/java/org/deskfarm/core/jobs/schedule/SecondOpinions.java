@@ -86,7 +86,10 @@ final class SecondOpinions {
     kindOf(task).vainTries.merge(peer, tries, Integer::sum);
   }
 
-  /** Whether an output with doubts counts. {@code working} are the PCs that are at a task of its kind. */
+  /**
+   * Whether an output with doubts counts. {@code working} are the PCs that are at a task of its
+   * kind.
+   */
   boolean confirm(
       TaskName task, String peer, TaskResult result, Collection<String> working, long now) {
     Kind kind = kindOf(task);

@@ -1,9 +1,9 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.core.env.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
 
