@@ -3,18 +3,6 @@
 Models, as testers and fixers, noted these while 0.5.0 was made. Unless a line says otherwise, it comes from reading the code, and has not been shown.
 Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
-## Backups, drains and upgrades
-
-- `--verify` can't see a flipped byte in a moment of 0.4.0, or a missing chunk that only such a moment needs.
-- One damaged moment's header makes a nightly `--prune` write no backup until someone deletes it.
-- A share that is unmounted on the first night of 0.5.0 is remembered as a known folder.
-- `rm -r` and then `--prune` deletes the backup's only copy, since backups leave out the trash.
-- `UnnamedObjects.requireSpare` counts copies that nobody has read. `Evictor` reuses a verdict on trash for a day.
-- Under `disk_copies=4.25` with half of eight PCs off, a drain was still waiting after 70 to 200 s in three runs of five, under 0.4.0.
-- A leader that announced its own release would cure both known issues of stranded PCs, and that of a PC which was off when a stop was called off.
-- `sql --output --replace` may run twice if its submit's answer is lost at a switch.
-- The launcher skips its check once a cache exists, so a second unpacking on a full disk passes.
-
 ## The coordinator, jobs and rights
 
 - `FolderMerge.place` checks each file's whole path again, and spends little of the budget. In the tester's runs of the large sync, 0.4.0 stalled but committed, and the draft exited 3.
@@ -24,7 +12,6 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 - Tags lack the trash's closures and snapshots' limits.
 - An owner's `put --replace` or `sync` over a guest's private output may keep his limits, or be refused.
 - `Peer.close` stops no running attempt, and the old and new folder objects number their arrivals alike.
-- A `chown` of a peer's folder may make its seat's log pass for a copy.
 
 ## Scripts and clients
 
