@@ -47,8 +47,7 @@ public final class EventLoop implements Loop, AutoCloseable {
     this(EventLoop::halt);
   }
 
-  /** For a loop in somebody else's program. It runs on, so {@code onCrash} must see to its end. */
-  public EventLoop(Consumer<Throwable> onCrash) {
+  EventLoop(Consumer<Throwable> onCrash) {
     this.onCrash = onCrash;
   }
 

@@ -183,7 +183,7 @@ public final class Upload {
         source.files.stream()
             .anyMatch(file -> file instanceof SourceFile.Rereadable any && any.isDistant());
     int readers = distant ? DISTANT_READERS : largeReaders.availablePermits();
-    try (var senders = Crew.ofTransfer(Crew.transferBudget())) {
+    try (var senders = new Crew(Crew.transferBudget())) {
       Crew.together(Collections.nCopies(readers, () -> readFiles(senders)));
       senders.finish();
     }
@@ -329,9 +329,6 @@ public final class Upload {
       judges.requireNoRefusal();
       int file = place.getFile();
       int length = cut.chunk().getLength();
-      if (judge != null) {
-        judges.lookForHole(file, cut.bytes(), length);
-      }
       SealedText.Turn turn = judge == null ? SealedText.Turn.unread() : judge.expect(length);
       if (judge != null && cut.endsFile()) {
         // Now, since this chunk's sender waits for the judge, and others may wait for its memory.

@@ -55,7 +55,6 @@ public final class SessionClient implements Network.Receiver {
   private long openedAt = Long.MIN_VALUE / 2;
   private long heardAt;
   private long sentAt;
-  private long beatSpacingMillis;
   private long trunkReportedAt;
   private long refusedUntil = Long.MIN_VALUE;
   private String refusal = "";
@@ -167,7 +166,6 @@ public final class SessionClient implements Network.Receiver {
         welcomed.run();
       }
       heardAt = loop.now();
-      beatSpacingMillis = orders.getBeatSpacingMillis();
       if (orders.hasPolicy()) {
         policyVersion = orders.getPolicy().getVersion();
         policyListener.hear(orders.getPolicy(), orders.getNumber() == 0);
@@ -249,8 +247,7 @@ public final class SessionClient implements Network.Receiver {
     if (taskSlots.busy()) {
       storage.tasksAreRunning();
     }
-    long usual = taskSlots.busy() ? busyBeatMillis() : Timing.idleBeatMillis(directory.size());
-    long beat = Math.max(usual, beatSpacingMillis);
+    long beat = taskSlots.busy() ? busyBeatMillis() : Timing.idleBeatMillis(directory.size());
     if (link == null) {
       open();
     } else if (now - heardAt > patienceMillis(beat)) {

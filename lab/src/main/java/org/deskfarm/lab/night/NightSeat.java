@@ -76,9 +76,6 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   private long lastTimer;
   private long busyUntilNanos;
 
-  /** How many times the usual prices its actions take. */
-  int slowness = 1;
-
   /** The virtual time that all its actions have taken. */
   long chargedNanos;
 
@@ -182,8 +179,7 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
 
   void sent(Message message) {
     sentBytes += message.getSerializedSize();
-    // An office has other seats too, which tell who leads however slow the leader is.
-    charge(message.getSerializedSize(), message.hasSeating() ? 1 : slowness);
+    charge(message.getSerializedSize());
   }
 
   /** How long it will take to get through what it has been given. */
@@ -280,11 +276,7 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   }
 
   private void charge(int bytes) {
-    charge(bytes, slowness);
-  }
-
-  private void charge(int bytes, int times) {
-    long nanos = times * (NANOS_PER_MESSAGE + NANOS_PER_BYTE * bytes);
+    long nanos = NANOS_PER_MESSAGE + NANOS_PER_BYTE * bytes;
     chargedNanos += nanos;
     busyUntilNanos = Math.max(busyUntilNanos, 1_000 * timeline.micros()) + nanos;
   }

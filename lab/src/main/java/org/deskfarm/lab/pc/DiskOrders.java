@@ -27,7 +27,7 @@ public abstract class DiskOrders implements Storage {
 
   @Override
   public final DiskState state() {
-    return disk.unlistable ? disk.state().toBuilder().setInventoryDigest(1).build() : disk.state();
+    return disk.state();
   }
 
   @Override
@@ -35,9 +35,7 @@ public abstract class DiskOrders implements Storage {
     switch (order.getKindCase()) {
       case LIST_INVENTORY -> {
         var inventory = Inventory.newBuilder().addAllObjects(disk.objects());
-        if (!disk.unlistable) {
-          tell(StoreEvent.newBuilder().setInventory(inventory));
-        }
+        tell(StoreEvent.newBuilder().setInventory(inventory));
       }
       case DELETE -> {
         order.getDelete().getObjectsList().forEach(disk.tags::remove);

@@ -68,11 +68,6 @@ final class ModelAttempt extends AttemptSteps {
     return order.getReplaces() != 0;
   }
 
-  /** Whether its code, or its PC, made it fail. */
-  boolean failed() {
-    return done.getResult().hasFailure();
-  }
-
   @Override
   protected void getInput() {
     note("starts");

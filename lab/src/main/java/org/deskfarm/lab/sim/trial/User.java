@@ -102,7 +102,7 @@ final class User {
                   new Upload(
                       begun.getStore().getPutBegun(), files.size(), files, new ArrayList<>(), done);
               upload.commit.mergeFrom(others);
-              upload.merges = true;
+              upload.leavesOut = true;
               upload.next();
             }));
   }
@@ -255,7 +255,7 @@ final class User {
     private final CommitPut.Builder commit = CommitPut.newBuilder();
     private final List<Long> objects;
     private final Consumer<Reply> done;
-    private boolean merges;
+    private boolean leavesOut;
     private int written;
     private long size;
 
@@ -271,10 +271,10 @@ final class User {
 
     void next() {
       if (written == chunks) {
-        if (files.isEmpty() && !merges) {
+        if (files.isEmpty()) {
           commit.addFilesBuilder().setSize(size).setIndivisible(chunks < 4 && random.nextBoolean());
         }
-        step(StoreRequest.newBuilder().setCommitPut(commit.setLease(lease)), done);
+        change(StoreRequest.newBuilder().setCommitPut(commit.setLease(lease)), done);
         return;
       }
       long id = firstId + written;
@@ -297,22 +297,10 @@ final class User {
             .addFilesBuilder()
             .setName(files.get(written))
             .setSize(chunk.getLength())
-            .setLeftOut(merges && random.nextInt(8) == 0);
+            .setLeftOut(leavesOut && random.nextInt(8) == 0);
       }
       written++;
       store(chunk.build(), new ModelWrite(station, chunk.getObject(), Place.getDefaultInstance()));
-    }
-
-    private void step(StoreRequest.Builder request, Consumer<Reply> answered) {
-      int askedAt = office.history.length();
-      change(
-          request,
-          reply -> {
-            if (merges && reply.hasRefusal()) {
-              office.ledger.merges.requireDeserved(request.build(), askedAt, reply.getRefusal());
-            }
-            answered.accept(reply);
-          });
     }
 
     private void store(Chunk chunk, ModelWrite write) {
@@ -323,7 +311,7 @@ final class User {
                 .setFile(files.isEmpty() ? 0 : written - 1)
                 .setChunk(chunk)
                 .addAllCopies(stored.getCopiesList());
-            step(StoreRequest.newBuilder().setAddChunks(add), unlessRefused(done, _ -> next()));
+            change(StoreRequest.newBuilder().setAddChunks(add), unlessRefused(done, _ -> next()));
           },
           () -> station.loop.after(RETRY_MILLIS, () -> store(chunk, write)));
     }

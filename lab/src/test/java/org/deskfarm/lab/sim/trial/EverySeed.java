@@ -2,29 +2,11 @@ package org.deskfarm.lab.sim.trial;
 
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Plays a scripted story under several seeds, which vary its placements and timings. There are
- * five, or as many as {@code -Dseeds} says. {@code -Dtrace=7} plays only that seed, and prints its
- * trace.
- */
+/** Plays a scripted story under several seeds, which vary its placements and timings. */
 @Retention(RetentionPolicy.RUNTIME)
 @ParameterizedTest
-@MethodSource("org.deskfarm.lab.sim.trial.EverySeed$Source#seeds")
-@interface EverySeed {
-  final class Source {
-    static final @Nullable Long TRACED = Long.getLong("trace");
-
-    private Source() {}
-
-    static LongStream seeds() {
-      return TRACED == null
-          ? LongStream.rangeClosed(1, Long.getLong("seeds", 5))
-          : LongStream.of(TRACED);
-    }
-  }
-}
+@ValueSource(longs = {1, 2, 3, 4, 5})
+@interface EverySeed {}
