@@ -56,6 +56,22 @@ final class SyncDurabilityIT {
   }
 
   @Test
+  void aRenameIsCaughtWhileTheOldFileIsOutOfReach() throws Exception {
+    try (Farm farm = Farm.start(folder, 3)) {
+      Path draft = Samples.text(folder.resolve("days/2023-03-01/draft.csv"), ROWS);
+      farm.ok("sync", "days", "/days", "--settle=0s");
+      for (long object : farm.objects()) {
+        for (int holder : farm.holders(object)) {
+          Files.delete(farm.copy(holder, object));
+        }
+      }
+      Files.move(draft, draft.resolveSibling("signed.csv"));
+
+      assertThat(farm.refused("sync", "days", "/days", "--settle=0s")).contains("renamed");
+    }
+  }
+
+  @Test
   void aRepeatAlsoWaitsUntilThreePcsHaveTheNames() throws Exception {
     try (Farm farm = Farm.start(folder, 3)) {
       // Past this limit on a file's size, a PC takes small chunks and tags but can't add to its

@@ -1,5 +1,8 @@
 package org.deskfarm.cli;
 
+import org.deskfarm.testing.Rank;
+import org.deskfarm.testing.KnownBug;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -191,6 +194,109 @@ final class WholeDaysIT extends InOwnFolders {
     file("export/#recycle/2023-03-01/policies.csv.gz", "");
     assertThatThrownBy(() -> sync()).hasMessageContaining("3 files failed");
     assertAnswer("SELECT count(*) FROM '~/t'", "1");
+  }
+
+  @Test
+  void norDoesAMountPointThatHasOnlyTonightsDay() throws Exception {
+    assertAStrayRemovesNothing("2023-03-0", "2023-03-06.csv", ROW);
+  }
+
+  @Test
+  void norDoesOneThatHasOnlyAMarker() throws Exception {
+    assertAStrayRemovesNothing("part-", "NOT_MOUNTED", "");
+  }
+
+  private void assertAStrayRemovesNothing(String stem, String stray, String text) throws Exception {
+    for (int number = 1; number <= 5; number++) {
+      file("export/bath/" + stem + number + ".csv", ROW);
+      file("export/derby/" + stem + number + ".csv", ROW);
+    }
+    sync("--delete");
+    Files.move(local("export/derby"), local("unmounted"));
+    file("export/derby/" + stray, text);
+    assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("Is it mounted?");
+    assertAnswer("SELECT count(*) FROM '~/t'", "10");
+  }
+
+  @Test
+  void aFolderMayBeExportedAgainInFewerPartsWithNewNames() throws Exception {
+    file("export/rates.csv", ROW);
+    for (String part : List.of("now/a", "now/b", "old/2023-03-01/a", "old/2023-03-01/b")) {
+      file("export/" + part + ".csv", ROW);
+    }
+    sync("--delete");
+    for (String folder : List.of("export/now/", "export/old/2023-03-01/")) {
+      Files.delete(local(folder + "a.csv"));
+      Files.move(local(folder + "b.csv"), local(folder + "c.csv"));
+    }
+    sync("--delete");
+    assertAnswer("SELECT count(*) FROM '~/t'", "3");
+  }
+
+  @Test
+  void aDayKeepsTheOptionsThatItWasGivenAlone() throws Exception {
+    file("export/2023-03-01/claims.csv", "loss_date,paid\n01/03/2023,640\n");
+    sync("--date-format=dd/MM/yyyy");
+    Path day = file("export/2023-03-02/claims.csv", "loss_date,paid\n03/02/2023,85\n").getParent();
+    run("sync", day, "~/t/2023-03-02", "--settle=0s", "--date-format=MM/dd/yyyy");
+    file("export/2023-03-04/claims.csv", "loss_date,paid\n04/03/2023,5\n");
+
+    assertThatThrownBy(() -> sync("--date-format=dd/MM/yyyy")).hasMessageContaining("MM/dd/yyyy");
+    assertAnswer("SELECT sum(paid) FROM '~/t' WHERE month(loss_date) = 3", "730");
+    sync("--date-format=dd/MM/yyyy", "--drop-options");
+    assertAnswer("SELECT sum(paid) FROM '~/t' WHERE month(loss_date) = 3", "645");
+  }
+
+  @Test
+  void aDayThatIsALinkIntoAHiddenFolderIsReadOnce() throws Exception {
+    Path version = file("export/_versions/a/policies.csv", ROW).getParent();
+    file("export/2023-03-01/policies.csv", ROW);
+    Files.createSymbolicLink(local("export/2023-03-02"), version);
+    Files.createSymbolicLink(local("export/latest"), version);
+    sync("--links=skip");
+    assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
+  void aLinkToADayThatHasGoneHoldsNoOtherBack() throws Exception {
+    file("export/2023-03-02/policies.csv", ROW);
+    Files.createSymbolicLink(local("export/latest"), Path.of("2023-03-01"));
+    assertThatThrownBy(() -> sync()).hasMessageContaining("a broken link");
+    assertAnswer("SELECT count(*) FROM '~/t'", "1");
+  }
+
+  @Test
+  void aWholeFileOfHadoopsLz4IsStored() throws Exception {
+    var blocks = ByteBuffer.allocate(22).putInt(13).putInt(14).put((byte) (13 << 4));
+    Files.write(file("export/part-0.lz4", ""), blocks.put("id,paid\n1,20\n".getBytes(UTF_8)).array());
+    sync();
+    assertThat(run("ls", "~/t")).contains("part-0.lz4");
+  }
+
+  @Test
+  void aCopyWithAHoleLeavesItsDayAsItWas() throws Exception {
+    for (int rows : List.of(2_000, 400_000)) {
+      String name = "export/2023-03-01/" + rows + ".csv";
+      String half = "policy,holder,premium\n" + "P1,Ann Lee,640\n".repeat(rows / 2) + "P2,An";
+      String rest = "ee,640\n" + "P3,Ann Lee,640\n".repeat(rows / 2);
+      Path copy = file(name, half + "\0".repeat(8_192) + rest);
+      assertThatThrownBy(() -> sync()).hasMessageContaining("zero bytes");
+      Files.delete(copy);
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "empty_days_taken_for_rename",
+      rank = Rank.BROKEN_PROMISE,
+      summary = "If two sources sync into one folder, and each has a file of only the header for one day, the second is held back as a rename.",
+      failsWith = "has just the bytes of")
+  void twoBranchesMayBothHaveAnEmptyDay() throws Exception {
+    file("bath/2023-03-01/bath.csv", "policy,premium\n");
+    run("sync", local("bath"), "~/t", "--settle=0s");
+    file("export/2023-03-01/derby.csv", "policy,premium\n");
+    sync();
+    assertThat(run("ls", "~/t/2023-03-01")).contains("bath.csv", "derby.csv");
   }
 
   private void sync(String... options) {

@@ -98,7 +98,7 @@ public final class Comparison {
     return bytesMatch(likely, stored, transfers) ? likely : List.of();
   }
 
-  /** One of these stored files that has just the local one's bytes, or null. None is empty. */
+  /** One of these stored files that has just the local one's bytes, or null. None is empty. One that is out of reach counts if its checksum agrees. */
   public static @Nullable NamedFile twinAmong(
       SourceFile local, List<NamedFile> stored, Transfers transfers) throws InterruptedException {
     Map<Integer, Integer> checksumsOfStarts = new HashMap<>();
@@ -108,7 +108,7 @@ public final class Comparison {
           checksumsOfStarts.computeIfAbsent(
               first.getLength(), length -> checksumOfStart(local, length));
       if ((!first.hasChecksum() || first.getChecksum() == own)
-          && bytesMatch(List.of(local), List.of(file), transfers)) {
+          && compare(List.of(local), List.of(file), transfers) != Bytes.DIFFERENT) {
         return file;
       }
     }
@@ -141,15 +141,27 @@ public final class Comparison {
   private static boolean bytesMatch(
       List<SourceFile> files, List<NamedFile> stored, Transfers transfers)
       throws InterruptedException {
-    try (var local = new Expected(files)) {
+    // The put that follows mends a stored file, and reports what is wrong with a local one.
+    return compare(files, stored, transfers) == Bytes.SAME;
+  }
+
+  private enum Bytes {
+    SAME,
+    DIFFERENT,
+    UNREAD
+  }
+
+  private static Bytes compare(List<SourceFile> files, List<NamedFile> stored, Transfers transfers)
+      throws InterruptedException {
+    var local = new Expected(files);
+    try (local) {
       new Download(transfers).toStream(stored, local);
       for (SourceFile file : files) {
         file.requireUnchanged(file.size());
       }
-      return true;
-    } catch (IOException differentOrUnreadable) {
-      // The put that follows mends a stored file, and reports what is wrong with a local one.
-      return false;
+      return Bytes.SAME;
+    } catch (IOException _) {
+      return local.differs ? Bytes.DIFFERENT : Bytes.UNREAD;
     }
   }
 
@@ -174,6 +186,7 @@ public final class Comparison {
   private static final class Expected extends BulkOutputStream {
     private final Iterator<SourceFile> files;
     private InputStream file = InputStream.nullInputStream();
+    private volatile boolean differs;
 
     Expected(List<SourceFile> files) {
       this.files = files.iterator();
@@ -189,6 +202,7 @@ public final class Comparison {
         count += file.readNBytes(local, count, length - count);
       }
       if (!Arrays.equals(local, 0, count, bytes, offset, offset + length)) {
+        differs = true;
         throw new IOException("the files differ");
       }
     }

@@ -1,5 +1,7 @@
 package org.deskfarm.client.put;
 
+import org.deskfarm.format.text.InputNames;
+import org.deskfarm.core.store.state.Paths;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemLoopException;
@@ -76,10 +78,11 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
         continue;
       }
       Path first =
-          met.real.startsWith(realRoot)
-              ? root.resolve(realRoot.relativize(met.real))
-              : firstPaths.putIfAbsent(met.real, met.path);
-      if (first == null || links == Links.FOLLOW) {
+          firstPaths.getOrDefault(
+              met.real,
+              met.real.startsWith(realRoot) ? root.resolve(realRoot.relativize(met.real)) : null);
+      if (first == null || links == Links.FOLLOW || (isInput(met.path) && !isInput(first))) {
+        firstPaths.put(met.real, met.path);
         add(met.path, Files.isDirectory(met.path));
       } else {
         skip(met, first);
@@ -107,6 +110,9 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
   @Override
   public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
     if (attributes.isSymbolicLink() || Platform.isSpecialFile(attributes)) {
+      if (attributes.isSymbolicLink() && !above.isEmpty() && pointsAtInput(file)) {
+        repeats.add(file);
+      }
       String kind = attributes.isSymbolicLink() ? "a broken link" : "a pipe, socket or device";
       return fault(file, new IOException(file + " is " + kind + ", which can't be stored"));
     }
@@ -130,6 +136,17 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
     }
     skippedLinks.add(path);
     return FileVisitResult.CONTINUE;
+  }
+
+  private boolean isInput(Path path) {
+    return Paths.names(slashed(root.relativize(path))).stream().allMatch(InputNames::isInput);
+  }
+
+  /** If so, whatever the link would show has a name of its own in the walk. */
+  private boolean pointsAtInput(Path link) throws IOException {
+    Path target = above.element().real.resolve(Files.readSymbolicLink(link)).normalize();
+    Path realRoot = above.getLast().real;
+    return target.startsWith(realRoot) && isInput(root.resolve(realRoot.relativize(target)));
   }
 
   private FileVisitResult fault(Path path, IOException failure) throws IOException {

@@ -1,5 +1,6 @@
 package org.deskfarm.client.put;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -44,6 +45,8 @@ final class Judges implements AutoCloseable {
 
   private final Map<ByteString, ByteString> distinct = new ConcurrentHashMap<>();
 
+  private final Set<Integer> holed = ConcurrentHashMap.newKeySet();
+
   // Guarded by this.
   private final Map<Integer, byte[]> waiting = new HashMap<>();
   private int waitingBytes;
@@ -63,6 +66,7 @@ final class Judges implements AutoCloseable {
   boolean judgeWhole(int file, byte[] start) throws IOException {
     if (start.length < Upload.POOLED_BYTES && !needsIndex(file, start)) {
       if (start.length > 0) {
+        lookForHole(file, start, start.length);
         judgeLater(gather(file, start));
       } else {
         reportEnding(file, new TextEdges(), null);
@@ -78,6 +82,13 @@ final class Judges implements AutoCloseable {
           });
     }
     return true;
+  }
+
+  /** Shown a sync's text before its judge is, who may pass over whole tables of it. */
+  void lookForHole(int file, byte[] text, int length) {
+    if (source.merging != null && Ending.showsHole(source.files.get(file).name(), text, length)) {
+      holed.add(file);
+    }
   }
 
   private boolean needsIndex(int file, byte[] whole) {
@@ -188,7 +199,7 @@ final class Judges implements AutoCloseable {
           new Ending.File(
               file.name(), file.bytes(), file::open, readingOf(file.name()), Crew.transferBudget());
       try {
-        source.merging.ended(file, Ending.of(whole, seen, problem));
+        source.merging.ended(file, holed.contains(number) ? Ending.HOLED : Ending.of(whole, seen, problem));
       } catch (IOException e) {
         source.merging.failed(file, e);
       }

@@ -62,6 +62,13 @@ public final class PutReadings {
     return areAmong(stored) && droppedFrom(stored).isEmpty();
   }
 
+  /** Whether a file that is read so would get another value for an option, with no word on that. */
+  public boolean contradictUnasked(TextOptions stored) {
+    return given != null
+        && earlier != Earlier.DROP
+        && !OptionMerge.areAlike(underGiven(stored), OptionMerge.of(given, stored));
+  }
+
   /** The options, as they are typed, that the user has asked a file which is read so to lose. */
   public String droppedFrom(TextOptions stored) {
     return earlier == Earlier.DROP ? OptionWords.of(withoutGiven(stored)) : "";

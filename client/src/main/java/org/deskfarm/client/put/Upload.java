@@ -329,6 +329,9 @@ public final class Upload {
       judges.requireNoRefusal();
       int file = place.getFile();
       int length = cut.chunk().getLength();
+      if (judge != null) {
+        judges.lookForHole(file, cut.bytes(), length);
+      }
       SealedText.Turn turn = judge == null ? SealedText.Turn.unread() : judge.expect(length);
       if (judge != null && cut.endsFile()) {
         // Now, since this chunk's sender waits for the judge, and others may wait for its memory.

@@ -39,10 +39,11 @@ public record LocalFolder(Path root, Links links) implements SyncSource {
             });
     listing.files.addAll(walk.files);
     listing.folders.addAll(walk.emptyFolders);
+    var repeats = new HashSet<>(walk.repeats.stream().map(Path::toFile).toList());
     for (String name : listing.faults.keySet()) {
       // Unlike a Path, a File takes a name that isn't valid in this locale.
       var bad = new File(root.toFile(), name);
-      if ((bad.isDirectory() && !walk.repeats.contains(bad.toPath())) || !bad.exists()) {
+      if ((bad.isDirectory() || !bad.exists()) && !repeats.contains(bad)) {
         listing.unseen.add(name);
       }
     }

@@ -1,5 +1,6 @@
 package org.deskfarm.client.sync;
 
+import org.deskfarm.format.text.OptionWords;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -37,10 +38,15 @@ final class SyncPlan {
   // Of all parts.
   private final NavigableSet<String> names = new TreeSet<>();
   private final Set<String> unlisted = new HashSet<>();
+  private final Set<String> empty = new HashSet<>();
+
+  /** Some stored file is read as the options say, so they are no correction of the whole folder. */
+  private final boolean usualOptions;
 
   SyncPlan(SyncSource source, StoredFolder stored, SyncOptions options) throws IOException {
     this.stored = stored;
     this.options = options;
+    usualOptions = stored.files.values().stream().anyMatch(file -> file.getSize() > 0 && options.put().readings().areAmong(file.getReading()));
     Set<String> composed = new HashSet<>();
     SourceListing listing = source.list();
     listing.faults.forEach(
@@ -94,6 +100,17 @@ final class SyncPlan {
   private void add(SourceFile.Rereadable file) {
     SyncStep step = stepOf(file.name());
     step.listed.add(file);
+    if (file.size() == 0) {
+      empty.add(file.name());
+    }
+    StampedFile old = stored.files.get(file.name());
+    if (old != null && usualOptions && options.put().readings().contradictUnasked(old.getReading())) {
+      step.faults.put(
+          file.name(),
+          new IOException(
+              "%s has options of its own, %s. To keep them, leave it out of this sync; to give it these instead, add --drop-options"
+                  .formatted(Paths.join(stored.path, file.name()), OptionWords.of(old.getReading()))));
+    }
     StampedFile twin = possibleTwin(file);
     if (twin == null
         || options.verify()
@@ -165,7 +182,7 @@ final class SyncPlan {
     }
   }
 
-  /** A mount point is there without its share, but has none of its files, and no day's. */
+  /** A mount point is there without its share, but has none of its files. */
   private void findUnmounted(SyncSource source, Set<String> folders) {
     List<String> data = names.stream().filter(SyncPlan::isData).toList();
     List<String> gone =
@@ -174,14 +191,11 @@ final class SyncPlan {
       return;
     }
     Set<String> bare = SourceListing.foldersOf(gone.stream());
-    bare.removeAll(SourceListing.foldersOf(data.stream()));
-    Set<String> dayless = SourceListing.foldersOf(gone.stream().filter(this::isDated));
-    dayless.removeAll(
-        SourceListing.foldersOf(
-            data.stream().filter(name -> stored.files.containsKey(name) || isDated(name))));
-    bare.addAll(dayless);
+    bare.removeAll(SourceListing.foldersOf(data.stream().filter(stored.files::containsKey)));
+    var lacked = new TreeSet<>(gone);
     for (String folder : folders) {
-      if (bare.contains(stored.spelling(folder))) {
+      String name = stored.spelling(folder);
+      if (bare.contains(name) && !mayReplace(dataIn(name, names), dataIn(name, lacked))) {
         unseenFolder(
             folder,
             new IOException(
@@ -189,6 +203,30 @@ final class SyncPlan {
                     .formatted(folder, source)));
       }
     }
+  }
+
+  private static List<String> dataIn(String folder, NavigableSet<String> files) {
+    String prefix = folder.isEmpty() ? "" : folder + "/";
+    return files.tailSet(prefix).stream()
+        .takeWhile(name -> name.startsWith(prefix))
+        .filter(SyncPlan::isData)
+        .toList();
+  }
+
+  /** Whether all-new files can be another export of the old, and not strays in a mount point. */
+  private boolean mayReplace(List<String> fresh, List<String> old) {
+    boolean onlyTables = old.stream().allMatch(Ending::isNameOfTable);
+    return days(fresh) >= days(old)
+        && fresh.stream()
+            .anyMatch(name -> Ending.isNameOfTable(name) || !(onlyTables || empty.contains(name)));
+  }
+
+  private long days(List<String> files) {
+    return files.stream()
+        .filter(this::isDated)
+        .map(name -> Days.of(Paths.join(stored.path, name)))
+        .distinct()
+        .count();
   }
 
   private boolean isDated(String name) {

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.EOFException;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Ending(String flaw, boolean certain) {
   public static final Ending WHOLE = new Ending("", false);
+
+  public static final Ending HOLED = new Ending("it has a stretch of zero bytes, as an interrupted copy does", false);
+
+  /** Any page of 4 kB that was never written holds one such block, wherever the blocks begin. */
+  private static final byte[] HOLE = new byte[2048];
 
   private static final Ending UNENDED =
       new Ending("its last row has no line break, and nothing shows it to be whole", false);
@@ -81,6 +87,16 @@ public record Ending(String flaw, boolean certain) {
     return readAgain(file, kind, problem);
   }
 
+  /** Whether this part of a file that is named as rows has zeros where text should be. */
+  public static boolean showsHole(String name, byte[] text, int length) {
+    for (int at = 0; at + HOLE.length <= length; at += HOLE.length) {
+      if (Arrays.equals(text, at, at + HOLE.length, HOLE, 0, HOLE.length)) {
+        return LastRow.isNameOfRows(PACKED_NAME.matcher(name).replaceFirst(""));
+      }
+    }
+    return false;
+  }
+
   /** Whether a name is that of a table's file, packed or not. */
   public static boolean isNameOfTable(String name) {
     return hasPackedName(name) || LastRow.isNameOfRows(name);
@@ -107,6 +123,10 @@ public record Ending(String flaw, boolean certain) {
 
   /** What is packed may be no text, as in a tar archive, and its packing still has an end. */
   private static Ending ofOtherContent(File file, FileKind kind) throws IOException {
+    if (kind == FileKind.HADOOP_BLOCKS && file.name.endsWith(".lz4")) {
+      // Only snappy's blocks can be unpacked here, so a failure would show nothing.
+      return WHOLE;
+    }
     try (InputStream stored = file.opener.get();
         InputStream content = Unpacker.open(kind, stored, file.memoryBytes)) {
       if (content != null) {
