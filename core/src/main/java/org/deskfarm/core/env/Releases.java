@@ -27,12 +27,6 @@ public final class Releases {
         && (!isVersion(other) || Arrays.compare(numbers(version), numbers(other)) > 0);
   }
 
-  /** Whether a PC may run this release after that switch. */
-  public static boolean admits(ReleaseSwitch office, String version) {
-    return version.equals(office.getRelease())
-        || (office.getOrLater() && isAfter(version, office.getRelease()));
-  }
-
   public static boolean isVersion(String text) {
     return text.matches("[0-9]{1,9}(\\.[0-9]{1,9}){2}");
   }

@@ -164,12 +164,6 @@ public final class VirtualSeatDisk {
       replaying = 0;
     }
 
-    /** A process that ends in good order does this at once. */
-    public void saveDirectory() {
-      remembered = unsaved == null ? remembered : unsaved;
-      unsaved = null;
-    }
-
     public Directory.Memory memory() {
       return new Directory.Memory() {
         @Override
@@ -180,7 +174,12 @@ public final class VirtualSeatDisk {
         @Override
         public void save(Seating seating) {
           if (unsaved == null) {
-            loop.after(DIRECTORY_SAVE_MILLIS, () -> saveDirectory());
+            loop.after(
+                DIRECTORY_SAVE_MILLIS,
+                () -> {
+                  remembered = requireNonNull(unsaved);
+                  unsaved = null;
+                });
           }
           unsaved = seating;
         }

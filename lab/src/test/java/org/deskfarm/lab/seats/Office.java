@@ -74,7 +74,6 @@ final class Office {
       var info =
           PeerInfo.newBuilder()
               .setContact(contact)
-              .setRelease(Releases.own())
               .setMachine("pc" + number)
               .setSwitchName("switch" + number / 4)
               .setMayHoldSeat(number < desktops);

@@ -1,6 +1,5 @@
 package org.deskfarm.lab.seats;
 
-import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -13,7 +12,6 @@ import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Release;
-import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
@@ -31,7 +29,6 @@ final class Pc {
   Release installed;
 
   private Seats seats;
-  private ReleaseSwitch latestSwitch;
 
   Pc(Office office, PeerInfo info, VirtualSeatDisk disk) {
     this.office = office;
@@ -69,15 +66,7 @@ final class Pc {
     network.receiveWith(new Sceptic(directory), seats);
     network.listen(info.getContact());
     directory.onLeader(_ -> greet(directory, network));
-    seats.onHandover(
-        heard -> {
-          latestSwitch = heard;
-          if (Releases.isAfter(info.getRelease().getVersion(), heard.getRelease())) {
-            // A real peer always does so as it makes way. Going forward must work without.
-            mount.saveDirectory();
-          }
-          switchOnceInstalled(own, heard);
-        });
+    seats.onHandover(_ -> switchOnceInstalled(own, directory));
     own.execute(seats::start);
     own.execute(() -> beat(own, directory, network));
   }
@@ -86,20 +75,17 @@ final class Pc {
     stop(true);
   }
 
-  private void switchOnceInstalled(Loop own, ReleaseSwitch heard) {
-    if (!heard.equals(latestSwitch) || Releases.admits(heard, info.getRelease().getVersion())) {
+  private void switchOnceInstalled(Loop own, Directory directory) {
+    if (!Releases.isAfter(directory.lastSwitch().getRelease(), Releases.own().getVersion())) {
       return;
     }
-    Stream.of(Releases.own(), installed)
-        .filter(release -> release != null && Releases.admits(heard, release.getVersion()))
-        .findFirst()
-        .ifPresentOrElse(
-            release -> {
-              crash();
-              info = info.toBuilder().setRelease(release).build();
-              office.timeline.after(500, this::start);
-            },
-            () -> own.after(1_000, () -> switchOnceInstalled(own, heard)));
+    if (installed == null) {
+      own.after(1_000, () -> switchOnceInstalled(own, directory));
+    } else {
+      crash();
+      info = info.toBuilder().setRelease(installed).build();
+      office.timeline.after(500, this::start);
+    }
   }
 
   /** Nobody is told, as when the plug is pulled. */

@@ -290,6 +290,18 @@ final class RaftMemberLifecycle {
       lone = null;
       requireNonNull(seat).establish();
       directory.keepTrial();
+      callOffSwitch();
+    }
+  }
+
+  /** Not sooner, since a lone epoch may yet give way to the one that switched. */
+  private void callOffSwitch() {
+    if (handedOver) {
+      directory.noteSwitch(
+          ReleaseSwitch.newBuilder()
+              .setRelease(raftTransport.release().getVersion())
+              .setPosition(Positions.of(epoch(), 0, 0))
+              .build());
     }
   }
 
