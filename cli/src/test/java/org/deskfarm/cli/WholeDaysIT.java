@@ -1,14 +1,12 @@
 package org.deskfarm.cli;
 
-import org.deskfarm.testing.Rank;
-import org.deskfarm.testing.KnownBug;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +22,8 @@ import org.deskfarm.client.sync.LocalFolder;
 import org.deskfarm.client.sync.SyncOptions;
 import org.deskfarm.client.sync.SyncRun;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Each day that {@code sync} stores is one whole export of it. */
@@ -268,7 +268,8 @@ final class WholeDaysIT extends InOwnFolders {
   @Test
   void aWholeFileOfHadoopsLz4IsStored() throws Exception {
     var blocks = ByteBuffer.allocate(22).putInt(13).putInt(14).put((byte) (13 << 4));
-    Files.write(file("export/part-0.lz4", ""), blocks.put("id,paid\n1,20\n".getBytes(UTF_8)).array());
+    Files.write(
+        file("export/part-0.lz4", ""), blocks.put("id,paid\n1,20\n".getBytes(UTF_8)).array());
     sync();
     assertThat(run("ls", "~/t")).contains("part-0.lz4");
   }
@@ -289,7 +290,9 @@ final class WholeDaysIT extends InOwnFolders {
   @KnownBug(
       slug = "empty_days_taken_for_rename",
       rank = Rank.BROKEN_PROMISE,
-      summary = "If two sources sync into one folder, and each has a file of only the header for one day, the second is held back as a rename.",
+      summary =
+          "If two sources sync into one folder, and each has a file of only the header for one day,"
+              + " the second is held back as a rename.",
       failsWith = "has just the bytes of")
   void twoBranchesMayBothHaveAnEmptyDay() throws Exception {
     file("bath/2023-03-01/bath.csv", "policy,premium\n");

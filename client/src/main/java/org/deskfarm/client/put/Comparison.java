@@ -98,7 +98,10 @@ public final class Comparison {
     return bytesMatch(likely, stored, transfers) ? likely : List.of();
   }
 
-  /** One of these stored files that has just the local one's bytes, or null. None is empty. One that is out of reach counts if its checksum agrees. */
+  /**
+   * One of these stored files that has just the local one's bytes, or null. None is empty. One that
+   * is out of reach counts if its checksum agrees.
+   */
   public static @Nullable NamedFile twinAmong(
       SourceFile local, List<NamedFile> stored, Transfers transfers) throws InterruptedException {
     Map<Integer, Integer> checksumsOfStarts = new HashMap<>();

@@ -1,7 +1,5 @@
 package org.deskfarm.client.put;
 
-import org.deskfarm.format.text.InputNames;
-import org.deskfarm.core.store.state.Paths;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemLoopException;
@@ -24,7 +22,9 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.apache.commons.io.function.IOBiConsumer;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.process.Platform;
+import org.deskfarm.format.text.InputNames;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a put's files, and those that links would have it store twice. */

@@ -1,6 +1,5 @@
 package org.deskfarm.client.put;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.deskfarm.client.Crew;
@@ -199,7 +199,8 @@ final class Judges implements AutoCloseable {
           new Ending.File(
               file.name(), file.bytes(), file::open, readingOf(file.name()), Crew.transferBudget());
       try {
-        source.merging.ended(file, holed.contains(number) ? Ending.HOLED : Ending.of(whole, seen, problem));
+        source.merging.ended(
+            file, holed.contains(number) ? Ending.HOLED : Ending.of(whole, seen, problem));
       } catch (IOException e) {
         source.merging.failed(file, e);
       }

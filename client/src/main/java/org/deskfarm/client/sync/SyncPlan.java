@@ -1,6 +1,5 @@
 package org.deskfarm.client.sync;
 
-import org.deskfarm.format.text.OptionWords;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.engine.input.Ending;
 import org.deskfarm.format.text.InputNames;
+import org.deskfarm.format.text.OptionWords;
 import org.deskfarm.format.wire.StampedFile;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,10 @@ final class SyncPlan {
   SyncPlan(SyncSource source, StoredFolder stored, SyncOptions options) throws IOException {
     this.stored = stored;
     this.options = options;
-    usualOptions = stored.files.values().stream().anyMatch(file -> file.getSize() > 0 && options.put().readings().areAmong(file.getReading()));
+    usualOptions =
+        stored.files.values().stream()
+            .anyMatch(
+                file -> file.getSize() > 0 && options.put().readings().areAmong(file.getReading()));
     Set<String> composed = new HashSet<>();
     SourceListing listing = source.list();
     listing.faults.forEach(
@@ -104,12 +107,15 @@ final class SyncPlan {
       empty.add(file.name());
     }
     StampedFile old = stored.files.get(file.name());
-    if (old != null && usualOptions && options.put().readings().contradictUnasked(old.getReading())) {
+    if (old != null
+        && usualOptions
+        && options.put().readings().contradictUnasked(old.getReading())) {
       step.faults.put(
           file.name(),
           new IOException(
               "%s has options of its own, %s. To keep them, leave it out of this sync; to give it these instead, add --drop-options"
-                  .formatted(Paths.join(stored.path, file.name()), OptionWords.of(old.getReading()))));
+                  .formatted(
+                      Paths.join(stored.path, file.name()), OptionWords.of(old.getReading()))));
     }
     StampedFile twin = possibleTwin(file);
     if (twin == null

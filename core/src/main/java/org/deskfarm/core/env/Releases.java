@@ -3,7 +3,6 @@ package org.deskfarm.core.env;
 import java.util.Arrays;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
-import org.deskfarm.format.wire.ReleaseSwitch;
 
 /** This build's release. An office runs one release at a time. */
 public final class Releases {

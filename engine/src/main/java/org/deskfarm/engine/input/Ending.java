@@ -1,12 +1,12 @@
 package org.deskfarm.engine.input;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.archivers.zip.UnsupportedZipFeatureException;
 import org.apache.commons.io.function.IOSupplier;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public record Ending(String flaw, boolean certain) {
   public static final Ending WHOLE = new Ending("", false);
 
-  public static final Ending HOLED = new Ending("it has a stretch of zero bytes, as an interrupted copy does", false);
+  public static final Ending HOLED =
+      new Ending("it has a stretch of zero bytes, as an interrupted copy does", false);
 
   /** Any page of 4 kB that was never written holds one such block, wherever the blocks begin. */
   private static final byte[] HOLE = new byte[2048];

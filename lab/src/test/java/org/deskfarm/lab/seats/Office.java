@@ -14,7 +14,6 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
-import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
