@@ -1,5 +1,7 @@
 package org.deskfarm.lab.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

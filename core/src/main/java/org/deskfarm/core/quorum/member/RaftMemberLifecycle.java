@@ -22,6 +22,7 @@ import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatEcho;
 import org.deskfarm.format.wire.SeatInquiry;
