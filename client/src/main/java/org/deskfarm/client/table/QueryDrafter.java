@@ -132,7 +132,7 @@ final class QueryDrafter {
     String unused =
         outputs.isEmpty()
             ? "a query's options for reading are only for jobs' outputs, and it reads none; give"
-                  + " them to put"
+                + " them to put"
             : OptionsInForce.unused(forOutputs, outputs.iterator());
     if (unused != null) {
       throw new NotATable(unused);
