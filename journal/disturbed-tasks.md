@@ -21,7 +21,21 @@ Some signs are surely the PC's doing. Others have two readings: "command not fou
 - Three of the PCs that have run another task with no doubt have doubted this one. If there are none, ten PCs have doubted the job, and two of them this task.
 - In a small office all PCs are enough, with those that have only just left.
 
-A new leader starts its count again. A tool that only one PC of many has can still go unnoticed, if ten others answer before that one is asked.
+A task that awaits certain PCs runs on no other, and takes a slot from a job of the same or lower priority. If all who did better have left, it waits for them.
+The log has each winner's number of doubts, so a new leader knows those PCs too. A tool that only one PC of many has can still go unnoticed, if ten others answer before that one is asked.
+
+## Seeing a missing program that nobody complains of
+
+| Way | Verdict |
+|---|---|
+| Trace every script's `execve` and `stat` | Slows all, and shuts out debuggers |
+| Look the script's words up on each PC | Many words are programs by chance, and the first outputs count before any comparison |
+| A link at the end of `PATH`, whose time of access shows a failed search | `command -v` trips it. It misses absolute paths, and `noatime` |
+| **A seccomp filter that reports `exit_group` with 126 or 127** | Chosen, and the only one built. No other call waits, and it knows no wordings |
+
+Each such exit is a doubt, up to eight for one script. We don't set `no_new_privs` for it, which would stop `sudo` and snaps in local clusters.
+By reading, a signal that is caught in the moment of such an exit can fail the call, and glibc then ends the process by SIGSEGV.
+A missing module exits with 1, as `grep` does, so it still needs its complaint.
 
 ## Seeing a freeze
 

@@ -36,4 +36,4 @@ With the fixes taken out, every scripted story failed, but none of 15 seeded nig
 
 ## Left open
 
-A job whose only able PC goes away for good still fails after two minutes, on the other PCs' refusals. The leader can't tell it from a job that no PC can run.
+A job whose only able PC has yet to run one of its tasks still fails, on the other PCs' refusals. The leader can't tell it from a job that no PC can run. [One that has run some is awaited](bugs/able_pcs_absence_fails_job.md).

@@ -105,5 +105,17 @@ A model that wrote none of them read each change to an existing test or checker,
 | `SameRowsTest`, `AwkwardParquetTest` | Two files of words need `--has-header`. In a new file, a `Total` in the middle that is no sum is a record | [The new verdict](totals.md) |
 | `StreamingContractTest` | A script with no `#!` no longer runs | It is refused, with the cure |
 | `KeptStateIT`'s keeper case | It skips 0.1.0, and 0.2.0's last put | They have no tags |
-| `EndlessChurnIT` | After it had failed once, each departure came to wait for a return too, so its churn is slower | The old pace ran ahead of a slow machine. That run left no logs, so nothing shows that this was its cause. The simulator's churn waits for nobody |
 | The seeds | None changes release while jobs run and faults strike, as `Upgrade` did | `SwitchTest` has the faults with no jobs. That gap could be closed |
+
+## Checks that were put back for 0.5.0
+
+| Check | Now |
+|---|---|
+| Ill readers get a reduce only once | Back, and [the system fixed](bugs/ill_readers_rerun_finished_maps.md) |
+| A refused merge deserved it | [Back](quotas.md#in-the-simulator) |
+| `EndlessChurnIT`'s pace | Restored before 0.4.0, in 6037512c |
+
+Their author also changed two tests:
+
+- `StuckJobsTest` demanded that a job fail while the PCs that had run its maps were away. It must now [name them](bugs/able_pcs_absence_fails_job.md), and fail within the same time of their return.
+- `SharedCoresTest.aReserveBacksUpTheOnlyPeerOnDuty` slowed its PC after the last task had begun in 2 of 40 seeds, so nothing needed a backup. It now does so at the fifth task of seven.

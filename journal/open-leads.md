@@ -3,38 +3,20 @@
 Models, as testers and fixers, noted these while 0.5.0 was made. Unless a line says otherwise, it comes from reading the code, and has not been shown.
 Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
-## Backups, drains and upgrades
-
-- `--verify` can't see a flipped byte in a moment of 0.4.0, or a missing chunk that only such a moment needs.
-- One damaged moment's header makes a nightly `--prune` write no backup until someone deletes it.
-- A share that is unmounted on the first night of 0.5.0 is remembered as a known folder.
-- `rm -r` and then `--prune` deletes the backup's only copy, since backups leave out the trash.
-- `UnnamedObjects.requireSpare` counts copies that nobody has read. `Evictor` reuses a verdict on trash for a day.
-- Under `disk_copies=4.25` with half of eight PCs off, a drain was still waiting after 70 to 200 s in three runs of five, under 0.4.0.
-- A leader that announced its own release would cure both known issues of stranded PCs, and that of a PC which was off when a stop was called off.
-- `sql --output --replace` may run twice if its submit's answer is lost at a switch.
-- The launcher skips its check once a cache exists, so a second unpacking on a full disk passes.
-
 ## The coordinator, jobs and rights
 
 - `FolderMerge.place` checks each file's whole path again, and spends little of the budget. In the tester's runs of the large sync, 0.4.0 stalled but committed, and the draft exited 3.
 - The notices of `rm` and `unshare` are made inside `apply`, outside the guard. A new leader cuts all waiting queries in one turn.
-- A job fails if its only able PC is busy or away for over two minutes.
 - `JobInput.fileStarts` has no checksum. `Inode.revise` changes a verdict under running jobs.
 - Jobs on over 4 GB of 0.4.0's files go by that release's totals until a writer queries or describes them.
 - Tags lack the trash's closures and snapshots' limits.
 - An owner's `put --replace` or `sync` over a guest's private output may keep his limits, or be refused.
 - `Peer.close` stops no running attempt, and the old and new folder objects number their arrivals alike.
-- A `chown` of a peer's folder may make its seat's log pass for a copy.
 
 ## Scripts and clients
 
-- No doubt is raised by Python's `ImportError`, R's missing package, Perl's missing module or an old C library.
 - One task's `chmod` of a linked shipped file may reach the next task.
-- Naps were tried with SIGSTOP only, and doubted tasks not across a change of leader.
-- An error in the Java client's loop ends the host program. Its reads and piped puts each budget the heap apart.
-- `map_batches` may drop a timestamp's time when it casts to `DATE`.
-- A pandas result of 40 rows by 10,000 columns took 14 s once, where 0.4.0 took 2 s.
+- Naps were tried with SIGSTOP only.
 - Ties with negative sums may not come in value order. A `Row` that a helper class keeps escapes the check.
 
 ## Tables and SQL

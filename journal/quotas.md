@@ -28,4 +28,5 @@ Rules on chunks use a minimum over hours and not `for`, which a minute without a
 ## In the simulator
 
 Three clients merge into one folder while the quota changes, and a model follows the log. Its first version also asked that each refused merge deserved it, and 7 of 12 seeds failed.
-The model was wrong: a refusal is logged without its names. That check was dropped, so a needless refusal would go unseen there.
+The model was wrong: a refusal is logged without its names. That check was dropped, and is now back on the client's side, which knows the names. A refusal must fit the quota, the lease or the kept files at some moment since it was asked. One for absent holders isn't judged, nor whether a silent put should have given way.
+It found no fault in the product, but one in the simulated client: every merge that only removed files had been malformed, and so never tested.

@@ -16,7 +16,8 @@
 | When a home left, every run on a doubted floor counted as missed, though nobody had tried for it | A run with a present holder is given up only after a reader has tried |
 
 **Tests.** `CutOffFloorTest.readersThatAreIllThemselvesCostNoFinishedMap` and `DoubtedHoldersTest`.
-The wait of 2 s has no test of its own. With every PC of eight ill, a PC got the reduce twice in six tries in 5 of 5 seeds without it, and in 3 of 30 with it. Why those three did was not traced, so that test was left out.
+With every PC of eight ill, a PC got the reduce twice in six tries in 5 of 5 seeds without it, and in 3 of 30 with it. So that test was left out at first.
+The cause, traced later: the wait held only for the backup of an attempt that had stood still for a minute, and not of one that was merely late. It now holds for every backup. `aReduceThatStoodStillOnAPcGoesToOthersFirst` failed in 7 of 40 seeds before, and in none after.
 
 **Cost.** If most PCs of an office with one floor do pass no data, a job can wait ten minutes longer.
 

@@ -10,6 +10,6 @@
 
 **Test.** `StuckJobsTest.aJobThatNoPcPresentCanHostFailsThoughOthersOnceRanIt`.
 
-**Cost.** If the only PC with a job's interpreter is away for over two minutes, the job fails, and `job retry` carries it on.
+**Cost.** If the only PC with a job's interpreter is away for over two minutes, the job fails, and `job retry` carries it on. [That was later mended](able_pcs_absence_fails_job.md).
 
 **On the way.** The new test showed a second fault: a PC that had once been excused stayed barred after each later failure, so the job took many minutes to fail.

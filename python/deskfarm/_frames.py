@@ -5,6 +5,7 @@ from typing import Any
 import pyarrow as pa  # type: ignore[import]
 
 from ._errors import DataError
+from ._task import elements
 
 _MICROS_PER_DAY = 86_400_000_000
 
@@ -65,15 +66,51 @@ def _narrowed(column: Any) -> Any:
 
 
 def _with_plain_times(field: Any, column: Any) -> Any:
-    if column.type == pa.time64("us") and column.cast(pa.int64()).index(_MICROS_PER_DAY).as_py() >= 0:
+    """With durations in place of intervals, at any depth."""
+    for chunk in getattr(column, "chunks", [column]):
+        _check_times(field, chunk)
+    plain = _without_intervals(column.type)
+    return column if plain == column.type else pa.array(_as_durations(field, column.to_pylist()), plain)
+
+
+def _check_times(field: Any, values: Any) -> None:
+    kind = values.type
+    if kind.num_fields:
+        for part in values.flatten() if pa.types.is_struct(kind) else [elements(values)]:
+            _check_times(field, part)
+    elif kind == pa.time64("us") and _has(values.view(pa.int64()), _MICROS_PER_DAY):
         raise _inexact(field, "the time 24:00")
-    if column.type != pa.month_day_nano_interval():
-        return column
-    spans = column.to_pylist()
-    if any(span and span.months for span in spans):
-        raise _inexact(field, "an interval of months")
-    return pa.array([span and span.days * _MICROS_PER_DAY + span.nanoseconds // 1000 for span in spans],
-                    pa.duration("us"))
+    elif pa.types.is_timestamp(kind) or pa.types.is_date(kind):
+        largest = 2 ** (kind.bit_width - 1) - 1
+        if _has(values.view(f"int{kind.bit_width}"), largest, -largest):
+            raise _inexact(field, "an infinite date")
+
+
+def _has(numbers: Any, *wanted: int) -> bool:
+    return any(numbers.index(number).as_py() >= 0 for number in wanted)
+
+
+def _without_intervals(kind: Any) -> Any:
+    if pa.types.is_map(kind):
+        return pa.map_(_without_intervals(kind.key_type), _without_intervals(kind.item_type))
+    parts = [part.with_type(_without_intervals(part.type)) for part in map(kind.field, range(kind.num_fields))]
+    if pa.types.is_struct(kind):
+        return pa.struct(parts)
+    if parts:
+        return kind if parts[0] == kind.field(0) else pa.list_(parts[0])
+    return pa.duration("us") if kind == pa.month_day_nano_interval() else kind
+
+
+def _as_durations(field: Any, value: Any) -> Any:
+    if isinstance(value, pa.MonthDayNano):
+        if value.months:
+            raise _inexact(field, "an interval of months")
+        return value.days * _MICROS_PER_DAY + value.nanoseconds // 1000
+    if isinstance(value, dict):
+        return {name: _as_durations(field, part) for name, part in value.items()}
+    if isinstance(value, (list, tuple)):
+        return type(value)(_as_durations(field, part) for part in value)
+    return value
 
 
 def _inexact(field: Any, what: str) -> DataError:

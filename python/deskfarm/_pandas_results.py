@@ -7,7 +7,7 @@ import importlib
 from dataclasses import dataclass
 from typing import Any
 
-BUILDERS = "_frame _series _index _levels _categories _objects _from_arrow _only_value _missing"
+BUILDERS = "cells _frame _series _index _levels _categories _objects _from_arrow _only_value _missing"
 
 
 @dataclass
@@ -22,7 +22,7 @@ def reduce(value: Any) -> Any:
     if isinstance(value, _Values):
         return _reduce_values(value.of)
     if isinstance(value, pandas.DataFrame):
-        return _frame, ([_Values(column) for _, column in value.items()], value.index, value.columns, value.attrs)
+        return _frame, (_columns(value), value.index, value.columns, value.attrs)
     if isinstance(value, pandas.Series):
         return _series, (_Values(value), value.index, value.name, value.attrs)
     if isinstance(value, pandas.MultiIndex):
@@ -36,6 +36,14 @@ def reduce(value: Any) -> Any:
     if isinstance(value, (pandas.Timestamp, pandas.Timedelta, pandas.Period, pandas.Interval)):
         return _only_value, (_Values(pandas.Series([value])),)
     return NotImplemented
+
+
+def _columns(frame: Any) -> Any:
+    """Plain numbers of one type go as one array, since there may be thousands of columns."""
+    types = frame.dtypes.unique()
+    if len(types) == 1 and isinstance(types[0], importlib.import_module("numpy").dtype) and types[0].kind in "biuf":
+        return frame.to_numpy()
+    return {place: _Values(column) for place, (_, column) in enumerate(frame.items())}
 
 
 def _reduce_values(values: Any) -> Any:
@@ -52,8 +60,8 @@ def _pandas() -> Any:
     return importlib.import_module("pandas")
 
 
-def _frame(columns: list[Any], index: Any, labels: Any, attrs: dict[Any, Any]) -> Any:
-    frame = _pandas().DataFrame(dict(enumerate(columns)), index=range(len(index)))
+def _frame(columns: Any, index: Any, labels: Any, attrs: dict[Any, Any]) -> Any:
+    frame = _pandas().DataFrame(columns, index=range(len(index)))
     frame.index, frame.columns, frame.attrs = index, labels, attrs
     return frame
 
@@ -77,9 +85,13 @@ def _categories(codes: Any, categories: Any, ordered: bool) -> Any:
     return _pandas().Series(_pandas().Categorical.from_codes(codes, categories, ordered))
 
 
+def cells(values: list[object], shape: tuple[int, ...]) -> Any:
+    """An array of just these objects, even if they are lists. It needs no pandas."""
+    return importlib.import_module("numpy").fromiter(values, object, len(values)).reshape(shape)
+
+
 def _objects(values: list[object]) -> Any:
-    array = importlib.import_module("numpy").fromiter(values, object, len(values))
-    return _pandas().Series(array, dtype=object)
+    return _pandas().Series(cells(values, (len(values),)), dtype=object)
 
 
 def _from_arrow(table: Any) -> Any:

@@ -31,12 +31,14 @@ def members(call: _task.Call, shares: Sequence[object], classes: list[type]) -> 
             trial = _Pickler(common)
             trial.dump(call)
             common.of_call = trial.memo.copy()
-        made, generators = {}, []
+        made = {}
+        generators: list[object] = []
         for number, share in enumerate(shares):
             pickler = _SharePickler(common)
             pickler.dump(share)
             made[f"share/{number}"] = pickler.file.getvalue()
-            generators += pickler.generators
+            # Items may share a seed, as long as none spawns from it.
+            generators += filter(_is_generator, pickler.generators)
         if len(set(map(id, generators))) < len(generators):
             raise ProgrammingError("Several items hold one random generator, so they would draw the same numbers."
                                    " Give each its own, as by rng.spawn(n).")
@@ -104,7 +106,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             # As after `from random import gauss`. A copy would give every task the same draws.
             if module in sys.modules and value is _task.global_generator(module):
                 return _task.global_generator, (module,)
-        if _is_generator(value):
+        if _is_generator(value) or _is_seed(value):
             self.generators.append(value)
         elif _is_own_module(value):
             # The script has the connection, so only what its functions name is sent.
@@ -140,6 +142,11 @@ class _SharePickler(_Pickler):
 def _is_generator(value: object) -> bool:
     numpy = sys.modules.get("numpy.random")
     return isinstance(value, (random.Random, numpy.RandomState, numpy.Generator) if numpy else random.Random)
+
+
+def _is_seed(value: object) -> bool:
+    numpy = sys.modules.get("numpy.random")
+    return isinstance(value, (numpy.SeedSequence, numpy.BitGenerator) if numpy else ())
 
 
 def _is_own_class(value: object) -> bool:

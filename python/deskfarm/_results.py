@@ -22,7 +22,7 @@ _ALLOWED = {
     "fractions": "Fraction",
     "types": "SimpleNamespace",
     "uuid": "UUID",
-    __name__: "_own_class _array _cells _scalar _table _polars_frame _zone _matrix _records",
+    __name__: "_own_class _array _scalar _table _polars_frame _zone _matrix _records",
     _pandas_results.__name__: _pandas_results.BUILDERS,
 }
 
@@ -53,7 +53,7 @@ class _Pickler(pickle.Pickler):
             return _records, (_array_bytes(value),)
         elif _is(value, "numpy", "ndarray") and not _is(value, "numpy.ma", "MaskedArray"):
             if value.dtype == object:
-                return _cells, (list(value.flat), value.shape)
+                return _pandas_results.cells, (list(value.flat), value.shape)
             return _array, (_array_bytes(value),)
         elif _is(value, "numpy", "generic"):
             return _scalar, (sys.modules["numpy"].asarray(value),)
@@ -103,11 +103,6 @@ def _array_bytes(array: Any) -> bytes:
 def _array(content: bytes) -> Any:
     import numpy  # type: ignore[import]
     return numpy.lib.format.read_array(io.BytesIO(content), allow_pickle=False)
-
-
-def _cells(cells: list[object], shape: tuple[int, ...]) -> Any:
-    import numpy
-    return numpy.fromiter(cells, object, len(cells)).reshape(shape)
 
 
 def _scalar(array: Any) -> Any:

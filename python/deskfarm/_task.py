@@ -119,5 +119,40 @@ class BatchCall(Call):
             table = pa.table(made)
         if sorted(table.column_names) != sorted(self.schema.names):
             raise ValueError(f"The function gave the columns {table.column_names}, not {self.schema.names}.")
-        # This cast refuses to lose a fraction or to overflow.
-        return table.select(self.schema.names).cast(self.schema)
+        table = table.select(self.schema.names)
+        fitted = table.cast(self.schema)
+        for field, column in zip(self.schema, table.columns):
+            if any(_changes(pa, chunk, field.type) for chunk in column.chunks):
+                raise ValueError(f"Column {field.name} has a value of {column.type} that {field.type} can't hold.")
+        return fitted
+
+
+def _changes(pa: Any, given: Any, wanted: Any) -> bool:
+    """Whether a cast that Arrow allows would do more than round a float."""
+    kinds = pa.types
+    if given.type == wanted or given.null_count == len(given):
+        return False
+    if kinds.is_dictionary(given.type):
+        return _changes(pa, given.dictionary_decode(), wanted)
+    if kinds.is_struct(given.type):
+        types_by_name = {field.name: field.type for field in wanted}
+        return any(field.name not in types_by_name or _changes(pa, part, types_by_name[field.name])
+                   for field, part in zip(given.type, given.flatten()))
+    if given.type.num_fields:
+        return _changes(pa, elements(given), wanted.field(0).type)
+    made = given.cast(wanted)
+    if kinds.is_floating(given.type) and kinds.is_floating(wanted):
+        is_infinite = importlib.import_module("pyarrow.compute").is_inf
+        return bool(is_infinite(made) != is_infinite(given))
+    if kinds.is_timestamp(given.type) and kinds.is_date(wanted):
+        return any(given.cast(pa.time64("ns")).cast(pa.int64()).unique().to_pylist())
+    if kinds.is_floating(given.type) and kinds.is_decimal(wanted) and wanted.scale == 0:
+        return bool(importlib.import_module("pyarrow.compute").floor(given) != given)
+    is_number = kinds.is_integer(given.type) or kinds.is_floating(given.type)
+    return bool(is_number and kinds.is_boolean(wanted) and made.cast(given.type) != given)
+
+
+def elements(lists: Any) -> Any:
+    """Those of an array of lists or maps."""
+    pa = sys.modules["pyarrow"]
+    return (lists.cast(pa.list_(lists.type.field(0))) if pa.types.is_map(lists.type) else lists).flatten()

@@ -11,7 +11,7 @@ import time
 import unittest.mock
 import venv
 from concurrent.futures import ThreadPoolExecutor
-from datetime import date
+from datetime import date, datetime
 from decimal import ROUND_HALF_UP, Decimal, localcontext
 from pathlib import Path
 from random import getrandbits
@@ -67,6 +67,7 @@ class Map(unittest.TestCase):
                  pa.array([["a", "b"], []]).to_pandas()]
         frame = pandas.DataFrame({number: pandas.Series(values) for number, values in enumerate(kinds)})
         frames = [frame, frame[:0], frame[[]], frame.set_index([4, 5]), frame.set_axis([0] * len(kinds), axis=1)]
+        frames += [pandas.DataFrame(numpy.eye(2, dtype=kind), columns=["a", 1]) for kind in ["bool", "uint8", "f4"]]
         frames += [frame[[7]].set_axis(pandas.Index(frame[kind])) for kind in frame]
         for sent in frames + [each.T for each in frames]:
             back = deskfarm._results.load(deskfarm._results.dump(sent, []), [])
@@ -111,6 +112,11 @@ class Map(unittest.TestCase):
         self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: shared.random(), [1])
         self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda rng: rng.random(), [shared] * 2)
         self.assertEqual(len(set(farm.map(lambda rng: rng.random(), shared.spawn(3)))), 3)
+        seeds, bits = numpy.random.SeedSequence(1), numpy.random.PCG64(1)
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: len(seeds.spawn(1)), [1])
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: bits.random_raw(), [1])
+        self.assertEqual(len(set(farm.map(lambda n: bits.jumped(n).random_raw(), [1, 2]))), 2)
+        self.assertEqual(len(set(farm.map(lambda seed: numpy.random.default_rng(seed).random(), seeds.spawn(2)))), 2)
         own = shared.spawn(3)
         self.assertEqual(farm.map(lambda rng: rng.random() * len(own), own), [rng.random() * 3 for rng in own])
 
@@ -183,3 +189,14 @@ class MapBatches(unittest.TestCase):
         for rows, message in [({"n": [1.5]}, "truncated"), ({"m": [1]}, "gave the columns")]:
             table = farm.sql("SELECT 1").map_batches(lambda _: rows, "n BIGINT")
             self.assertRaisesRegex(deskfarm.DatabaseError, message, table.to_arrow)
+
+    def test_so_are_values_that_arrow_would_change_to_fit(self) -> None:
+        noon, midnight = datetime(2024, 1, 2, 12), datetime(2024, 1, 2)
+        for kind, misfit, fit in [("DATE", noon, midnight), ("DATE[]", [noon], [midnight]), ("HUGEINT", 1.5, 2.0),
+                                  ("FLOAT", 1e300, 0.1), ("STRUCT(paid INT)", {"piad": 1}, {"paid": 1}),
+                                  ("STRUCT(d DATE)", {"d": noon}, {"d": midnight}), ("BOOLEAN", 2, 1)]:
+            with self.subTest(kind):
+                good, bad = [farm.sql("SELECT 1").map_batches(lambda _: {"x": [value, None]}, f"x {kind}")
+                             for value in (fit, misfit)]
+                self.assertEqual(len(good.to_arrow()), 2)
+                self.assertRaisesRegex(deskfarm.DatabaseError, "Column x", bad.to_arrow)

@@ -100,9 +100,20 @@ class Values(unittest.TestCase):
         self.assertEqual(polars.read_database(statement.replace("$any", "false"), farm).shape, (0, 5))
 
     def test_what_python_cannot_hold_is_refused(self) -> None:
-        for value in ["DATE 'infinity'", "INTERVAL 1 MONTH", "TIME '24:00:00'"]:
+        for value in ["DATE 'infinity'", "INTERVAL 1 MONTH", "TIME '24:00:00'", "TIMESTAMP '-infinity'"]:
             with self.subTest(value), self.assertRaisesRegex(deskfarm.DataError, "Column odd"):
                 farm.sql(f"SELECT {value} AS odd").to_pandas()
+        for value in ["[INTERVAL 1 MONTH]", "{'t': [TIME '24:00:00']}", "TIMESTAMP 'infinity'", "[DATE 'infinity']",
+                      "MAP {1: TIME '24:00:00'}"]:
+            query = farm.sql(f"SELECT {value} AS odd")
+            for read in [query.to_pandas, query.to_polars]:
+                with self.subTest(value):
+                    self.assertRaisesRegex(deskfarm.DataError, "Column odd", read)
+
+    def test_an_interval_within_a_list_is_a_timedelta_too(self) -> None:
+        query = farm.sql("FROM (VALUES (1, [{'s': INTERVAL 1 DAY}, NULL]), (2, NULL)) t(n, x) ORDER BY n")
+        for frame in [query.to_pandas(), query.to_polars()]:
+            self.assertEqual(frame["x"].to_list(), [[{"s": timedelta(1)}, None], None])
 
     def test_parameters_are_values_of_their_own_types(self) -> None:
         self.assertEqual(fetch("SELECT " + ", ".join("?" * len(VALUES)), list(VALUES.values())),

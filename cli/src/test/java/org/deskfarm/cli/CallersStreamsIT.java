@@ -8,8 +8,6 @@ import java.io.DataOutputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** The Java client writes to a stream as its caller's own code would. */
@@ -36,13 +34,6 @@ final class CallersStreamsIT extends OnOneFarm {
   }
 
   @Test
-  @KnownBug(
-      slug = "java_read_deadlocks_on_wrapped_stream",
-      rank = Rank.HANG_OR_CRASH,
-      summary =
-          "The Java client's `read` never returns if its caller holds the lock of a stream that is"
-              + " inside the one that it writes to.",
-      failsWith = "the read has ended")
   void orThatOfAStreamInsideIt() throws Exception {
     farm.ok("put", write("memo", "lapsed\n"), "/memo");
     try (var client = org.deskfarm.client.Deskfarm.connect(farm.profile())) {

@@ -95,26 +95,84 @@ final class EmbeddedClientIT extends OnOneFarm {
   }
 
   @Test
+  void anErrorInItsLoopClosesTheClientAndSparesTheProgram() throws Exception {
+    runProgram(
+        """
+        void main(String[] given) throws Exception {
+          try (var farm = org.deskfarm.client.Deskfarm.connect(Path.of(given[0]))) {
+            Object loop = farm;
+            for (String name : List.of("cluster", "connection", "loop")) {
+              var field = loop.getClass().getDeclaredField(name);
+              field.setAccessible(true);
+              loop = field.get(loop);
+            }
+            ((org.deskfarm.net.EventLoop) loop).execute(() -> { throw new OutOfMemoryError(); });
+            farm.status(1);
+            System.exit(2);
+          } catch (IOException e) {
+            System.exit(e.getMessage().contains("OutOfMemoryError") ? 0 : 3);
+          }
+        }
+        """,
+        folder);
+  }
+
+  @Test
+  void manyThreadsSlowReadsFitInTheHeapToo() throws Exception {
+    byte[] noise = new byte[30_000_000];
+    new Random(2).nextBytes(noise);
+    farm.ok("put", "--chunk-size=1MB", Files.write(folder.resolve("slow"), noise), "/slow");
+
+    runProgram(
+        """
+        void main(String[] given) throws Exception {
+          var all = new CountDownLatch(40);
+          var stalled = new OutputStream() {
+            public void write(int one) {}
+            public void write(byte[] bytes, int offset, int length) {
+              while (all.getCount() > 0) LockSupport.parkNanos(10_000_000);
+            }
+          };
+          try (var farm = org.deskfarm.client.Deskfarm.connect(Path.of(given[0]));
+              var threads = Executors.newCachedThreadPool()) {
+            List<Future<?>> reads = new ArrayList<>();
+            for (; all.getCount() > 0; all.countDown()) {
+              reads.add(threads.submit(() -> { farm.read("/slow", stalled); return ""; }));
+              Thread.sleep(200);
+            }
+            for (Future<?> read : reads) read.get();
+          }
+        }
+        """,
+        folder);
+  }
+
+  @Test
   void manyThreadsPutsFitInTheHeapThatOneNeeds() throws Exception {
     byte[] noise = new byte[40_000_000];
     new Random(1).nextBytes(noise);
     Path large = Files.write(folder.resolve("noise"), noise);
-    Path program =
-        write(
-            "Puts.java",
-            """
-            void main(String[] given) throws Exception {
-              try (var farm = org.deskfarm.client.Deskfarm.connect(Path.of(given[0]));
-                  var threads = Executors.newCachedThreadPool()) {
-                List<Future<String>> puts = new ArrayList<>();
-                for (int thread = 0; thread < 8; thread++) {
-                  String name = "/noise" + thread;
-                  puts.add(threads.submit(() -> { farm.put(Path.of(given[1]), name); return name; }));
-                }
-                for (Future<String> put : puts) put.get();
-              }
+    runProgram(
+        """
+        void main(String[] given) throws Exception {
+          try (var farm = org.deskfarm.client.Deskfarm.connect(Path.of(given[0]));
+              var threads = Executors.newCachedThreadPool()) {
+            List<Future<String>> puts = new ArrayList<>();
+            for (int thread = 0; thread < 8; thread++) {
+              String name = "/noise" + thread;
+              puts.add(threads.submit(() -> { farm.put(Path.of(given[1]), name); return name; }));
             }
-            """);
+            for (Future<String> put : puts) put.get();
+          }
+        }
+        """,
+        large);
+
+    assertThat(farm.ok("ls", "/noise?").out().lines()).hasSize(8);
+  }
+
+  private void runProgram(String source, Path argument) throws Exception {
+    Path program = write("Host.java", source);
     Path java = Path.of(System.getProperty("java.home"), "bin/java");
 
     new Deskfarm(
@@ -127,10 +185,8 @@ final class EmbeddedClientIT extends OnOneFarm {
             System.getProperty("java.class.path"),
             program,
             farm.profile(),
-            large)
+            argument)
         .await()
         .expect(0);
-
-    assertThat(farm.ok("ls", "/noise?").out().lines()).hasSize(8);
   }
 }

@@ -3,6 +3,7 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that are under way on a shared connection. Closing interrupts them, and the connection
@@ -12,6 +13,7 @@ final class Calls implements AutoCloseable {
   private final Runnable disconnect;
   private final List<Thread> callers = new ArrayList<>();
   private volatile boolean closed;
+  private volatile @Nullable Throwable crash;
 
   Calls(Runnable disconnect) {
     this.disconnect = disconnect;
@@ -24,7 +26,7 @@ final class Calls implements AutoCloseable {
     } catch (IOException | InterruptedException e) {
       if (closed) {
         throw new IOException(
-            "the connection was closed; a change may or may not have been made", e);
+            "the connection was closed" + why() + "; a change may or may not have been made", e);
       }
       throw e;
     } finally {
@@ -41,9 +43,21 @@ final class Calls implements AutoCloseable {
     }
   }
 
+  /** Closes, for a thread that the disconnection may have to wait for. */
+  void fail(Throwable cause) {
+    crash = cause;
+    if (stopCallers()) {
+      Thread.startVirtualThread(disconnect);
+    }
+  }
+
+  private String why() {
+    return crash == null ? "" : " after an internal error (" + crash + "), so connect again";
+  }
+
   private synchronized void enter() throws IOException {
     if (closed) {
-      throw new IOException("the connection is closed");
+      throw new IOException("the connection is closed" + why(), crash);
     }
     callers.add(Thread.currentThread());
   }

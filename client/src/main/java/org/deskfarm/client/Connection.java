@@ -35,7 +35,7 @@ public final class Connection implements AutoCloseable {
   final Profile profile;
   final String user;
   final Transport transport;
-  private final EventLoop loop = new EventLoop();
+  private final EventLoop loop;
   private final @Nullable Renewal renewal;
   private volatile @Nullable Thread renewer;
   private final DirectoryFile memory;
@@ -49,6 +49,11 @@ public final class Connection implements AutoCloseable {
 
   /** With no {@code file}, nothing is remembered for a later process. */
   public Connection(Profile profile, @Nullable Path file) throws IOException {
+    this(profile, file, new EventLoop());
+  }
+
+  Connection(Profile profile, @Nullable Path file, EventLoop loop) throws IOException {
+    this.loop = loop;
     this.profile = profile;
     profile.credentials().requireUnexpired();
     profile.credentials().requireBegun();

@@ -5,7 +5,9 @@ import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -30,15 +32,33 @@ public final class Crew implements AutoCloseable {
     void run(LongConsumer cost) throws IOException, InterruptedException;
   }
 
+  /** What all of a program's transfers may hold in flight, beside one task each. */
+  private static final Semaphore IN_FLIGHT = new Semaphore(transferBudget());
+
+  private static final long LOOK_MILLIS = 2;
+
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("crew-", 0).daemon().factory());
   private final int budget;
   private final Semaphore free;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
+  private final AtomicInteger running = new AtomicInteger();
+  private final Semaphore shared;
+
   public Crew(int budget) {
+    this(budget, new Semaphore(budget));
+  }
+
+  Crew(int budget, Semaphore shared) {
+    this.shared = shared;
     this.budget = budget;
     this.free = new Semaphore(budget);
+  }
+
+  /** One whose budget is in bytes, and is a part of the program's. */
+  public static Crew ofTransfer(int budget) {
+    return new Crew(budget, IN_FLIGHT);
   }
 
   /** What one transfer may hold in flight. */
@@ -67,22 +87,48 @@ public final class Crew implements AutoCloseable {
     var share = new AtomicInteger(Math.clamp(cost, budget / MOST_TASKS, budget));
     free.acquire(share.get());
     rethrow(failure.get());
-    threads.execute(
+    var borrowed = new AtomicInteger(borrow(share.get()));
+    Runnable work =
         () -> {
           try {
             task.run(
                 lower -> {
                   int kept = Math.clamp(lower, budget / MOST_TASKS, share.get());
+                  int owed = Math.min(kept, borrowed.get());
+                  shared.release(borrowed.getAndSet(owed) - owed);
                   free.release(share.getAndSet(kept) - kept);
                 });
+            shared.release(borrowed.getAndSet(0));
             free.release(share.get());
           } catch (Throwable e) {
             if (failure.compareAndSet(null, e)) {
               // Wakes the owner, whatever it waits for.
               free.release(budget);
             }
+          } finally {
+            shared.release(borrowed.get());
+            running.decrementAndGet();
           }
-        });
+        };
+    try {
+      threads.execute(work);
+    } catch (RejectedExecutionException closed) {
+      shared.release(borrowed.get());
+      throw closed;
+    }
+  }
+
+  /** A crew's only task needs no loan, so a transfer that is stalled stops no other. */
+  private int borrow(int share) throws InterruptedException {
+    for (long wait = 0;
+        !shared.tryAcquire(share, wait, TimeUnit.MILLISECONDS);
+        wait = LOOK_MILLIS) {
+      if (running.compareAndSet(0, 1)) {
+        return 0;
+      }
+    }
+    running.incrementAndGet();
+    return share;
   }
 
   /** Waits for every task that was started. */

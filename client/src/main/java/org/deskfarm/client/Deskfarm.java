@@ -14,6 +14,8 @@ import org.deskfarm.engine.job.InvalidJobException;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.net.EventLoop;
+import org.deskfarm.net.Profile;
 
 /**
  * A cluster, for Java programs: see docs/java-client.md. This class, {@link JobRun} and {@link
@@ -48,11 +50,11 @@ public final class Deskfarm implements AutoCloseable {
   private static final Semaphore PUT_BYTES = new Semaphore(PUT_BYTES_AT_ONCE, true);
 
   private final Cluster cluster;
-  private final Calls calls;
+  private final Calls calls = new Calls(this::disconnect);
+  final EventLoop loop = new EventLoop(calls::fail);
 
-  private Deskfarm(Cluster cluster) {
-    this.cluster = cluster;
-    calls = new Calls(cluster::close);
+  private Deskfarm(Path profile, Duration timeout) throws IOException {
+    cluster = new Cluster(new Connection(Profile.read(profile), profile, loop), timeout);
   }
 
   public static Deskfarm connect(Path profile) throws IOException {
@@ -61,7 +63,7 @@ public final class Deskfarm implements AutoCloseable {
 
   /** Each request waits up to {@code timeout} for a cluster that doesn't answer. */
   public static Deskfarm connect(Path profile, Duration timeout) throws IOException {
-    return new Deskfarm(Cluster.connect(profile, timeout));
+    return new Deskfarm(profile, timeout);
   }
 
   /**
@@ -142,6 +144,10 @@ public final class Deskfarm implements AutoCloseable {
   @Override
   public void close() {
     calls.close();
+  }
+
+  private void disconnect() {
+    cluster.close();
   }
 
   private void put(Path local, String remote, PutOptions options)

@@ -3,7 +3,10 @@ package org.deskfarm.client;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.net.Socket;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.Pipe;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,9 +42,8 @@ final class InterruptibleOutput extends BulkOutputStream {
     void writeTo(OutputStream out) throws IOException, InterruptedException;
   }
 
-  /** A caller that holds its stream's lock is the only thread that can write to it. */
   static void deliver(Writer writer, OutputStream stream) throws IOException, InterruptedException {
-    if (!Thread.holdsLock(stream)) {
+    if (anotherThreadMayWrite(stream)) {
       try (var out = new InterruptibleOutput(stream)) {
         writer.writeTo(out);
       }
@@ -61,7 +63,25 @@ final class InterruptibleOutput extends BulkOutputStream {
       in.transferTo(stream);
       stream.flush();
       crew.finish();
+    } catch (ClosedByInterruptException e) {
+      var _ = Thread.interrupted();
+      throw new InterruptedException();
     }
+  }
+
+  /**
+   * A stream may wrap one that takes any lock that the caller holds, unless it is a socket's own. A
+   * virtual caller's locks can't be listed, and it needs no help.
+   */
+  private static boolean anotherThreadMayWrite(OutputStream stream) {
+    Thread caller = Thread.currentThread();
+    return stream.getClass().getEnclosingClass() == Socket.class
+        || (!caller.isVirtual()
+            && ManagementFactory.getThreadMXBean()
+                    .getThreadInfo(new long[] {caller.threadId()}, true, false)[0]
+                    .getLockedMonitors()
+                    .length
+                == 0);
   }
 
   @Override

@@ -47,7 +47,8 @@ public final class EventLoop implements Loop, AutoCloseable {
     this(EventLoop::halt);
   }
 
-  EventLoop(Consumer<Throwable> onCrash) {
+  /** For a loop in somebody else's program. It runs on, so {@code onCrash} must see to its end. */
+  public EventLoop(Consumer<Throwable> onCrash) {
     this.onCrash = onCrash;
   }
 

@@ -109,7 +109,7 @@ public final class Download {
     long total = files.stream().mapToLong(file -> file.getManifest().getSize()).sum();
     var done = new AtomicLong();
     try (var syncs = new Crew(Crew.MOST_TASKS);
-        var crew = new Crew(BUDGET)) {
+        var crew = Crew.ofTransfer(BUDGET)) {
       for (ChunkBatch batch : ChunkBatch.of(files)) {
         crew.start(
             batch.storedBytes(),

@@ -26,7 +26,7 @@ final class OrderedWriter implements AutoCloseable {
   private CountDownLatch previous = new CountDownLatch(0);
 
   OrderedWriter(OutputStream stream, int budget) {
-    crew = new Crew(budget);
+    crew = Crew.ofTransfer(budget);
     gate = new Gate(stream);
     out = new BufferedOutputStream(gate);
   }

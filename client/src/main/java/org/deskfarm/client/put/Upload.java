@@ -183,7 +183,7 @@ public final class Upload {
         source.files.stream()
             .anyMatch(file -> file instanceof SourceFile.Rereadable any && any.isDistant());
     int readers = distant ? DISTANT_READERS : largeReaders.availablePermits();
-    try (var senders = new Crew(Crew.transferBudget())) {
+    try (var senders = Crew.ofTransfer(Crew.transferBudget())) {
       Crew.together(Collections.nCopies(readers, () -> readFiles(senders)));
       senders.finish();
     }

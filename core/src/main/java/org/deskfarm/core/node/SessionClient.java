@@ -55,6 +55,7 @@ public final class SessionClient implements Network.Receiver {
   private long openedAt = Long.MIN_VALUE / 2;
   private long heardAt;
   private long sentAt;
+  private long beatSpacingMillis;
   private long trunkReportedAt;
   private long refusedUntil = Long.MIN_VALUE;
   private String refusal = "";
@@ -166,6 +167,7 @@ public final class SessionClient implements Network.Receiver {
         welcomed.run();
       }
       heardAt = loop.now();
+      beatSpacingMillis = orders.getBeatSpacingMillis();
       if (orders.hasPolicy()) {
         policyVersion = orders.getPolicy().getVersion();
         policyListener.hear(orders.getPolicy(), orders.getNumber() == 0);
@@ -247,7 +249,8 @@ public final class SessionClient implements Network.Receiver {
     if (taskSlots.busy()) {
       storage.tasksAreRunning();
     }
-    long beat = taskSlots.busy() ? busyBeatMillis() : Timing.idleBeatMillis(directory.size());
+    long usual = taskSlots.busy() ? busyBeatMillis() : Timing.idleBeatMillis(directory.size());
+    long beat = Math.max(usual, beatSpacingMillis);
     if (link == null) {
       open();
     } else if (now - heardAt > patienceMillis(beat)) {

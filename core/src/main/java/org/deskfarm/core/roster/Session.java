@@ -33,6 +33,7 @@ public final class Session {
   long dueAt;
   long sentAt;
   long beatMillis;
+  long toldSpacingMillis;
   boolean busy;
   long busyAt = Long.MIN_VALUE;
   long nextSilentCallAt;
@@ -170,6 +171,7 @@ public final class Session {
   boolean hasNews() {
     return !jobOrders.isEmpty()
         || !silentPeers.isEmpty()
+        || toldSpacingMillis != sessionManager.spacing.millis()
         || policyVersion != sessionManager.policy.getVersion()
         || (busy && !allowances().equals(toldAllowances));
   }
@@ -179,12 +181,18 @@ public final class Session {
   }
 
   void flush(Position position, Seating seating, long now) {
+    toldSpacingMillis = sessionManager.spacing.millis();
+    if (toldSpacingMillis > beatMillis) {
+      beatMillis = toldSpacingMillis;
+      dueAt = heardAt + beatMillis;
+    }
     var orders =
         Orders.newBuilder()
             .setBoot(boot)
             .setSession(number)
             .setNumber(nextOrders++)
             .setSeen(position)
+            .setBeatSpacingMillis(toldSpacingMillis)
             .addAllDials(dials)
             .addAllWakes(wakes)
             .addAllStore(storeOrders)

@@ -97,10 +97,13 @@ public final class SessionManager {
   private final Arrivals arrivals;
   private final DialBacks dialBacks;
   final SilenceLimit silenceLimit;
+  final BeatSpacing spacing = new BeatSpacing();
   private final long openedAt;
   private Function<String, @Nullable PeerRecord> logged = _ -> null;
   private long attentiveSince;
   private long awakeAt;
+  private long tickedAt;
+  private long awakeSinceTickMillis;
   private Predicate<String> barred = _ -> false;
   private long busyBeatMillis = Timing.BUSY_BEAT_MILLIS;
   private int warningsLeft;
@@ -119,6 +122,7 @@ public final class SessionManager {
     silenceLimit = new SilenceLimit(openedAt);
     attentiveSince = openedAt;
     awakeAt = openedAt;
+    tickedAt = openedAt;
   }
 
   public Collection<Session> present() {
@@ -252,6 +256,11 @@ public final class SessionManager {
   public void tick() {
     long now = loop.now();
     noteAwake(now);
+    boolean behind = spacing.review(awakeSinceTickMillis, now);
+    // What has been sent since the last tick may still be in the queue.
+    long heardUpTo = behind ? tickedAt : now;
+    tickedAt = now;
+    awakeSinceTickMillis = 0;
     leniency = Timing.leniency(log.seating().getSize());
     busyBeatMillis = Timing.busyBeatMillis(log.seating().getSize());
     long patience =
@@ -269,7 +278,7 @@ public final class SessionManager {
       warnOf(missing.remove());
     }
     for (Session session : List.copyOf(present.values())) {
-      long silence = now - Math.max(session.heardAt, attentiveSince);
+      long silence = heardUpTo - Math.max(session.heardAt, attentiveSince);
       if (silence > session.beatMillis + patience && evictions++ < EVICTIONS_PER_TICK) {
         evict(session, Departure.SILENT, "it was silent for " + silence + " ms");
         if (silentCalls++ < SILENT_CALLS_PER_TICK) {
@@ -284,6 +293,10 @@ public final class SessionManager {
           && (now - session.sentAt >= rarestBeat || session.hasNews())) {
         flushSoon(session);
       }
+    }
+    if (behind) {
+      // Or the peers would hear of the new spacing only after the whole queue.
+      flush();
     }
   }
 
@@ -318,7 +331,8 @@ public final class SessionManager {
 
   /** A peer that is given an attempt reports at once, however slow its idle beat was. */
   void expectReport(Session session) {
-    session.dueAt = Math.min(session.dueAt, loop.now() + busyBeatMillis);
+    session.dueAt =
+        Math.min(session.dueAt, loop.now() + Math.max(busyBeatMillis, spacing.millis()));
   }
 
   void flushSoon(Session session) {
@@ -340,6 +354,8 @@ public final class SessionManager {
   private void noteAwake(long now) {
     if (now - awakeAt >= PAUSE_MILLIS) {
       attentiveSince = now;
+    } else {
+      awakeSinceTickMillis += now - awakeAt;
     }
     awakeAt = now;
   }
@@ -359,8 +375,9 @@ public final class SessionManager {
     session.disk = report.getDisk();
     session.busy = report.getBusyBeatMillis() > 0;
     session.busyAt = session.busy ? loop.now() : session.busyAt;
-    session.beatMillis =
+    long usual =
         session.busy ? report.getBusyBeatMillis() : Timing.idleBeatMillis(log.seating().getSize());
+    session.beatMillis = Math.max(usual, session.toldSpacingMillis);
     session.dueAt = session.heardAt + session.beatMillis;
     for (StoreEvent event : report.getStoreList()) {
       if (event.hasFailedPeer()) {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.process.FailedStarts;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.engine.stream.ScriptExit;
@@ -37,6 +38,7 @@ public final class Interpreter {
   final String program;
   private final Path folder;
   private final long memoryBytes;
+  private final FailedStarts failedStarts = FailedStarts.ofThisThread();
   private final ProcessFamily family;
   private final OutputStream orders;
   private final DataInputStream replies;
@@ -75,6 +77,7 @@ public final class Interpreter {
   /** Ends the task, with all that it started and wrote. */
   void end() throws IOException {
     converse('E', new byte[0], (_, _) -> {});
+    failedStarts.take().forEach(context::doubt);
     synchronized (this) {
       busy = false;
       family.killAllButHead();

@@ -14,15 +14,18 @@ public final class Notices {
       Pattern.compile("No space left on device|Disk quota exceeded|not enough space on the disk");
 
   /**
-   * From Bash, from dash and BusyBox, from programs that start others, from the loader, from Python
-   * and from cmd.exe.
+   * From Bash, from dash and BusyBox, from programs that start others, from the loader, from
+   * Python, R, Perl, Ruby and Node, and from cmd.exe.
    */
   private static final Pattern MISSING =
       Pattern.compile(
           ": command not found|: bad interpreter|: cannot execute|: (line )?\\d+: [^:]+: (not"
               + " found|No such file)|(env|xargs|nice): [^:]+: No such file|: failed to (run"
               + " command|execute) |Can't exec \"|: error while loading shared libraries"
-              + "|^ModuleNotFoundError|is not recognized as an internal");
+              + "|' not found \\(required by |: symbol lookup error: "
+              + "|^(ModuleNotFound|Import)Error|: No module named |there is no package called "
+              + "|unable to load shared object|^Can't locate \\S+ in @INC|cannot load such file -- "
+              + "|: Cannot find (module|package) '|is not recognized as an internal");
 
   private static final int LONGEST_LINE = 500;
   private static final int MOST_KEPT = 8;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** A filter that stops chosen system calls of x86-64 for the {@link Tracer}. */
+/** Filters that stop chosen system calls of x86-64, for the {@link Tracer} or for a listener. */
 final class Seccomp {
   /**
    * The calls of this number in which an argument passes a test.
@@ -20,6 +20,10 @@ final class Seccomp {
       return new Match(number, 0, IF_AT_LEAST, 0);
     }
 
+    static Match is(int number, int argument, int value) {
+      return new Match(number, argument, IF_EQUAL, value);
+    }
+
     static Match above(int number, int argument, int limit) {
       return new Match(number, argument, IF_AT_LEAST, limit + 1);
     }
@@ -29,8 +33,19 @@ final class Seccomp {
     }
   }
 
-  private static final long PR_SET_SECCOMP = 22;
-  private static final long MODE_FILTER = 2;
+  /** Before Linux 5.8 a listener isn't told that its work is over. */
+  static final boolean CAN_NOTIFY =
+      Platform.LINUX
+          && System.getProperty("os.arch").equals("amd64")
+          && !System.getProperty("os.version").matches("([0-4]|5\\.[0-7])\\D.*");
+
+  private static final long SECCOMP = 317;
+  private static final long SET_FILTER = 1;
+
+  /** Or older kernels would slow the programs with a guard against speculation. */
+  private static final long FULL_SPEED = 4;
+
+  private static final long NEW_LISTENER = 8;
   private static final long X86_64 = 0xC000003EL;
 
   // Instructions of a filter, and where it finds a call's parts.
@@ -41,6 +56,7 @@ final class Seccomp {
   private static final int RETURN = 0x06;
   private static final int ALLOW = 0x7fff0000;
   private static final int TRACE = 0x7ff00000;
+  private static final int NOTIFY = 0x7fc00000;
   private static final int NUMBER_AT = 0;
   private static final int ARCHITECTURE_AT = 4;
   private static final int ARGUMENTS_AT = 16;
@@ -52,16 +68,25 @@ final class Seccomp {
    * writes stop too, since tracing can cut them short.
    */
   static void stopAt(List<Match> matches, boolean wantsResult) throws IOException {
+    List<Match> all = Stream.concat(matches.stream(), TracedWrite.CALLS.stream()).toList();
+    if (install(filter(all, TRACE | (wantsResult ? 1 : 0)), 0) < 0) {
+      throw new IOException("the system refused a seccomp filter");
+    }
+  }
+
+  /**
+   * The same, but the calls wait for an answer on the descriptor that is returned. It is negative
+   * if the system refuses, as it does for an ordinary account that may still gain rights.
+   */
+  static int notifyOf(List<Match> matches) {
+    return install(filter(matches, NOTIFY), NEW_LISTENER | FULL_SPEED);
+  }
+
+  private static int install(long[] filter, long flags) {
     try (Arena arena = Arena.ofConfined()) {
-      long[] filter =
-          filter(
-              Stream.concat(matches.stream(), TracedWrite.CALLS.stream()).toList(),
-              TRACE | (wantsResult ? 1 : 0));
       long code = arena.allocateFrom(JAVA_LONG, filter).address();
       long program = arena.allocateFrom(JAVA_LONG, filter.length, code).address();
-      if (CLibrary.call(CLibrary.PRCTL, PR_SET_SECCOMP, MODE_FILTER, program) < 0) {
-        throw new IOException("the system refused a seccomp filter");
-      }
+      return CLibrary.call(CLibrary.SYSCALL, SECCOMP, SET_FILTER, flags, program);
     }
   }
 

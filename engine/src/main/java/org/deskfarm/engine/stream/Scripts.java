@@ -8,6 +8,7 @@ import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.Alias;
+import org.deskfarm.engine.process.FailedStarts;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.InputPipe;
@@ -89,6 +90,8 @@ final class Scripts {
         ProcessBuilder builder = describe(command, variables, workingFolder, temporaryFolder);
         long fed = runProcess(subject, starter, builder, folder, feed, tolerance, output);
         starter.denials().requireNone();
+        // For each process, so that a task of many files has no more doubts than a task of one.
+        FailedStarts.ofThisThread().take().forEach(context::doubt);
         return fed;
       }
     } finally {

@@ -12,6 +12,7 @@ import org.deskfarm.engine.function.Interpreters;
 import org.deskfarm.engine.isolation.Isolator;
 import org.deskfarm.engine.isolation.TaskJvm;
 import org.deskfarm.engine.job.JavaTasks;
+import org.deskfarm.engine.process.FailedStarts;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Hermetic;
 import org.deskfarm.engine.process.LogTail;
@@ -70,9 +71,11 @@ final class TaskRunner {
     if (workload.getTask().getProgram().hasSurvey()) {
       return SurveyTask.run(workload, context);
     }
+    FailedStarts failedStarts = null;
     if (!workload.getTask().getProgram().getJava().getSelfContained()) {
       // It can start programs. They mustn't signal the peer, and are ended here if that is killed.
       Platform.CURRENT.leaveProcessGroup();
+      failedStarts = FailedStarts.ofThisThread();
     }
     Platform.Denials denials = Optional::empty;
     if (workload.getHermetic() && Tenant.needsOwnWorker(workload.getTask())) {
@@ -90,6 +93,9 @@ final class TaskRunner {
                 loader -> JavaTasks.run(workload, loader, context))
             : StreamingTasks.run(workload, shipped, context, log);
     denials.requireNone();
+    if (failedStarts != null) {
+      failedStarts.take().forEach(context::doubt);
+    }
     return output;
   }
 

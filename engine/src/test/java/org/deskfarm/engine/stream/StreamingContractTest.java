@@ -19,8 +19,6 @@ import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -286,13 +284,6 @@ class StreamingContractTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "comment_lifts_header_check",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "With `--csv`, a mapper whose script only mentions `stream_csv_header`, as in a comment,"
-              + " reads files whose columns differ unchecked.",
-      failsWith = "to be true but was false")
   void aCommentInThatScriptDoesNot() throws IOException {
     var job = new ScriptJob(folder).input("/in/1.csv", "paid,reserve\n1,2\n", 99);
     job.ship("first.sh", "cut -d, -f1 # not by stream_csv_header")

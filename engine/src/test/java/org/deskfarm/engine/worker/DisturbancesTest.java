@@ -23,8 +23,6 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -67,6 +65,11 @@ class DisturbancesTest {
         "echo a | xargs no-such-tool | cat",
         "nice no-such-tool | cat",
         "python3 -c 'import no_such_module' | sort",
+        "python3 -c 'from os import no_such_name' | sort",
+        "python3 -m no_such_module | sort",
+        "perl -MNo::Such -e 1 | sort",
+        "echo 'Error in library(x) : there is no package called ‘x’' >&2",
+        "echo \"t: /lib/libc.so.6: version \\`GLIBC_2.38' not found (required by t)\" >&2",
         "set -o pipefail; exec > >({ cat; sleep 3; false; } | sort)",
         "exec > >(exec perl -e '<>; sleep 3; kill TERM => $$')"
       })
@@ -74,24 +77,38 @@ class DisturbancesTest {
     TaskResult result = run(script(script));
 
     assertThat(result.hasOutput()).isTrue();
-    assertThat(result.getDoubtsList()).hasSize(1);
+    assertThat(result.getDoubtsList())
+        .filteredOn(doubt -> !doubt.startsWith("a program could not be started"))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sh -c 'no-such-tool | sort'",
+        "cat <(/opt/no-such-tool)",
+        "env -i timeout 9 no-such-tool | cat",
+        "/etc/passwd | cat",
+        "python3 -c 'import os; os.system(\"no-such-tool\")'"
+      })
+  void soIsAMissingToolThatNobodyComplainsOf(String script) throws Exception {
+    assertThat(run(script("exec 2>/dev/null; " + script)).getDoubtsList()).isNotEmpty();
   }
 
   @Test
-  @KnownBug(
-      slug = "silenced_missing_tool_commits_short",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "If one PC lacks a program that a script calls in a pipeline, and the script discards its"
-              + " errors, the job commits without that PC's records.",
-      failsWith = "not to be empty")
-  void soIsAMissingToolThatNobodyComplainsOf() throws Exception {
-    assertThat(run(script("sh -c 'no-such-tool | sort' 2>/dev/null")).getDoubtsList()).isNotEmpty();
+  void eachSuchToolIsCountedForItsOwnTaskAndKeepsItsStatus() throws Exception {
+    for (int tools = 3; tools >= 0; tools--) {
+      TaskResult result = run(script("no-such-tool 2>&-; printf $?;".repeat(tools) + "echo"));
+
+      assertThat(result.getDoubtsList()).hasSize(tools);
+      assertThat(output(result)).isEqualTo("127".repeat(tools));
+    }
   }
 
   @Test
   void aScriptsOwnComplaintsAreNot() throws Exception {
-    TaskResult result = run(script("echo 'P17: not found' >&2; cat absent; echo whole"));
+    TaskResult result =
+        run(script("echo 'P17: not found' >&2; cat absent; command -v absent; echo whole"));
 
     assertThat(result.getDoubtsList()).isEmpty();
     assertThat(output(result)).isEqualTo("whole");

@@ -76,6 +76,9 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   private long lastTimer;
   private long busyUntilNanos;
 
+  /** How many times the usual prices its actions take. */
+  int slowness = 1;
+
   /** The virtual time that all its actions have taken. */
   long chargedNanos;
 
@@ -179,7 +182,8 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
 
   void sent(Message message) {
     sentBytes += message.getSerializedSize();
-    charge(message.getSerializedSize());
+    // An office has other seats too, which tell who leads however slow the leader is.
+    charge(message.getSerializedSize(), message.hasSeating() ? 1 : slowness);
   }
 
   /** How long it will take to get through what it has been given. */
@@ -276,7 +280,11 @@ final class NightSeat implements Replica.Log, Loop, Network.Receiver {
   }
 
   private void charge(int bytes) {
-    long nanos = NANOS_PER_MESSAGE + NANOS_PER_BYTE * bytes;
+    charge(bytes, slowness);
+  }
+
+  private void charge(int bytes, int times) {
+    long nanos = times * (NANOS_PER_MESSAGE + NANOS_PER_BYTE * bytes);
     chargedNanos += nanos;
     busyUntilNanos = Math.max(busyUntilNanos, 1_000 * timeline.micros()) + nanos;
   }

@@ -27,7 +27,7 @@ public abstract class DiskOrders implements Storage {
 
   @Override
   public final DiskState state() {
-    return disk.state();
+    return disk.unlistable ? disk.state().toBuilder().setInventoryDigest(1).build() : disk.state();
   }
 
   @Override
@@ -35,7 +35,9 @@ public abstract class DiskOrders implements Storage {
     switch (order.getKindCase()) {
       case LIST_INVENTORY -> {
         var inventory = Inventory.newBuilder().addAllObjects(disk.objects());
-        tell(StoreEvent.newBuilder().setInventory(inventory));
+        if (!disk.unlistable) {
+          tell(StoreEvent.newBuilder().setInventory(inventory));
+        }
       }
       case DELETE -> {
         order.getDelete().getObjectsList().forEach(disk.tags::remove);

@@ -50,6 +50,9 @@ public final class ObjectDisk {
   /** Every write of an object fails, though it reports room. */
   public boolean refusesObjects;
 
+  /** It seems to differ from the catalogue, and a listing of it never ends. */
+  public boolean unlistable;
+
   public long quarantinedInEpoch;
   public long capacity;
 

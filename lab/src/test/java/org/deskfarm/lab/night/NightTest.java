@@ -13,6 +13,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.JobRequest;
+import org.deskfarm.format.wire.ListJobs;
 import org.deskfarm.format.wire.Policy;
 import org.deskfarm.lab.local.Trace;
 import org.deskfarm.lab.office.Evening;
@@ -22,6 +24,8 @@ import org.deskfarm.lab.office.Processor;
 import org.deskfarm.lab.office.Scenario;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two full switches on each floor, with a small share of the history. It fails on a bad schedule.
@@ -203,6 +207,28 @@ class NightTest {
     }
     var evening = new Evening(0, evening(24, 0, 0).holders(), present, dozing);
     return Night.play(scenario, evening, null, 0, _ -> {});
+  }
+
+  /** The heartbeats alone would take from two to nine times all that the leader can do. */
+  @ParameterizedTest
+  @ValueSource(ints = {250, 500, 1_000})
+  void aLeaderThatCannotKeepUpWithTheHeartbeatsCatchesUp(int slowness) {
+    var site = new Site(scenario(1, 0), 1);
+    new StoredHistory(site, evening(PEERS, 0, 0).calm(), Evening.JOB_START).load(null);
+    site.seat.lead();
+    site.pcs.forEach(NightPc::start);
+    site.timeline.runFor(30_000);
+
+    site.seat.slowness = slowness;
+    site.timeline.runFor(600_000);
+
+    for (int question = 0; question < 10; question++) {
+      long askedAt = site.timeline.millis();
+      var _ = site.seat.ask(JobRequest.newBuilder().setList(ListJobs.getDefaultInstance()));
+      assertThat(site.timeline.millis() - askedAt).isLessThan(60_000);
+      site.timeline.runFor(20_000);
+    }
+    assertThat(site.falseDepartures).isZero();
   }
 
   private static Hardware twoSites(int peers, long linkBits, long diskBytes) {

@@ -2,8 +2,11 @@ package org.deskfarm.core.jobs.cluster;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.deskfarm.core.env.Loop;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Session;
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class SchedulerContext {
   /** Long enough for a restarted peer to be back. */
   private static final long RETURN_MILLIS = 10_000;
+
+  /** Long enough for thousands of peers to list their disks for a new leader. */
+  private static final long RECONCILING_MILLIS = Timing.NAP_MILLIS;
 
   public final Loop loop;
   public final SessionManager sessionManager;
@@ -40,6 +46,8 @@ public final class SchedulerContext {
   public int splitsPassed;
 
   private final Map<Session, WorkerState> workers = new LinkedHashMap<>();
+
+  private final Set<WorkerState> unreconciled = new LinkedHashSet<>();
 
   private int slots;
   private long changedAt;
@@ -120,6 +128,23 @@ public final class SchedulerContext {
     return worker.reconciled && !eligible.isSpared(worker) && !worker.session.quiet(now());
   }
 
+  /**
+   * A peer gets no task until its copies count. If that takes too long it is as good as away, so
+   * that no job waits for it.
+   */
+  public void reviewWorkers() {
+    eligible.invalidate();
+    for (var each = unreconciled.iterator(); each.hasNext(); ) {
+      WorkerState worker = each.next();
+      if (store.reconciled(worker.session)) {
+        each.remove();
+        eligible.joined(worker);
+      } else if (now() - worker.joinedAt > RECONCILING_MILLIS) {
+        eligible.left(worker);
+      }
+    }
+  }
+
   /** Whether only one peer can work for the job, and no other has left lately. */
   public boolean hasOneWorker(LoggedJob job) {
     return eligible.of(job).size() == 1 && now() - changedAt >= RETURN_MILLIS;
@@ -129,6 +154,7 @@ public final class SchedulerContext {
     if (session.info().getSlots() > 0) {
       var worker = new WorkerState(session, store.spared(session), now());
       workers.put(session, worker);
+      unreconciled.add(worker);
       eligible.joined(worker);
       sharing.joined(worker);
       slots += session.info().getSlots();
@@ -140,6 +166,7 @@ public final class SchedulerContext {
     eligible.invalidate();
     if (worker != null) {
       changedAt = now();
+      unreconciled.remove(worker);
       eligible.left(worker);
       sharing.left(worker);
       slots -= worker.slots();

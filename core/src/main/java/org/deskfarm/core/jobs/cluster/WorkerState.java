@@ -38,7 +38,7 @@ public final class WorkerState {
   private final int slots;
   private final long allowance;
 
-  private final long joinedAt;
+  final long joinedAt;
 
   /** The jobs that it has had work for, and has yet to be told to forget. */
   private final Set<Long> jobs = new HashSet<>();

@@ -139,6 +139,7 @@ final class Backups {
       if (!late.worker.equals(worker)
           && !late.reported
           && !costs.waitsForWarmer(worker, late.task)
+          && !costs.waitsForUntried(worker, late.task)
           && eligible.test(late)
           && suits(worker, late)) {
         if (runnable.test(late.task)) {
@@ -157,9 +158,8 @@ final class Backups {
   private boolean suits(WorkerState worker, Attempt late) {
     String zone = bands.zones.of(worker);
     if (StalledFetchDetector.stuck(late, context.now())) {
-      return (!worker.session.floor().equals(late.worker.session.floor())
-              || bands.workingZones() == bands.zones.bit(zone))
-          && !costs.waitsForUntried(worker, late.task);
+      return !worker.session.floor().equals(late.worker.session.floor())
+          || bands.workingZones() == bands.zones.bit(zone);
     }
     return zone.equals(bands.zones.of(late.worker))
         || job.history.inputBytes() < SMALL_INPUT_BYTES

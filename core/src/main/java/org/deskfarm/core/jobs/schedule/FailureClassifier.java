@@ -2,10 +2,13 @@ package org.deskfarm.core.jobs.schedule;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
@@ -13,6 +16,7 @@ import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.GroupSummary;
@@ -54,7 +58,15 @@ final class FailureClassifier {
   private final PeerBlocklist blocklist;
   private final Map<Damage, Integer> damage = new HashMap<>();
 
-  // Until when a PC that has run a map, or a reduce, may only be napping.
+  /** The last task that was left to other PCs, unless any has succeeded since. */
+  private @Nullable TaskName unhosted;
+
+  private long unhostedSince;
+
+  /** Why that task failed. */
+  String lastLack = "";
+
+  // Until when a PC that was running its first map, or reduce, may only be napping.
   private long mapperAwaitedUntil = Long.MIN_VALUE;
   private long reducerAwaitedUntil = Long.MIN_VALUE;
 
@@ -83,11 +95,14 @@ final class FailureClassifier {
     boolean excused = true;
     if (foundDamage(attempt, failure, writer)) {
       blocklist.gaveUp(task, peer);
-    } else if (failure.getBlame() == Blame.HOST
+    } else if (blamesHost(failure, task, peer)
         && !blocklist.able(task, peer)
         && !blocklist.failsAnywhere(task)
         && (contested || othersMayDoBetter(attempt.task, peer))) {
       blocklist.bar(task, peer, context.now());
+      unhostedSince = unhosted == null ? context.now() : unhostedSince;
+      unhosted = attempt.task;
+      lastLack = failure.getMessage();
     } else {
       excused = false;
       blocklist.failed(task, peer, failure.getBlame(), context.now());
@@ -105,13 +120,51 @@ final class FailureClassifier {
         writer == null ? null : Ousting.newBuilder().addAttempts(writer.getAttempt()).build());
   }
 
+  void succeeded(TaskName task, String peer) {
+    blocklist.succeeded(Tasks.key(task), peer, job.failedOn(task));
+    unhosted = null;
+  }
+
+  /** The PCs that the job waits for, because its tasks have run on them and fail on the others. */
+  List<String> awaitedHosts(Collection<Attempt> attempts) {
+    TaskName task = unhosted;
+    long provenBefore = context.now() - PROVING_MILLIS;
+    if (task == null || unhostedSince > provenBefore) {
+      return List.of();
+    }
+    boolean anyAtWork =
+        attempts.stream()
+            .filter(each -> each.task.hasRange() == task.hasRange())
+            .anyMatch(
+                each ->
+                    each.startedAt <= provenBefore
+                        || blocklist.able(Tasks.key(task), each.worker.name()));
+    return anyAtWork ? List.of() : provenHosts(Tasks.key(task)).toList();
+  }
+
   /** A PC that was running its first task of a kind may be the only one that can. */
-  void left(WorkerState worker, boolean ranMap, boolean ranReduce) {
+  void left(WorkerState worker) {
     long until = context.now() + Timing.NAP_MILLIS;
-    mapperAwaitedUntil =
-        ranMap || hosts(worker, false, PROVING_MILLIS) ? until : mapperAwaitedUntil;
-    reducerAwaitedUntil =
-        ranReduce || hosts(worker, true, PROVING_MILLIS) ? until : reducerAwaitedUntil;
+    mapperAwaitedUntil = hosts(worker, false, PROVING_MILLIS) ? until : mapperAwaitedUntil;
+    reducerAwaitedUntil = hosts(worker, true, PROVING_MILLIS) ? until : reducerAwaitedUntil;
+  }
+
+  /** A missing library looks like the code's fault, until another PC has run the same task. */
+  private boolean blamesHost(TaskFailure failure, int task, String peer) {
+    return failure.getBlame() == Blame.HOST
+        || (failure.getBlame() == Blame.PROGRAM && blocklist.outdone(task, peer));
+  }
+
+  /** The PCs, present or away, that have run a task of this one's kind and may run more. */
+  private Stream<String> provenHosts(int task) {
+    return Stream.concat(
+            context.sessionManager.present().stream().map(Session::info),
+            context.store.awayPeers().stream())
+        .filter(pc -> !pc.getDraining() && !pc.getQuarantined())
+        .map(pc -> pc.getContact().getName())
+        .filter(pc -> blocklist.able(task, pc) && !blocklist.unable(task, pc))
+        .filter(pc -> !context.sessionManager.isBarred(pc))
+        .distinct();
   }
 
   private boolean hosts(WorkerState worker, boolean reduce, long leastMillis) {
@@ -122,13 +175,14 @@ final class FailureClassifier {
 
   /**
    * A PC that is present settles it by trying. One that is away is hoped for only briefly, as is
-   * one that has yet to find a new leader.
+   * one that has yet to find a new leader, unless it has run such a task.
    */
   private boolean othersMayDoBetter(TaskName task, String failed) {
     return context.now() < (task.hasRange() ? reducerAwaitedUntil : mapperAwaitedUntil)
         || !context.sessionManager.settled()
         || context.eligible.of(job).stream()
-            .anyMatch(worker -> !worker.name().equals(failed) && mayHost(worker, task));
+            .anyMatch(worker -> !worker.name().equals(failed) && mayHost(worker, task))
+        || provenHosts(Tasks.key(task)).findAny().isPresent();
   }
 
   private boolean mayHost(WorkerState worker, TaskName task) {

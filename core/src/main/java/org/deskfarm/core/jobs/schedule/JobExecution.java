@@ -78,7 +78,6 @@ public final class JobExecution implements Winners.Listener {
 
   private final Set<Long> rerun = new LinkedHashSet<>();
   private final Counters counters = new Counters();
-  private final SecondOpinions opinions = new SecondOpinions();
   private final long begunAt;
   private boolean awaitingLog;
   private boolean layingOut;
@@ -102,7 +101,8 @@ public final class JobExecution implements Winners.Listener {
     attempts = new RunningAttempts(job, context, planner, this::discarded);
     records = new JobLogWriter(job, context, attempts::open, changed);
     tally = records.tally;
-    losses = new LostOutputs(job, context.store);
+    losses =
+        new LostOutputs(job, context.store, peer -> context.sessionManager.session(peer) != null);
     liveCopies = new LiveCopies(context.loop, job, context.store);
     stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
     stallDetector = new JobStallDetector(context.now());
@@ -242,7 +242,8 @@ public final class JobExecution implements Winners.Listener {
 
   /** A holder may have come back while the log was slow. */
   private void orderIfStillLost(Attempt attempt, boolean counted) {
-    if (losses.stillLost(attempt.task, attempt.replaces, context.now())) {
+    if (losses.stillLost(attempt.task, attempt.replaces, context.now())
+        && !losses.isComingBack(attempt.replaces, context.now())) {
       order(attempt);
     } else {
       attempts.discardAll(attempt::equals);
@@ -296,6 +297,9 @@ public final class JobExecution implements Winners.Listener {
       return;
     }
     AttemptDone done = counters.admit(report, job.history.counterNames());
+    if (!done.getResult().hasOutput()) {
+      planner.opinions.madeNoOutput(attempt.task, worker.name(), done.getResult());
+    }
     if (attempt.task.getCheck()) {
       attempt.reported = true;
       planner.purity.reported(done, worker.name());
@@ -324,16 +328,14 @@ public final class JobExecution implements Winners.Listener {
   private boolean isBelieved(Attempt attempt, TaskResult result) {
     String peer = attempt.worker.name();
     if (result.getDoubtsCount() == 0) {
-      opinions.sound(attempt.task, peer);
       return true;
     }
-    List<String> present = context.eligible.of(job).stream().map(WorkerState::name).toList();
     List<String> working =
         attempts.all().stream()
             .filter(each -> each.task.hasRange() == attempt.task.hasRange())
             .map(each -> each.worker.name())
             .toList();
-    return opinions.confirm(attempt.task, peer, result, present, working, context.now())
+    return planner.opinions.confirm(attempt.task, peer, result, working, context.now())
         && context.sessionManager.settled();
   }
 
@@ -352,7 +354,7 @@ public final class JobExecution implements Winners.Listener {
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */
   void left(WorkerState worker) {
     orders.left(worker);
-    opinions.left(worker.name(), context.now());
+    planner.opinions.left(worker.name(), context.now());
     if (planner.left(worker)) {
       losses.neededByOpenRanges(context.now());
     }

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.deskfarm.core.env.TaskMemory;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.JobInput;
+import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.store.leader.ObjectLocations;
@@ -63,6 +64,13 @@ public final class JobStatusView {
   }
 
   private static String obstacleToWork(JobExecution run, SchedulerContext context) {
+    List<String> hosts = run.planner.failures.awaitedHosts(run.attempts());
+    if (!hosts.isEmpty()) {
+      return "its tasks have run only on PCs that are away or busy: "
+          + named(hosts)
+          + JobStates.LAST_FAILURE
+          + run.planner.failures.lastLack;
+    }
     if (run.attempts().stream().allMatch(each -> each.stage == Stage.FETCHING)) {
       List<String> holders = run.losses.awaitedHolders(context.now());
       holders = holders.isEmpty() ? run.base.awaitedHolders() : holders;
@@ -75,6 +83,10 @@ public final class JobStatusView {
         return "a task keeps failing, and its last try waits up to 2 minutes for a PC that is busy:"
             + " "
             + named(untried);
+      }
+      if (!run.planner.opinions.awaited().isEmpty()) {
+        return "a task's output is doubted, and it waits to run on a PC that is busy or away: "
+            + named(List.copyOf(run.planner.opinions.awaited()));
       }
     }
     if (!run.commit.obstacle().isEmpty()) {

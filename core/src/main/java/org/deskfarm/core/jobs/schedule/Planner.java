@@ -75,6 +75,7 @@ final class Planner {
   final SmallJobRules small;
   final BaseWait baseWait;
   final TaskClaims claims;
+  final SecondOpinions opinions;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -87,7 +88,7 @@ final class Planner {
   private final ReducePlanner reduces;
   final Backups backups;
   private final PeerBlocklist blocklist = new PeerBlocklist();
-  private final FailureClassifier failures;
+  final FailureClassifier failures;
   private final TaskCosts costs;
   private final Speculator speculator;
   private final AttemptQuota quota;
@@ -119,10 +120,20 @@ final class Planner {
     claims = new TaskClaims(job, homes, index, maps, () -> backlog);
     costs = new TaskCosts(job, context, index, bands, blocklist, crew::onDuty);
     failures = new FailureClassifier(job, context, blocklist);
+    opinions =
+        new SecondOpinions(
+            () ->
+                context.eligible.of(job).stream()
+                    .filter(worker -> !small.shuns(worker))
+                    .map(WorkerState::name));
     job.winners
         .all()
         .filter(winner -> winner.getKeptFrom() == 0)
-        .forEach(winner -> blocklist.succeeded(Tasks.key(winner.getTask()), winner.getPeer()));
+        .forEach(
+            winner -> {
+              failures.succeeded(winner.getTask(), winner.getPeer());
+              opinions.counted(winner.getTask(), winner.getPeer(), winner.getDoubts());
+            });
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
     merges = new DueMerges(job);
@@ -175,7 +186,7 @@ final class Planner {
 
   /** Returns whether the peer was gathering an unfinished range. */
   boolean left(WorkerState worker) {
-    failures.left(worker, costs.hasRun(worker, false), costs.hasRun(worker, true));
+    failures.left(worker);
     costs.left(worker);
     speculator.peerLeft();
     return homes.left(worker, slackMillis());
@@ -438,7 +449,8 @@ final class Planner {
         crossings.finishedAtHome(done.getTimes());
       }
     }
-    blocklist.succeeded(Tasks.key(attempt.task), attempt.worker.name());
+    failures.succeeded(attempt.task, attempt.worker.name());
+    opinions.counted(attempt.task, attempt.worker.name(), done.getResult().getDoubtsCount());
     if (claims.retries.isEmpty()) {
       context.eligible.succeeded(job, attempt.worker);
     }
@@ -515,6 +527,7 @@ final class Planner {
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
     claims.review(attempts, lost);
+    opinions.review(context.now());
     backups.review(attempts, lost, excused, claims::doubled);
     costs.offer(
         Stream.concat(claims.reruns.stream(), backups.wanted()).toList(),
@@ -543,9 +556,15 @@ final class Planner {
     return claims
         .urgent()
         .filter(rebuildLimit::admits)
-        .filter(task -> wanted.test(task) && costs.cheapest(worker, task) && runnable(task))
+        .filter(task -> wanted.test(task) && isFor(worker, task) && runnable(task))
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean isFor(WorkerState worker, TaskName urgent) {
+    return opinions.waits(urgent)
+        ? opinions.mayTellMore(urgent, worker.name())
+        : costs.cheapest(worker, urgent);
   }
 
   private boolean runnable(TaskName task) {

@@ -60,6 +60,7 @@ final class Preemption {
     Victims victims = null;
     for (JobExecution claimant : runs) {
       long surplus = runs.stream().mapToLong(other -> surplus(other, claimant)).sum();
+      surplus = Math.max(surplus, claimant.planner.opinions.awaited().isEmpty() ? 0 : 1);
       long owed = surplus > 0 && claimant.hasWork() ? claimant.planner.waitingTasks() : 0;
       if (owed > 0 && !earlier.containsKey(claimant)) {
         // It gets the free slots first.
@@ -82,7 +83,7 @@ final class Preemption {
     for (Victim first : nearInputFirst(victims.cheapestFirst(), claimant)) {
       if (refusals == MOST_REFUSALS) {
         break;
-      } else if (surplus(first.run, claimant) == 0 || !victims.beside(first).contains(first)) {
+      } else if (!mustYield(first, claimant) || !victims.beside(first).contains(first)) {
         continue;
       } else if (first.lostMillis > credit) {
         return credit;
@@ -105,7 +106,7 @@ final class Preemption {
   private static List<Victim> nearInputFirst(List<Victim> cheapestFirst, JobExecution claimant) {
     long least =
         cheapestFirst.stream()
-            .filter(each -> surplus(each.run, claimant) > 0)
+            .filter(each -> mustYield(each, claimant))
             .mapToLong(Victim::lostMillis)
             .findFirst()
             .orElse(0);
@@ -127,7 +128,7 @@ final class Preemption {
     WorkerState worker = candidates.getFirst().attempt.worker;
     long memory = claimant.job.taskMemory();
     List<Victim> room = new ArrayList<>();
-    var next = candidates.stream().filter(victim -> surplus(victim.run, claimant) > 0).iterator();
+    var next = candidates.stream().filter(victim -> mustYield(victim, claimant)).iterator();
     while (!worker.hasRoom(memory, 1, room.stream().map(Victim::attempt).toList(), now)) {
       if (!next.hasNext() || !worker.everFits(memory)) {
         return List.of();
@@ -135,6 +136,19 @@ final class Preemption {
       room.add(next.next());
     }
     return room;
+  }
+
+  /**
+   * A doubted task may need this very PC. Another doubted one is left to end, or the two would take
+   * the slot from each other for ever.
+   */
+  private static boolean mustYield(Victim victim, JobExecution claimant) {
+    return surplus(victim.run, claimant) > 0
+        || (claimant.planner.opinions.awaited().contains(victim.attempt.worker.name())
+            && victim.run.priority() <= claimant.priority()
+            && !victim.run.planner.opinions.isDoubted(victim.attempt.task)
+            && victim.attempt.worker.attempts.stream()
+                .noneMatch(any -> any.job == claimant.job.id()));
   }
 
   /** The slots that {@code holder} would give up to {@code claimant}. */

@@ -243,7 +243,7 @@ public final class Scheduler {
       beginJobs();
     }
     vainLooks = 0;
-    context.eligible.invalidate();
+    context.reviewWorkers();
     context.sharing.review(!runs.isEmpty(), context.now());
     if (!runs.isEmpty() && adopted()) {
       context.loop.execute(this::survey);

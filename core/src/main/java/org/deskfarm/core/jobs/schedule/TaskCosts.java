@@ -44,6 +44,10 @@ final class TaskCosts {
   private final Set<String> reducers = new HashSet<>();
   private final Map<TaskName, Long> offeredAt = new HashMap<>();
   private final Map<TaskName, Long> urgentSince = new HashMap<>();
+
+  /** Tries on a PC whose failures no longer count don't begin this wait again. */
+  private final Map<TaskName, Long> lastTrySince = new HashMap<>();
+
   private boolean mapperIdle;
   private boolean reducerIdle;
 
@@ -118,14 +122,16 @@ final class TaskCosts {
    * them may have what the others lack.
    */
   List<String> awaitedForLastTry(WorkerState worker, TaskName task) {
-    if (!job.endsIfFailsAgainOn(task, worker.name()) || waitedMillis(task) >= LONGEST_WAIT_MILLIS) {
+    if (!job.endsIfFailsAgainOn(task, worker.name())
+        || context.now() - lastTrySince.computeIfAbsent(task, _ -> context.now())
+            >= LONGEST_WAIT_MILLIS) {
       return List.of();
     }
     return context.eligible.of(job).stream()
         .map(WorkerState::name)
         .filter(
             peer ->
-                !job.failedOn(task, peer)
+                !job.failedOn(task).contains(peer)
                     && blocklist.doubt(Tasks.key(task), peer, context.now()) == 0)
         .toList();
   }

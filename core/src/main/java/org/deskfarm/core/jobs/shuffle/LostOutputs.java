@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
@@ -66,6 +67,7 @@ public final class LostOutputs {
 
   private final LoggedJob job;
   private final ObjectLocations store;
+  private final Predicate<String> answers;
 
   /** The outputs that are out of reach, needed or not, by winning attempt. */
   private final Map<Long, Loss> losses = new LinkedHashMap<>();
@@ -80,7 +82,9 @@ public final class LostOutputs {
   private boolean surveyDue = true;
   private final Deque<Winner> unsurveyed = new ArrayDeque<>();
 
-  public LostOutputs(LoggedJob job, ObjectLocations store) {
+  /** {@code answers} tells whether a peer has a session, though its copies may not count yet. */
+  public LostOutputs(LoggedJob job, ObjectLocations store, Predicate<String> answers) {
+    this.answers = answers;
     this.job = job;
     this.store = store;
   }
@@ -175,6 +179,18 @@ public final class LostOutputs {
     return true;
   }
 
+  /**
+   * Whether all that is missed of this attempt's output has a holder that is back. Its copies count
+   * only once the log has that.
+   */
+  public boolean isComingBack(long winner, long now) {
+    Loss loss = losses.get(winner);
+    return loss != null
+        && !loss.missed.isEmpty()
+        && now - loss.since < Timing.NAP_MILLIS
+        && loss.missed.stream().allMatch(id -> store.awayHolders(id).stream().anyMatch(answers));
+  }
+
   /** The commit needs every part. */
   public boolean partsInReach(long now) {
     boolean all = true;
@@ -258,6 +274,7 @@ public final class LostOutputs {
     return candidates
         .filter(loss -> !loss.restoring && !loss.missed.isEmpty())
         .filter(loss -> asOf - loss.since >= grace(loss, slackMillis))
+        .filter(loss -> !isComingBack(loss.winner.getAttempt(), asOf))
         .map(loss -> loss.winner.getTask())
         .toList();
   }

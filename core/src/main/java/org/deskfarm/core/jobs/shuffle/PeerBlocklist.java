@@ -13,6 +13,10 @@ public final class PeerBlocklist {
   /** A full disk or a missing interpreter may be put right, so a peer gets another chance. */
   private static final long BAN_MILLIS = 60_000;
 
+  /** A job may wait all day for its one able peer, so the others' chances grow rarer. */
+  private static final long LONGEST_BAN_MILLIS = 900_000;
+
+  private final Map<String, Long> firstBarredAt = new HashMap<>();
   private final Map<String, Integer> failuresInARow = new HashMap<>();
   private final Map<String, Long> bannedUntil = new HashMap<>();
   private final Map<Integer, Map<String, Integer>> failedAt = new HashMap<>();
@@ -33,12 +37,17 @@ public final class PeerBlocklist {
   /** Those that have at some time been unable to. */
   private final Set<Host> unable = new HashSet<>();
 
+  /** Those that have failed a task which another then finished. */
+  private final Set<Host> outdone = new HashSet<>();
+
   private final Map<Integer, Integer> failuresOfAble = new HashMap<>();
 
   /** Those whose last failure was excused. Trying them again at once could go on for ever. */
   private final Set<String> unsuited = new HashSet<>();
 
-  public void succeeded(int task, String peer) {
+  public void succeeded(int task, String peer, Set<String> failedOn) {
+    failedOn.forEach(other -> outdone.add(Host.of(task, other)));
+    firstBarredAt.remove(peer);
     able.add(Host.of(task, peer));
     unsuited.remove(peer);
     failuresInARow.remove(peer);
@@ -75,6 +84,10 @@ public final class PeerBlocklist {
     return unable.contains(Host.of(task, peer));
   }
 
+  public boolean outdone(int task, String peer) {
+    return outdone.contains(Host.of(task, peer));
+  }
+
   public int unableCount() {
     return unable.size();
   }
@@ -98,7 +111,8 @@ public final class PeerBlocklist {
 
   public void bar(int task, String peer, long now) {
     gaveUp(task, peer);
-    ban(peer, now + BAN_MILLIS);
+    long barredMillis = now - firstBarredAt.computeIfAbsent(peer, _ -> now);
+    ban(peer, now + Math.clamp(barredMillis / 4, BAN_MILLIS, LONGEST_BAN_MILLIS));
     unsuited.add(peer);
     unable.add(Host.of(task, peer));
   }

@@ -300,14 +300,14 @@ public final class LoggedJob {
     }
   }
 
-  /** Whether a failure there counts against the job. */
-  public boolean failedOn(TaskName task, String peer) {
-    return retryBudget.failedOn(Tasks.key(task), peer);
+  /** The PCs whose failures of the task count against the job. */
+  public Set<String> failedOn(TaskName task) {
+    return retryBudget.failedOn(Tasks.key(task));
   }
 
   /** Whether the task has failed on this PC, and the job would end if it did so again. */
   public boolean endsIfFailsAgainOn(TaskName task, String peer) {
-    return failedOn(task, peer) && retryBudget.isLastTry(Tasks.key(task), peer);
+    return failedOn(task).contains(peer) && retryBudget.isLastTry(Tasks.key(task), peer);
   }
 
   /** Whether every task has a winner, and every object of the output still has three copies. */
@@ -490,6 +490,7 @@ public final class LoggedJob {
         .setMillis(done.getTimes().getRunMillis())
         .setPeer(won.getPeer())
         .setLocalInputBytes(won.getLocalInputBytes())
+        .setDoubts(done.getResult().getDoubtsCount())
         .build();
   }
 

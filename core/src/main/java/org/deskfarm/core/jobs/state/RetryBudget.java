@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.deskfarm.format.wire.Strike;
 import org.deskfarm.format.wire.TaskFailed;
@@ -47,8 +48,8 @@ final class RetryBudget {
     return isSpent(peers, setback.getAlone());
   }
 
-  boolean failedOn(int task, String peer) {
-    return byTask.getOrDefault(task, Map.of()).containsKey(peer);
+  Set<String> failedOn(int task) {
+    return byTask.getOrDefault(task, Map.of()).keySet();
   }
 
   /** Whether the job would fail if the task's code now failed on this PC, among several. */

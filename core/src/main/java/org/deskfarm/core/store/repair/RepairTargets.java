@@ -1,6 +1,7 @@
 package org.deskfarm.core.store.repair;
 
 import static org.deskfarm.core.store.state.AvailabilityHistory.staysByDay;
+import static org.deskfarm.format.Replication.COPIES;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -96,18 +97,26 @@ final class RepairTargets {
     var sources = new Spread(present.stream().map(member -> member.peer).toList());
     if (Placer.isLargeRun(table, id)) {
       // Such runs fill the uplinks, which a copy within a source's switch doesn't use.
+      boolean beside =
+          present.stream().anyMatch(any -> sources.onSwitch(any.peer) < present.size());
       return placer.choose(
           table.size(id),
-          present.stream().flatMap(source -> members.sampleBeside(source.peer).stream()).toList(),
+          beside
+              ? present.stream()
+                  .flatMap(source -> members.sampleBeside(source.peer).stream())
+                  .toList()
+              : members.sampleMissed(sources.eachFloor()),
           member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
           member ->
               Spread.rank(
-                  holders.onMachine(member.peer),
+                  holders.onMachine(member.peer) + sources.onMachine(member.peer),
                   sources.distance(member.peer),
-                  sources.onSwitch(member.peer) > 0 ? 0 : 1,
+                  (sources.onSwitch(member.peer) > 0) == beside ? 0 : 1,
                   ready.test(member) ? 0 : 1),
           Member.Load.MAP_OUTPUT);
     }
+    // A job can't wait for absent holders, so those that are present count for more.
+    int live = mapOutput ? COPIES : 0;
     boolean coveredByDay = table.anyHolder(id, AvailabilityHistory::staysByDay);
     boolean enoughFloors = staying.floors() > 1 && table.kind(id) != ObjectPurpose.CODE;
     ToIntFunction<Member> placeCost =
@@ -128,9 +137,9 @@ final class RepairTargets {
         member -> holders.onPeer(member.peer) == 0 && eligible.test(member),
         member ->
             Spread.rank(
-                holders.onMachine(member.peer),
+                holders.onMachine(member.peer) + live * sources.onMachine(member.peer),
                 placeCost.applyAsInt(member),
-                holders.onSwitch(member.peer),
+                holders.onSwitch(member.peer) + live * sources.onSwitch(member.peer),
                 mapOutput && !placer.depots.includes(member) ? 1 : 0,
                 mapOutput
                     ? 0

@@ -31,7 +31,7 @@ class DoubtedHoldersTest extends OnAJobLog {
     jobs.apply(JobRecord.newBuilder().setJob(job).setLayout(layout).build(), ANN, 1);
     win(job, map(job, 0));
     map = jobs.running(job).winners.maps().iterator().next();
-    losses = new LostOutputs(jobs.running(job), locations());
+    losses = new LostOutputs(jobs.running(job), locations(), _ -> false);
     losses.doubt(holders, 0);
   }
 

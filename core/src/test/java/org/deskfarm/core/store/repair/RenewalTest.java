@@ -163,6 +163,28 @@ class RenewalTest {
     assertThat(given.to().info.getSwitchName()).isEqualTo(source.info.getSwitchName());
   }
 
+  /** Each holder in turn is the one that is left. The office has two switches. */
+  @ParameterizedTest
+  @CsvSource({"1000000, 0", "1000000, 1", "100000000, 0", "100000000, 1"})
+  void theCopiesOfARenewedRunThatAnswerAreNeverAllOnOneSwitch(long size, int last) {
+    var small = new FakeOffice(0, 1);
+    small.switches = 2;
+    small.add(24);
+    small.run(4_000);
+    List<FakePeer> first = List.copyOf(small.peers.subList(0, 3));
+    StoredObject.Builder run =
+        small.write(ObjectIds.first(small.catalogue.openLease()), first).toBuilder();
+    run.getObjectBuilder().setSize(size);
+    small.catalogue.add(run.build(), Purpose.MAP_OUTPUT);
+    small.leader().keepLive(run.getObject().getId(), 3);
+
+    first.stream().filter(peer -> !peer.equals(first.get(last))).forEach(FakePeer::leave);
+    small.run(200);
+
+    assertThat(small.acquires().getFirst().to().info.getSwitchName())
+        .isNotEqualTo(first.get(last).info.getSwitchName());
+  }
+
   @Test
   void aNewLeaderRenewsBeforeItIsSureWhoHasLeft() {
     office.publishedSize = 1_000;

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.StartAttempt;
+import org.deskfarm.format.wire.TaskFailed;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskWon;
 import org.deskfarm.format.wire.Winner;
@@ -77,6 +78,25 @@ final class Fences {
         "runs again, and the log has not counted that");
   }
 
+  /** Promise 5: a departure never counts as a failure. */
+  void requireRealFailure(JobRecord record) {
+    TaskFailed logged = record.getFailed();
+    // A PC refuses a task that needs more memory than it allows without beginning it.
+    long allowance = office.named(logged.getPeer()).info.getTaskMemoryBytes();
+    office.trace.require(
+        (allowance > 0
+                && allowance
+                    < office.ledger.jobs.spec(record.getJob()).getProgram().getMemoryBytes())
+            || office.attempts.stream()
+                .filter(each -> each.task.getJob() == record.getJob() && each.failed())
+                .anyMatch(
+                    each ->
+                        each.name.equals(logged.getTask())
+                            && each.pc.name().equals(logged.getPeer())),
+        "promise 5: no such attempt has failed:",
+        record);
+  }
+
   /** The winners that this record, which is about to be applied, must leave in place. */
   List<Winner> incumbents(JobRecord record) {
     if (!record.hasWon()) {
@@ -118,6 +138,9 @@ final class Fences {
     return office.wiring.soundMillis() >= REACHABLE_MILLIS
         && office.contents.holders(object).stream()
             .anyMatch(
-                pc -> pc.steadyMillis() >= REACHABLE_MILLIS && !office.dropsStreams(pc.name()));
+                pc ->
+                    pc.steadyMillis() >= REACHABLE_MILLIS
+                        && !office.dropsStreams(pc.name())
+                        && !pc.disk.unlistable);
   }
 }

@@ -88,6 +88,9 @@ final class Ledger {
     if (first == null) {
       merges.follow(record, reply);
     }
+    if (record.getJob().hasFailed()) {
+      office.fences.requireRealFailure(record.getJob());
+    }
     if (first != null) {
       trace.require(first.equals(reply), "a repeated request got", reply, "after", first);
     } else if (record.hasStore()) {
@@ -101,6 +104,8 @@ final class Ledger {
     }
     if (record.hasJob() || record.getStore().hasRemove() || record.getStore().hasEmptyTrash()) {
       jobs.followPurges();
+      queries.followPurges();
+    } else if (record.getStore().hasChangeSnapshot()) {
       queries.followPurges();
     }
     if (first == null) {

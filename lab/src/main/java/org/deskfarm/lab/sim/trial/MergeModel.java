@@ -3,6 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,9 +14,11 @@ import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.LogRecord;
 import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.StoreRecord;
+import org.deskfarm.format.wire.StoreRequest;
 
 /** Follows the merges into one folder, and the quota of the user who makes them. */
 final class MergeModel {
@@ -30,7 +33,14 @@ final class MergeModel {
   /** Each file has one chunk. */
   private final NavigableMap<String, Chunk> files = new TreeMap<>();
 
+  /** By the length of the log, how far its user was below the quota from then on. */
+  private final NavigableMap<Integer, Long> room = new TreeMap<>(Map.of(0, Long.MAX_VALUE));
+
   private long trashBytes;
+
+  /** Job code is its user's only other put. */
+  private long codeBytes;
+
   private long quota = Long.MAX_VALUE;
 
   MergeModel(Office office) {
@@ -58,11 +68,49 @@ final class MergeModel {
     } else if (open.containsKey(record.getAddChunks().getLease())) {
       Merge merge = open.get(record.getAddChunks().getLease());
       record.getAddChunks().getChunksList().forEach(chunk -> merge.chunks.add(chunk.getChunk()));
+    } else if (record.hasAddChunks()) {
+      record
+          .getAddChunks()
+          .getChunksList()
+          .forEach(chunk -> codeBytes += chunk.getChunk().getLength());
+    } else if (record.hasAbortPut()) {
+      open.remove(record.getAbortPut().getLease());
     } else if (open.containsKey(record.getCommitPut().getLease())) {
       commit(requireNonNull(open.remove(record.getCommitPut().getLease())), record.getCommitPut());
     } else if (record.hasEmptyTrash()) {
       trashBytes = 0;
+    } else {
+      return;
     }
+    long unfinished =
+        open.values().stream()
+            .flatMap(merge -> merge.chunks.stream())
+            .mapToLong(Chunk::getLength)
+            .sum();
+    room.put(office.history.length(), quota - bytes() - codeBytes - unfinished);
+  }
+
+  /**
+   * A step of a merge was refused, which must have been right at some moment since it was asked.
+   * The client tells of it, since the log has a refusal without its names and chunks.
+   */
+  void requireDeserved(StoreRequest step, int askedAt, Refusal refusal) {
+    Merge merge =
+        open.get(
+            step.hasAddChunks() ? step.getAddChunks().getLease() : step.getCommitPut().getLease());
+    long more =
+        step.getAddChunks().getChunksList().stream()
+            .mapToLong(each -> each.getChunk().getLength())
+            .sum();
+    boolean deserved =
+        switch (refusal.getReason()) {
+          case FORBIDDEN -> Collections.min(room.tailMap(room.floorKey(askedAt)).values()) < more;
+          case NOT_FOUND -> merge == null;
+          // Its holders have left. When the leader may believe that is not modelled.
+          case UNAVAILABLE -> true;
+          default -> !keepsWhatIsThere(step.getCommitPut());
+        };
+    office.trace.require(deserved, "a merge was refused for nothing:", refusal);
   }
 
   private void commit(Merge merge, CommitPut commit) {

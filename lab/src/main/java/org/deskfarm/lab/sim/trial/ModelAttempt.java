@@ -68,6 +68,11 @@ final class ModelAttempt extends AttemptSteps {
     return order.getReplaces() != 0;
   }
 
+  /** Whether its code, or its PC, made it fail. */
+  boolean failed() {
+    return done.getResult().hasFailure();
+  }
+
   @Override
   protected void getInput() {
     note("starts");

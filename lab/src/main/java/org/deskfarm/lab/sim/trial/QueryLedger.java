@@ -21,7 +21,11 @@ import org.deskfarm.format.wire.SubmitJob;
  * The model of queries: each answers for its tables as they were at its submit, and for no others.
  */
 final class QueryLedger {
-  private record Query(SubmitJob spec, List<Long> first, List<Long> second) {}
+  private record Query(SubmitJob spec, List<Long> first, List<Long> second) {
+    Stream<Long> chunks() {
+      return Stream.concat(first.stream(), second.stream());
+    }
+  }
 
   private final Office office;
   private final TrialLog trace;
@@ -37,6 +41,9 @@ final class QueryLedger {
 
   /** By kept answer, the chunks of its tables that were still stored at its commit. */
   private final Map<Long, List<Long>> sources = new TreeMap<>();
+
+  /** The same for those that snapshots had, too. */
+  private final Map<Long, List<Long>> lastingSources = new TreeMap<>();
 
   /** An answer may be given up while a reply that names it is on its way. */
   private final Map<Long, List<Long>> everKept = new TreeMap<>();
@@ -61,8 +68,7 @@ final class QueryLedger {
 
   /** The chunks of running queries' tables. */
   Stream<Long> pinned() {
-    return running.values().stream()
-        .flatMap(query -> Stream.concat(query.first.stream(), query.second.stream()));
+    return running.values().stream().flatMap(Query::chunks);
   }
 
   /** By identity, as for a job. */
@@ -119,16 +125,29 @@ final class QueryLedger {
     }
   }
 
-  /** A purge takes the answers that were lying unread, and no others. */
+  /**
+   * A purge takes the answers that were lying unread, and no others. So does the end of a purged
+   * file's last snapshot.
+   */
   void followPurges() {
     if (!answers.isEmpty()) {
       Set<Long> stored = stored();
       answers.keySet().removeIf(query -> !stored.containsAll(requireNonNull(sources.get(query))));
+      Set<Long> lasting = lasting();
+      answers
+          .keySet()
+          .removeIf(query -> !lasting.containsAll(requireNonNull(lastingSources.get(query))));
     }
   }
 
   private Set<Long> stored() {
     return names.kept().collect(Collectors.toSet());
+  }
+
+  private Set<Long> lasting() {
+    return Stream.concat(
+            names.kept(), names.snapshots().stream().flatMap(name -> names.chunks(name).stream()))
+        .collect(Collectors.toSet());
   }
 
   private void submit(SubmitJob spec, Reply reply) {
@@ -160,11 +179,8 @@ final class QueryLedger {
         rows);
     if (output.isEmpty()) {
       answers.put(status.getJob(), chunks);
-      sources.put(
-          status.getJob(),
-          Stream.concat(query.first.stream(), query.second.stream())
-              .filter(stored()::contains)
-              .toList());
+      sources.put(status.getJob(), query.chunks().filter(stored()::contains).toList());
+      lastingSources.put(status.getJob(), query.chunks().filter(lasting()::contains).toList());
       everKept.put(status.getJob(), chunks);
     } else {
       publisher.accept(output, chunks);

@@ -40,6 +40,9 @@ public final class Trial {
   /** From this seed on, the users make {@link SyncTraffic}. */
   static final long FIRST_SYNCING = 50_000_000;
 
+  /** From this seed on, jobs meet {@link UnmendedFaults}. */
+  static final long FIRST_UNMENDED = 60_000_000;
+
   /** From this seed on, all the seeds below it come again on PCs that share their cores. */
   static final long FIRST_SHARING_CORES = 100_000_000;
 
@@ -79,7 +82,9 @@ public final class Trial {
       if (name >= FIRST_WAKING) {
         allowWaking(office);
       }
-      if (seed >= FIRST_IN_SITES && seed < FIRST_SYNCING) {
+      if (seed >= FIRST_UNMENDED) {
+        new UnmendedFaults(office).play();
+      } else if (seed >= FIRST_IN_SITES && seed < FIRST_SYNCING) {
         playInSites(office, seed);
       } else if (seed >= FIRST_QUERYING) {
         play(office, seed);
@@ -102,7 +107,13 @@ public final class Trial {
 
   private static Office.Plan plan(long seed) {
     var random = new SplittableRandom(~seed);
-    if (seed >= FIRST_SYNCING) {
+    if (seed >= FIRST_UNMENDED) {
+      return new Office.Plan(
+          BANDED_SIZES[random.nextInt(BANDED_SIZES.length)],
+          1 + random.nextInt(3),
+          1 + random.nextInt(2),
+          random.nextBoolean() ? BANDED_TRUNKS[0] : 0);
+    } else if (seed >= FIRST_SYNCING) {
       return plan(seed % FIRST_CROWD);
     } else if (seed >= FIRST_IN_SITES) {
       return planInSites(random, seed % 2 == 0);

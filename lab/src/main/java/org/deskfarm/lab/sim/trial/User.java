@@ -102,7 +102,7 @@ final class User {
                   new Upload(
                       begun.getStore().getPutBegun(), files.size(), files, new ArrayList<>(), done);
               upload.commit.mergeFrom(others);
-              upload.leavesOut = true;
+              upload.merges = true;
               upload.next();
             }));
   }
@@ -255,7 +255,7 @@ final class User {
     private final CommitPut.Builder commit = CommitPut.newBuilder();
     private final List<Long> objects;
     private final Consumer<Reply> done;
-    private boolean leavesOut;
+    private boolean merges;
     private int written;
     private long size;
 
@@ -271,10 +271,10 @@ final class User {
 
     void next() {
       if (written == chunks) {
-        if (files.isEmpty()) {
+        if (files.isEmpty() && !merges) {
           commit.addFilesBuilder().setSize(size).setIndivisible(chunks < 4 && random.nextBoolean());
         }
-        change(StoreRequest.newBuilder().setCommitPut(commit.setLease(lease)), done);
+        step(StoreRequest.newBuilder().setCommitPut(commit.setLease(lease)), done);
         return;
       }
       long id = firstId + written;
@@ -297,10 +297,22 @@ final class User {
             .addFilesBuilder()
             .setName(files.get(written))
             .setSize(chunk.getLength())
-            .setLeftOut(leavesOut && random.nextInt(8) == 0);
+            .setLeftOut(merges && random.nextInt(8) == 0);
       }
       written++;
       store(chunk.build(), new ModelWrite(station, chunk.getObject(), Place.getDefaultInstance()));
+    }
+
+    private void step(StoreRequest.Builder request, Consumer<Reply> answered) {
+      int askedAt = office.history.length();
+      change(
+          request,
+          reply -> {
+            if (merges && reply.hasRefusal()) {
+              office.ledger.merges.requireDeserved(request.build(), askedAt, reply.getRefusal());
+            }
+            answered.accept(reply);
+          });
     }
 
     private void store(Chunk chunk, ModelWrite write) {
@@ -311,7 +323,7 @@ final class User {
                 .setFile(files.isEmpty() ? 0 : written - 1)
                 .setChunk(chunk)
                 .addAllCopies(stored.getCopiesList());
-            change(StoreRequest.newBuilder().setAddChunks(add), unlessRefused(done, _ -> next()));
+            step(StoreRequest.newBuilder().setAddChunks(add), unlessRefused(done, _ -> next()));
           },
           () -> station.loop.after(RETRY_MILLIS, () -> store(chunk, write)));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,29 @@ class CutOffFloorTest {
       // The scene judges each rerun. One is right if the three happen to hold a run's copies.
       rerunsWithIllReaders(new Scene(seed, new Office.Plan(12, 2, 1, 40_000_000), 12), 3);
     }
+  }
+
+  /** Each try on a PC that passes no data costs a minute. */
+  @EverySeed
+  void aReduceThatStoodStillOnAPcGoesToOthersFirst(long seed) {
+    var scene = new Scene(seed, 8);
+    scene.submit(scene.job(Code.Kind.STEADY, 10_000, 1));
+    Pc home = scene.awaitAttempt(attempt -> attempt.task.hasReduce()).pc;
+    int earlier = scene.office.attempts.size();
+    home.crash();
+    home.start();
+    scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.DROPS_STREAMS);
+
+    Supplier<List<Pc>> readers =
+        () ->
+            scene.office.attempts.stream()
+                .skip(earlier)
+                .filter(attempt -> attempt.task.hasReduce())
+                .map(attempt -> attempt.pc)
+                .toList();
+    scene.office.await("it has had six tries", 900_000, () -> readers.get().size() >= 6);
+
+    assertThat(readers.get()).doesNotHaveDuplicates();
   }
 
   private static void awaitRunOnlyOn(List<Pc> floor, Scene scene, long job) {

@@ -3,6 +3,7 @@ package org.deskfarm.lab.sim.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.deskfarm.core.env.Timing;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
 
@@ -59,6 +60,76 @@ class DoubtedOutputsTest {
     scene.office.pcs.getLast().longestTaskMillis = 0;
 
     scene.awaitCommit(scene.submit(scene.generator(500, 1)));
+  }
+
+  @EverySeed
+  void aBusyPcIsAskedSinceItMayHaveWhatTheOthersLack(long seed) {
+    var scene = new Scene(seed, 4);
+    scene.submit(scene.generator(3_000_000, 1));
+    scene.office.timeline.runFor(5_000);
+    Pc busy = onlySound(scene, scene.awaitAttempt(_ -> true).pc);
+
+    assertMapsCountOnlyFrom(busy, scene, scene.submit(scene.job(Code.Kind.STEADY, 500, 2)));
+  }
+
+  @EverySeed
+  void aJobOfHigherPriorityIsAwaitedWithNoNeedlessRuns(long seed) {
+    var scene = new Scene(seed, 4);
+    scene.submit(scene.generator(200_000, 1));
+    scene.office.timeline.runFor(5_000);
+    ModelAttempt first = scene.awaitAttempt(_ -> true);
+    Pc busy = onlySound(scene, first.pc);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 2).setPriority(-1));
+    scene.office.timeline.runFor(60_000);
+
+    assertThat(scene.running()).noneMatch(any -> any.task.getJob() == job);
+    assertThat(scene.status(job).toString()).containsPattern("is doubted.*" + busy.name());
+    assertThat(scene.running()).contains(first);
+    scene.awaitCommit(first.task.getJob());
+    assertMapsCountOnlyFrom(busy, scene, job);
+  }
+
+  @EverySeed
+  void aNewLeaderKnowsWhichPcHadNoDoubt(long seed) {
+    var scene = new Scene(seed, 9);
+    Pc leader = scene.office.leader();
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 2));
+    Pc sound = onlySound(scene, scene.awaitAttempt(any -> !any.pc.equals(leader)).pc);
+    scene.awaitWinners(job, false, 1);
+
+    sound.leave();
+    leader.crash();
+    scene.office.timeline.runFor(40_000);
+
+    assertThat(scene.winners(job, false)).extracting(Winner::getPeer).containsOnly(sound.name());
+    sound.start();
+    assertMapsCountOnlyFrom(sound, scene, job);
+  }
+
+  @EverySeed
+  void theOthersAreNotBelievedJustBecauseThatPcHasLeft(long seed) {
+    var scene = new Scene(seed, 7);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 2));
+    Pc sound = onlySound(scene, scene.awaitAttempt(_ -> true).pc);
+    scene.awaitWinners(job, false, 1);
+
+    sound.leave();
+    scene.office.timeline.runFor(3 * Timing.NAP_MILLIS);
+
+    assertThat(scene.winners(job, false)).extracting(Winner::getPeer).containsOnly(sound.name());
+    scene.office.pcs.forEach(pc -> pc.doubts = _ -> List.of());
+    assertThat(scene.awaitCommit(job).getFailedAttempts()).isZero();
+  }
+
+  private static Pc onlySound(Scene scene, Pc sound) {
+    scene.office.pcs.forEach(pc -> pc.doubts = _ -> pc.equals(sound) ? List.of() : MISSING);
+    return sound;
+  }
+
+  private static void assertMapsCountOnlyFrom(Pc sound, Scene scene, long job) {
+    scene.awaitWinners(job, true, 1);
+    assertThat(scene.winners(job, false)).extracting(Winner::getPeer).containsOnly(sound.name());
+    scene.awaitCommit(job);
   }
 
   @EverySeed

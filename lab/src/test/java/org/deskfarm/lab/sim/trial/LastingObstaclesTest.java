@@ -23,6 +23,7 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -193,6 +194,58 @@ class LastingObstaclesTest {
       assertThat(scene.awaitEnd(job).getState())
           .isEqualTo(freed ? JobState.COMMITTED : JobState.FAILED);
     }
+  }
+
+  /** Here the task twice goes back to a PC whose failures no longer count. */
+  @Test
+  void thatWaitDoesNotBeginAgain() {
+    aLastTryWaitsTwoMinutesForThePcThatHasYetToTry(19);
+  }
+
+  @EverySeed
+  void aJobWaitsForTheOnlyPcThatHasRunItsTasksAndNamesIt(long seed) {
+    for (Pc.Defect lack : List.of(Pc.Defect.LACKS_INTERPRETER, Pc.Defect.CRASHES_TASKS)) {
+      var scene = new Scene(seed, 4);
+      Pc able = scene.office.pcs.getLast();
+      // Three PCs' failures of the code would end it before any task has shown the difference.
+      scene.quarantine("pc1");
+      spoilAllBut(scene, List.of(able), lack);
+      long job = scene.submit(scene.generator(1_000, 20));
+      scene.awaitWinners(job, false, 4);
+
+      able.leave();
+      scene.office.runFor(200_000);
+      Pc leader = scene.office.leader();
+      leader.crash();
+      leader.start();
+      scene.office.runFor(400_000);
+
+      assertThat(scene.status(job).getStall().getObstacle())
+          .contains("away or busy: " + able.name(), "this PC");
+      able.start();
+      scene.awaitCommit(job);
+    }
+  }
+
+  @EverySeed
+  void noRangeWaitsForAPcThatNeverListsItsDisk(long seed) {
+    var scene = new Scene(seed, 9);
+    UnmendedFaults.neverReconcile(scene.office.pcs.getLast());
+    scene.office.runFor(5_000);
+
+    scene.awaitCommit(scene.submit(scene.job(Code.Kind.STEADY, 300, 9)));
+  }
+
+  @EverySeed
+  void norDoesAJobThatNoOtherPcCanHost(long seed) {
+    var scene = new Scene(seed, 9);
+    UnmendedFaults.neverReconcile(scene.office.pcs.getLast());
+    spoilAllBut(scene, List.of(), Pc.Defect.LACKS_INTERPRETER);
+    scene.office.runFor(5_000);
+    long job = scene.submit(scene.generator(300, 1));
+    scene.office.ledger.jobs.mayFail.add(job);
+
+    assertThat(scene.awaitEnd(job).getFailure()).contains("no interpreter");
   }
 
   @ParameterizedTest

@@ -66,6 +66,13 @@ class NeedlessRerunsTest {
     assertThat(scene.status(1).getFigures().getFinishedMapsRerun()).isZero();
   }
 
+  /** In these seeds their sessions have ended by then. */
+  @Test
+  void soDoHoldersThatHaveToJoinAgain() {
+    holdersThatWakeWhileTheRerunIsBeingLoggedPreventIt(7);
+    holdersThatWakeWhileTheRerunIsBeingLoggedPreventIt(12);
+  }
+
   /** The floor may have no other PC to take the copy. */
   @EverySeed
   void aLastCopyIsRescuedSoThatItsHolderMaySleepToo(long seed) {

@@ -11,6 +11,7 @@ import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.Remove;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
@@ -162,6 +163,29 @@ class QueriesTest {
     Map<Long, JobImage> remembered = scene.office.history.books().jobs;
     assertThat(remembered).hasSizeLessThan(510);
     assertThat(remembered.get(job).getArchived()).isFalse();
+  }
+
+  @Test
+  void anAnswerOutlivesAPurgeDuringItsQueryButNotTheFilesLastSnapshot() {
+    long query = submit(1, 5, "", 0);
+    var snapshot = SnapshotChange.newBuilder().setPath(Scene.INPUT).setName("0");
+    change(StoreRequest.newBuilder().setChangeSnapshot(snapshot));
+    change(
+        StoreRequest.newBuilder()
+            .setRemove(Remove.newBuilder().setPath(Scene.INPUT).setPurge(true)));
+    scene.office.await("it commits", 60_000, () -> !scene.office.ledger.queries.keeps(query));
+    long chunk = scene.office.history.answer(query).getChunks(0).getObject().getId();
+    scene.office.runFor(5_000);
+    assertThat(scene.office.contents.holders(chunk)).isNotEmpty();
+
+    change(StoreRequest.newBuilder().setChangeSnapshot(snapshot.setRemove(true)));
+    scene.office.runFor(5_000);
+
+    assertThat(scene.office.contents.holders(chunk)).isEmpty();
+  }
+
+  private void change(StoreRequest.Builder request) {
+    scene.user.<Reply>await("it is changed", done -> scene.user.change(request, done));
   }
 
   private long submit(long seed, int pcs, String output, int broadcastRows) {

@@ -31,7 +31,7 @@ final class Scene {
   }
 
   Scene(long seed, Office.Plan plan, int chunks) {
-    office = new Office(seed, plan, null);
+    office = new Office(seed, plan, EverySeed.Source.TRACED == null ? null : System.out::println);
     user = new User(office, new Identity(Identity.Role.ADMIN, User.NAME));
     user.await("the code is put", user::putCode);
     user.<Reply>await("the input is put", done -> user.put(INPUT, chunks, done));

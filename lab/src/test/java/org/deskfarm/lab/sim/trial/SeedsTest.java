@@ -101,6 +101,15 @@ class SeedsTest {
   }
 
   @Test
+  @Tag("slow")
+  void aJobCommitsOrNamesItsInputThoughSomePcsFailForGood() {
+    List<Trial.Outcome> outcomes =
+        Seeds.run(Trial.FIRST_UNMENDED, Trial.FIRST_UNMENDED + 59, THREADS);
+
+    assertThat(outcomes).hasSize(60).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyAndItsTraceChangesNothing() {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();

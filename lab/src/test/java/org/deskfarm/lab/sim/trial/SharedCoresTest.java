@@ -97,7 +97,8 @@ class SharedCoresTest {
   void aReserveBacksUpTheOnlyPeerOnDuty(long seed) {
     var scene = new Scene(seed, new Office.Plan(5, 1, 2, 0).sharingCores(), 12);
     long job = scene.submit(scene.generator(1_000, 7));
-    scene.awaitWinners(job, false, 4);
+    // By the fourth winner, the last task may have begun at the usual speed.
+    scene.office.await("five have begun", 120_000, () -> scene.office.attempts.size() >= 5);
 
     hosts(scene).getFirst().slowness = 10_000;
     JobFigures figures = scene.awaitCommit(job);

@@ -84,7 +84,7 @@ class StuckJobsTest {
   }
 
   @EverySeed
-  void aJobThatNoPcPresentCanHostFailsThoughOthersOnceRanIt(long seed) {
+  void aJobThatNoPcCanHostFailsThoughOthersOnceRanIt(long seed) {
     for (boolean reducing : List.of(true, false)) {
       var scene = new Scene(seed, 7);
       SubmitJob.Builder spec = scene.job(Code.Kind.STEADY, 2_000, 1).setMaps(reducing ? 1 : 12);
@@ -94,6 +94,13 @@ class StuckJobsTest {
 
       scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.LACKS_INTERPRETER);
       scene.winners(job, false).forEach(map -> scene.office.named(map.getPeer()).leave());
+      if (!reducing) {
+        // Nothing shows yet that those have lost the interpreter too.
+        scene.office.runFor(240_000);
+        assertThat(scene.status(job).getStall().getObstacle())
+            .contains("away", scene.winners(job, false).getFirst().getPeer(), "no interpreter");
+        scene.office.pcs.forEach(Pc::start);
+      }
 
       scene.office.await(
           "it ends", reducing ? 30_000 : 240_000, () -> scene.office.ledger.outcome(job) != null);

@@ -1,0 +1,103 @@
+package org.deskfarm.engine.process;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.deskfarm.engine.process.Seccomp.Match;
+
+/**
+ * Counts the processes that exit with 126 or 127, by which shells, the loader and the likes of
+ * {@code xargs} say that a program couldn't be started. The kernel tells of each, even if its
+ * complaint is discarded and a pipeline hides its status. See journal/disturbed-tasks.md.
+ */
+public final class FailedStarts {
+  private static final int MOST_DOUBTS = 8;
+
+  /** Inherited, as the kernel's filter is. */
+  private static final ThreadLocal<FailedStarts> OF_THREAD =
+      new InheritableThreadLocal<>() {
+        @Override
+        protected FailedStarts initialValue() {
+          var starts = new FailedStarts();
+          if (Seccomp.CAN_NOTIFY) {
+            Listener.watchThisThread(starts.count);
+          }
+          return starts;
+        }
+      };
+
+  private final AtomicLong count = new AtomicLong();
+
+  private FailedStarts() {}
+
+  /** Among all that this thread starts after its first call. None, if this system can't tell. */
+  public static FailedStarts ofThisThread() {
+    return OF_THREAD.get();
+  }
+
+  /** A doubt for each since the last call, so that one which all PCs have hides no other. */
+  public List<String> take() {
+    return LongStream.rangeClosed(1, Math.min(count.getAndSet(0), MOST_DOUBTS))
+        .mapToObj("a program could not be started (%d)"::formatted)
+        .toList();
+  }
+
+  private static final class Listener {
+    private static final MethodHandle POLL = CLibrary.function("poll", CLibrary.WORDS);
+    private static final MethodHandle IOCTL = CLibrary.function("ioctl", 2);
+    private static final int EXIT_GROUP = 231;
+    private static final int READABLE = 1;
+    private static final int POLL_RESULT_AT = 6;
+    private static final int NOTICE_WORDS = 10;
+    private static final long RECEIVE = 0xC0502100L;
+    private static final long SEND = 0xC0182101L;
+    private static final long CARRY_ON = 1L << 32;
+
+    static void watchThisThread(AtomicLong count) {
+      // It starts first, or it would have the filter too, and wait for its own end.
+      var descriptor = new CompletableFuture<Integer>();
+      Thread.ofPlatform()
+          .daemon()
+          .inheritInheritableThreadLocals(false)
+          .name("failed-starts")
+          .start(() -> listen(descriptor.join(), count));
+      descriptor.complete(
+          Seccomp.notifyOf(List.of(Match.is(EXIT_GROUP, 0, 126), Match.is(EXIT_GROUP, 0, 127))));
+    }
+
+    /** Returns once all that have the filter have ended. */
+    private static void listen(int descriptor, AtomicLong count) {
+      if (descriptor < 0) {
+        return;
+      }
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment poll = arena.allocateFrom(JAVA_INT, descriptor, READABLE);
+        MemorySegment notice = arena.allocate(JAVA_LONG, NOTICE_WORDS);
+        MemorySegment answer = arena.allocateFrom(JAVA_LONG, 0, 0, CARRY_ON);
+        while (true) {
+          if (CLibrary.call(POLL, poll.address(), 1, -1) < 0) {
+            continue;
+          }
+          if ((poll.get(JAVA_SHORT, POLL_RESULT_AT) & READABLE) == 0) {
+            return;
+          }
+          if (CLibrary.call(IOCTL, descriptor, RECEIVE, notice.fill((byte) 0).address()) == 0) {
+            count.incrementAndGet();
+            answer.set(JAVA_LONG, 0, notice.get(JAVA_LONG, 0));
+            CLibrary.call(IOCTL, descriptor, SEND, answer.address());
+          }
+        }
+      } finally {
+        CLibrary.call(CLibrary.CLOSE, descriptor);
+      }
+    }
+  }
+}
