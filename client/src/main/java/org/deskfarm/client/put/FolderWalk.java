@@ -1,7 +1,5 @@
 package org.deskfarm.client.put;
 
-import org.deskfarm.format.text.InputNames;
-import org.deskfarm.core.store.state.Paths;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemLoopException;
