@@ -6,8 +6,8 @@
 
 **Cause.** A sum has 38 digits, so DuckDB cuts the decimals of whatever must share its type. Only products and percentiles were watched.
 
-**Fix.** As for [products](widened_product_rounds_its_neighbours.md). If the rounded value is a constant or has a declared type, the guessed column beside it becomes the double. [Guessed decimals](../guessed-decimals.md) has the design.
+**Fix.** As for [products](widened_product_rounds_its_neighbours.md). [Guessed decimals](../guessed-decimals.md) has the design.
 
 **Test.** `GuessedDecimalsTest.answersAsDoublesDo` and `aSumOfAmountsStaysExactBeside`.
 
-**Cost.** In that statement every use of that column is a double, its sum too.
+**Cost.** At first every use of that column became a double, which was [a bug](capped_sum_makes_amounts_doubles.md).

@@ -6,7 +6,7 @@
 
 **Cause.** `GuessedDecimals` knew three aggregates by name. A macro and `list_aggregate` reach them under other names, and `fill` interpolates too.
 
-**Fix.** `Interpolations` knows all of them, in a syntax tree and in a plan. I listed DuckDB's macros to be sure that there are two. An aggregate whose name is computed is taken to interpolate.
+**Fix.** `DecimalLosses` finds all of them in the plan, where macros and computed names have been worked out.
 
 **Test.** `TableEdgesIT.theMedianOfAListLiesBetweenItsMiddleValues`, and `GuessedDecimalsTest`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The cure for overflowing products gave them 38 digits. Where two decimal types need more together, DuckDB keeps the whole digits and cuts the decimals.
 
-**Fix.** Any cast of DuckDB's own that drops decimals is found in the plan, and the finer column is then seen as a `DOUBLE`. [Guessed decimals](../guessed-decimals.md) has the design.
+**Fix.** Any cast of DuckDB's own that drops decimals is found in the plan, and its operands are given room for them. [Guessed decimals](../guessed-decimals.md) has the design.
 
 **Test.** `GuessedDecimalsTest.answersAsDoublesDo`, with 160 seeded statements. 44 of that class's 198 cases failed before.
 
-**Cost.** Such an answer is a double.
+**Cost.** An answer that needs over 38 digits is a double.

@@ -1,137 +1,223 @@
 package org.deskfarm.sql.plan;
 
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import java.util.HashMap;
-import java.util.HashSet;
+import static org.deskfarm.format.schema.ColumnTypes.LONG_PRECISION;
+import static org.deskfarm.format.schema.ColumnTypes.SHORT_PRECISION;
+
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanExpression.Form;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
-import org.deskfarm.sql.plan.GuessedValues.Origin;
+import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.plan.GuessedValues.Source;
 import org.deskfarm.sql.plan.GuessedValues.Value;
-import org.jspecify.annotations.Nullable;
+import org.deskfarm.sql.plan.Site.Origin;
 
-/** Finds where a plan would round or overflow only because a column's type was guessed. */
+/**
+ * Finds where a plan would round or overflow only because a column's type was guessed, and asks for
+ * casts that cure it. Only a cast that keeps every digit may reach another expression.
+ */
 final class DecimalLosses {
-  /** How a guessed column must be seen instead. The later cures more. */
-  enum Cure {
-    WIDE,
-    DOUBLE
-  }
+  static final Set<String> PRODUCTS = Set.of("*", "multiply");
 
-  private static final Set<String> PRODUCTS = Set.of("*", "multiply");
+  /** Their values may lie between their arguments', and yet have no more decimals. */
+  private static final Set<String> INTERPOLATIONS =
+      Set.of("median", "quantile_cont", "mad", "fill");
+
+  /** They take a list, and the name of an aggregate. */
+  private static final Set<String> BY_NAME =
+      Set.of("aggregate", "array_aggr", "array_aggregate", "list_aggr", "list_aggregate");
 
   /** A type with fewer may not hold an amount. */
   private static final int FEWEST_WHOLE_DIGITS = 14;
 
-  private final GuessedValues values;
-  private final Map<Origin, Cure> cures = new HashMap<>();
+  /** These leave a total as many whole digits as a BIGINT has. */
+  private static final int MOST_DECIMALS = LONG_PRECISION - SHORT_PRECISION;
 
-  /** Values that are not guessed themselves are rounded to these. */
-  private final Set<SqlType> tooCoarse = new HashSet<>();
+  /** A recursion's decimals may grow for ever. */
+  private static final int MOST_EXACT_ROUNDS = 3;
 
-  private DecimalLosses(GuessedValues values) {
-    this.values = values;
-  }
-
-  /**
-   * @param onDoubles of the same statement, with every guessed column a DOUBLE
-   */
-  static Map<Origin, Cure> cures(GuessedValues values, GuessedValues onDoubles) {
-    var losses = new DecimalLosses(values);
-    values.all().forEach(losses::check);
-    losses.checkConstants(onDoubles);
-    values.all().stream()
-        .filter(each -> losses.tooCoarse.contains(each.expression().getType()))
-        .forEach(each -> losses.need(each.origin(), Cure.DOUBLE));
-    return losses.cures;
-  }
-
-  private void check(Value value) {
-    PlanExpression expression = value.expression();
-    SqlType type = expression.getType();
-    if (Interpolations.include(expression)) {
-      need(value.origin(), Cure.DOUBLE);
-    } else if (PRODUCTS.contains(expression.getFunction())) {
-      if (type.getPrecision() == ColumnTypes.SHORT_PRECISION || isCramped(type)) {
-        needRoom(value);
-      }
-    } else if (expression.getForm() == Form.CAST && !value.chosen()) {
-      SqlType from = expression.getArguments(0).getType();
-      if (rounds(from, type) && !value.guessed()) {
-        tooCoarse.add(type);
-      } else if (rounds(from, type)) {
-        need(value.origin(), Cure.DOUBLE);
-      } else if (isCramped(type) && wholeDigits(type) < wholeDigits(from)) {
-        needRoom(value);
-      }
-    }
-  }
-
-  /** The optimiser has worked out their casts, so only the other plan shows what they were. */
-  private void checkConstants(GuessedValues onDoubles) {
-    Map<Double, Long> own = counted(values);
-    Map<Double, Long> written = counted(onDoubles);
-    List<BigDecimal> lost =
-        written.keySet().stream()
-            .filter(each -> written.getOrDefault(each, 0L) > own.getOrDefault(each, 0L))
-            .map(BigDecimal::valueOf)
-            .toList();
-    for (PlanExpression constant : numbers(values).distinct().toList()) {
-      var number = new BigDecimal(constant.getConstant());
-      int scale = constant.getType().getScale();
-      if (lost.stream()
-          .anyMatch(
-              each ->
-                  each.compareTo(number) != 0
-                      && each.setScale(scale, RoundingMode.HALF_UP).compareTo(number) == 0)) {
-        tooCoarse.add(constant.getType());
-      }
-    }
-  }
-
-  /** DuckDB keeps to 18 digits unless an operand has more. */
-  private void needRoom(Value value) {
-    boolean wide = value.expression().getType().getPrecision() > ColumnTypes.SHORT_PRECISION;
-    need(value.origin(), wide ? Cure.DOUBLE : Cure.WIDE);
-  }
-
-  private void need(@Nullable Origin origin, Cure cure) {
-    if (origin != null && cures.get(origin) != Cure.DOUBLE) {
-      cures.put(origin, cure);
-    }
-  }
-
-  private static Map<Double, Long> counted(GuessedValues values) {
-    return numbers(values)
-        .collect(
-            Collectors.groupingBy(
-                each -> Double.valueOf(each.getConstant()), Collectors.counting()));
-  }
-
-  private static Stream<PlanExpression> numbers(GuessedValues values) {
-    return values.all().stream()
-        .map(Value::expression)
-        .filter(each -> isFractional(each.getType()) && each.getConstant().matches("-?[\\d.].*"));
-  }
-
-  private static boolean rounds(SqlType from, SqlType to) {
-    if (to.getKind() == Kind.DECIMAL) {
+  private record Conversion(SqlType from, SqlType to) {
+    boolean rounds() {
       return from.getKind() == Kind.DECIMAL ? from.getScale() > to.getScale() : isFractional(from);
     }
-    return IntStream.range(0, Math.min(from.getMembersCount(), to.getMembersCount()))
-        .anyMatch(at -> rounds(from.getMembers(at).getType(), to.getMembers(at).getType()));
+
+    boolean mayOverflow() {
+      return isCramped(to) && wholeDigits(to) < wholeDigits(from);
+    }
   }
 
-  private static boolean isFractional(SqlType type) {
+  private final GuessedValues values;
+  private final Map<PlanExpression, SqlType> roundedConstants;
+  private final DecimalCasts casts;
+
+  /** Values that DuckDB keeps to 18 digits, as it does unless an operand has more. */
+  private final List<Value> narrow = new ArrayList<>();
+
+  private final List<Runnable> cures = new ArrayList<>();
+  private final List<Value> remainders = new ArrayList<>();
+
+  DecimalLosses(
+      GuessedValues values, Map<PlanExpression, SqlType> roundedConstants, DecimalCasts casts) {
+    this.values = values;
+    this.roundedConstants = roundedConstants;
+    this.casts = casts;
+    values.all().stream().filter(each -> each.expression().hasFunction()).forEach(this::checkCall);
+    values.meetings().forEach(this::checkMeeting);
+  }
+
+  /** Whether the answer could be worse than that on doubles. */
+  boolean areGrave() {
+    return !cures.isEmpty();
+  }
+
+  boolean exist() {
+    return areGrave() || !remainders.isEmpty();
+  }
+
+  /** Asks for those cures that need no slots. */
+  void widenColumns() {
+    for (Value value : narrow) {
+      Origin origin = value.origin();
+      if (origin != null) {
+        var _ =
+            casts.want(
+                new Source(origin, value.type(), true),
+                type ->
+                    SqlTypes.decimal(
+                        Math.max(type.getPrecision(), SHORT_PRECISION + 1), type.getScale()));
+      }
+    }
+  }
+
+  void cure() {
+    cures.forEach(Runnable::run);
+    var _ = recast(remainders, type -> withWholeDigits(type, SHORT_PRECISION));
+  }
+
+  private void checkCall(Value call) {
+    String name = call.expression().getFunction();
+    if (name.equals("%") && call.type().getKind() == Kind.DOUBLE) {
+      // DuckDB takes doubles if the operands' digits together are too many.
+      call.arguments().stream()
+          .map(values::resolved)
+          .filter(each -> each.expression().getForm() == Form.CAST)
+          .map(each -> each.arguments().getFirst())
+          .filter(each -> each.guessed() && wholeDigits(each.type()) > SHORT_PRECISION)
+          .forEach(remainders::add);
+    } else if (call.guessed() && interpolates(call.expression())) {
+      cures.add(() -> makeDoubles(call.arguments()));
+    } else if (call.guessed() && PRODUCTS.contains(name)) {
+      if (call.type().getPrecision() == SHORT_PRECISION) {
+        narrow.add(call);
+      }
+      if (call.type().getPrecision() == SHORT_PRECISION || isCramped(call.type())) {
+        cures.add(() -> makeDoubles(call.arguments()));
+      }
+    }
+  }
+
+  private void checkMeeting(List<Value> operands) {
+    if (operands.stream().noneMatch(Value::guessed)) {
+      return;
+    }
+    List<Conversion> roundings = new ArrayList<>();
+    for (Value operand : operands) {
+      List<Conversion> own = conversions(values.resolved(operand).expression()).toList();
+      own.stream().filter(Conversion::rounds).forEach(roundings::add);
+      if (operand.guessed() && own.stream().anyMatch(Conversion::mayOverflow)) {
+        if (operand.type().getPrecision() == SHORT_PRECISION) {
+          narrow.add(operand);
+        }
+        cures.add(() -> makeDoubles(operands));
+      }
+    }
+    roundings.stream()
+        .max(Comparator.comparingInt(each -> decimals(each.from())))
+        .ifPresent(finest -> cures.add(() -> keepDecimals(operands, finest)));
+  }
+
+  /** DuckDB's common type keeps the whole digits, up to 38, and then cuts the decimals. */
+  private void keepDecimals(List<Value> operands, Conversion rounding) {
+    int decimals = decimals(rounding.from());
+    int room = LONG_PRECISION - decimals;
+    UnaryOperator<SqlType> change =
+        rounding.to().getPrecision() == LONG_PRECISION
+            ? type -> withWholeDigits(type, room)
+            : type ->
+                type.equals(rounding.to())
+                    ? SqlTypes.decimal(Math.min(wholeDigits(type), room) + decimals, decimals)
+                    : type;
+    if (decimals > MOST_DECIMALS || !recast(operands, change)) {
+      makeDoubles(operands);
+    }
+  }
+
+  private boolean recast(List<Value> operands, UnaryOperator<SqlType> change) {
+    boolean any = false;
+    for (Source source : sources(operands)) {
+      any |= casts.rounds(source) < MOST_EXACT_ROUNDS && casts.want(source, change);
+    }
+    return any;
+  }
+
+  private void makeDoubles(List<Value> operands) {
+    for (Source source : sources(operands)) {
+      var _ = !source.shared() && casts.want(source, _ -> SqlTypes.of(Kind.DOUBLE));
+    }
+  }
+
+  private List<Source> sources(List<Value> operands) {
+    return operands.stream()
+        .filter(Value::guessed)
+        .flatMap(each -> values.sources(each).stream())
+        .toList();
+  }
+
+  private Stream<Conversion> conversions(PlanExpression value) {
+    if (value.getForm() == Form.CAST) {
+      return conversions(value.getArguments(0).getType(), value.getType());
+    }
+    return constantsOf(value)
+        .flatMap(
+            constant ->
+                Stream.ofNullable(roundedConstants.get(constant))
+                    .map(written -> new Conversion(written, constant.getType())));
+  }
+
+  private static Stream<PlanExpression> constantsOf(PlanExpression value) {
+    if (value.getForm() == Form.NESTED) {
+      return value.getArgumentsList().stream().flatMap(DecimalLosses::constantsOf);
+    }
+    return Stream.of(value)
+        .filter(each -> each.hasConstant() && each.getType().getKind() == Kind.DECIMAL);
+  }
+
+  private static Stream<Conversion> conversions(SqlType from, SqlType to) {
+    if (to.getKind() == Kind.DECIMAL) {
+      return Stream.of(new Conversion(from, to));
+    }
+    return IntStream.range(0, Math.min(from.getMembersCount(), to.getMembersCount()))
+        .boxed()
+        .flatMap(at -> conversions(from.getMembers(at).getType(), to.getMembers(at).getType()));
+  }
+
+  private static boolean interpolates(PlanExpression call) {
+    return INTERPOLATIONS.contains(
+        BY_NAME.contains(call.getFunction())
+            ? call.getArguments(1).getConstant().toLowerCase(Locale.ROOT)
+            : call.getFunction());
+  }
+
+  static boolean isFractional(SqlType type) {
     return type.getKind() == Kind.DECIMAL
         || type.getKind() == Kind.DOUBLE
         || type.getKind() == Kind.FLOAT;
@@ -140,11 +226,18 @@ final class DecimalLosses {
   /** DuckDB gives a result the digits that it needs, up to one of two limits. */
   private static boolean isCramped(SqlType type) {
     return wholeDigits(type) < FEWEST_WHOLE_DIGITS
-        && (type.getPrecision() == ColumnTypes.SHORT_PRECISION
-            || type.getPrecision() == ColumnTypes.LONG_PRECISION);
+        && (type.getPrecision() == SHORT_PRECISION || type.getPrecision() == LONG_PRECISION);
+  }
+
+  private static SqlType withWholeDigits(SqlType type, int most) {
+    return SqlTypes.decimal(Math.min(wholeDigits(type), most) + type.getScale(), type.getScale());
   }
 
   private static int wholeDigits(SqlType type) {
     return type.getPrecision() - type.getScale();
+  }
+
+  private static int decimals(SqlType type) {
+    return type.getKind() == Kind.DECIMAL ? type.getScale() : Integer.MAX_VALUE;
   }
 }

@@ -1,26 +1,27 @@
 package org.deskfarm.sql.plan;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
-import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.SqlTypes;
-import org.deskfarm.sql.plan.DecimalLosses.Cure;
-import org.deskfarm.sql.plan.GuessedValues.Origin;
+import org.deskfarm.sql.plan.GuessedValues.Source;
+import org.deskfarm.sql.plan.GuessedValues.Value;
+import org.deskfarm.sql.plan.Site.Slot;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a guessed DECIMAL from giving a worse answer than a DOUBLE would. While the plan has {@link
- * DecimalLosses}, the statement is shown the columns that cause them with more digits, or as
- * doubles. A percentile gets a cast of its own first, so that a sum beside it stays exact.
+ * Keeps a guessed DECIMAL from giving a worse answer than a DOUBLE would, by adding casts to one
+ * statement until its plan has no {@link DecimalLosses}.
  */
 final class GuessedDecimals {
   /**
@@ -30,132 +31,197 @@ final class GuessedDecimals {
    */
   record Rewritten(String statement, List<Integer> guessedResults) {}
 
-  private final SyntaxTrees trees;
+  private static final String INCURABLE =
+      "The statement would round a column of decimals whose type was guessed from its file. Cast"
+          + " the column to DOUBLE, or to a DECIMAL of your choice, where it is multiplied or"
+          + " meets other numbers.";
+
+  private final String written;
+  private final LabelledStatement statement;
   private final List<QueryTable> tables;
   private final ObjIntConsumer<QueryTable> viewMaker;
   private final Function<String, QueryPlan> planner;
-  private final List<Origin> guessed = new ArrayList<>();
-  private final Map<Origin, Cure> applied = new HashMap<>();
+  private final DecimalCasts casts;
 
-  /**
-   * @param viewMaker changes how later plans see the table at a place
-   */
-  GuessedDecimals(
+  /** The slots that can bear a label. None can if DuckDB's print gives another plan. */
+  private @Nullable Set<Slot> bearable;
+
+  private GuessedDecimals(
+      String written,
       SyntaxTrees trees,
       List<QueryTable> tables,
       ObjIntConsumer<QueryTable> viewMaker,
       Function<String, QueryPlan> planner) {
-    this.trees = trees;
+    this.written = written;
+    statement = new LabelledStatement(trees, written);
     this.tables = tables;
     this.viewMaker = viewMaker;
     this.planner = planner;
-    for (int table = 0; table < tables.size(); table++) {
-      List<SqlColumn> columns = tables.get(table).getColumnsList();
-      for (int at = 0; at < columns.size(); at++) {
-        if (columns.get(at).getGuessed()) {
-          guessed.add(new Origin(table, at, columns.get(at).getType().getScale()));
-        }
-      }
-    }
+    casts = new DecimalCasts(tables);
   }
 
-  /** Leaves the views as the statement needs them. */
-  Rewritten rewrite(String written) {
-    Optional<GuessedValues> onDoubles = guessed.isEmpty() ? Optional.empty() : onDoubles(written);
-    String statement = written;
-    boolean percentilesCast = false;
-    while (!guessed.isEmpty()) {
-      QueryPlan plain;
+  /**
+   * Leaves the views as the statement needs them.
+   *
+   * @param viewMaker changes how later plans see the table at a place
+   */
+  static Rewritten rewrite(
+      String written,
+      SyntaxTrees trees,
+      List<QueryTable> tables,
+      ObjIntConsumer<QueryTable> viewMaker,
+      Function<String, QueryPlan> planner) {
+    return tables.stream()
+            .flatMap(each -> each.getColumnsList().stream())
+            .anyMatch(SqlColumn::getGuessed)
+        ? new GuessedDecimals(written, trees, tables, viewMaker, planner).rewrite()
+        : new Rewritten(written, List.of());
+  }
+
+  private Rewritten rewrite() {
+    showDoubles();
+    Optional<GuessedValues> onDoubles = tried(written).map(GuessedValues::new);
+    while (true) {
+      show(casts.tables());
+      QueryPlan plan;
       try {
-        plain = planner.apply(statement);
+        plan = planner.apply(current());
       } catch (RefusedStatementException refusal) {
-        if (String.valueOf(refusal.getMessage()).contains("Needed scale")
-            && apply(finestAsDoubles())) {
+        if (isTooFine(refusal) && castFinestProducts()) {
           continue;
         }
         // Planning it in earnest explains the refusal.
-        break;
+        return new Rewritten(current(), List.of());
       }
-      var values = new GuessedValues(plain);
-      GuessedValues reference = onDoubles.orElse(values);
-      if (values.results().isEmpty() && DecimalLosses.cures(values, reference).isEmpty()) {
-        break;
+      var plain = new GuessedValues(plan);
+      Map<PlanExpression, SqlType> constants =
+          RoundedConstants.find(plain, onDoubles.orElse(plain));
+      boolean uncast = casts.ofSlots().isEmpty();
+      if (uncast
+          && plain.results().isEmpty()
+          && !new DecimalLosses(plain, constants, casts).exist()) {
+        return new Rewritten(written, List.of());
       }
-      var labelled = new LabelledStatement(trees, statement);
-      Optional<GuessedValues> trial = tried(labelled, plain);
-      values = trial.orElse(values);
-      if (trial.isPresent() && !percentilesCast && hasPercentile(values)) {
-        statement = labelled.withPercentilesOfDoubles(values);
-        percentilesCast = true;
-      } else if (!apply(DecimalLosses.cures(values, reference))) {
-        return new Rewritten(statement, values.results());
+      // Without a trial the written casts pass for DuckDB's.
+      GuessedValues values = trial(Set.of()).orElse(plain);
+      var losses = new DecimalLosses(values, constants, casts);
+      losses.widenColumns();
+      if (casts.apply()) {
+        continue;
       }
-    }
-    return new Rewritten(statement, List.of());
-  }
-
-  private Optional<GuessedValues> onDoubles(String statement) {
-    show(guessed.stream().collect(Collectors.toMap(each -> each, _ -> Cure.DOUBLE)));
-    try {
-      return Optional.of(new GuessedValues(planner.apply(statement)));
-    } catch (RefusedStatementException _) {
-      return Optional.empty();
-    } finally {
-      show(applied);
-    }
-  }
-
-  /** Without a trial the written casts pass for DuckDB's, which costs exactness but no digits. */
-  private Optional<GuessedValues> tried(LabelledStatement statement, QueryPlan plain) {
-    try {
-      String trial = statement.trial();
-      String unlabelled = statement.unlabelled();
-      return !trial.equals(unlabelled) && planner.apply(unlabelled).equals(plain)
-          ? Optional.of(new GuessedValues(planner.apply(trial)))
-          : Optional.empty();
-    } catch (RefusedStatementException _) {
-      return Optional.empty();
+      if (losses.exist() || !uncast) {
+        GuessedValues labelled = withSlots(values);
+        if (casts.fitTo(labelled.slotTypes())) {
+          continue;
+        }
+        new DecimalLosses(labelled, constants, casts).cure();
+        if (casts.apply()) {
+          continue;
+        }
+      }
+      if (losses.areGrave()) {
+        throw new RefusedStatementException(INCURABLE);
+      }
+      return new Rewritten(current(), values.results());
     }
   }
 
-  private static boolean hasPercentile(GuessedValues values) {
-    return values.all().stream()
-        .anyMatch(each -> each.guessed() && Interpolations.include(each.expression()));
+  private String current() {
+    return casts.ofSlots().isEmpty() ? written : statement.with(casts.ofSlots());
   }
 
-  /** For a product with more decimals than any DECIMAL, which leaves no plan to look at. */
-  private Map<Origin, Cure> finestAsDoubles() {
-    List<Origin> exact = guessed.stream().filter(each -> applied.get(each) != Cure.DOUBLE).toList();
-    int scale = exact.stream().mapToInt(Origin::scale).max().orElse(0);
-    return exact.stream()
-        .filter(each -> each.scale() == scale)
-        .collect(Collectors.toMap(each -> each, _ -> Cure.DOUBLE));
-  }
-
-  /** Returns whether anything has changed. A column that is wide in vain becomes a DOUBLE. */
-  private boolean apply(Map<Origin, Cure> cures) {
-    Map<Origin, Cure> before = Map.copyOf(applied);
-    cures.forEach((origin, cure) -> applied.merge(origin, cure, (_, _) -> Cure.DOUBLE));
-    if (applied.equals(before)) {
+  /**
+   * A product with more decimals than any DECIMAL leaves no plan to look at. So all that may be to
+   * blame take doubles, and then each that can do without, from the innermost, is exact again.
+   */
+  private boolean castFinestProducts() {
+    showDoubles();
+    Optional<GuessedValues> onDoubles = trial(Set.of()).map(this::withSlots);
+    show(casts.tables());
+    if (onDoubles.isEmpty()) {
       return false;
     }
-    show(applied);
-    return true;
+    GuessedValues values = onDoubles.get();
+    Set<Site> factors = new HashSet<>();
+    for (Value product : values.all()) {
+      if (DecimalLosses.PRODUCTS.contains(product.expression().getFunction())) {
+        product.arguments().stream()
+            .flatMap(each -> values.sources(each).stream())
+            .filter(each -> each.type().getKind() == Kind.DOUBLE && !each.shared())
+            .map(Source::site)
+            .forEach(factors::add);
+      }
+    }
+    List<Slot> added =
+        statement.slots().stream()
+            .filter(factors::contains)
+            .filter(slot -> casts.setDouble(slot, true))
+            .toList();
+    for (Slot slot : added.reversed()) {
+      var _ = casts.setDouble(slot, false);
+      var _ = casts.setDouble(slot, tried(current()).isEmpty());
+    }
+    return !added.isEmpty() && tried(current()).isPresent();
   }
 
-  private void show(Map<Origin, Cure> cures) {
+  /** The plan with every label that the statement can bear, or else the given one. */
+  private GuessedValues withSlots(GuessedValues without) {
+    if (bearable != null) {
+      return trial(bearable).orElse(without);
+    }
+    bearable = new HashSet<>();
+    return tried(statement.with(Map.of())).equals(tried(written))
+        ? label(statement.slots(), bearable).orElse(without)
+        : without;
+  }
+
+  /** Some expressions must stand bare, such as those in GROUPING. Halving finds them. */
+  private Optional<GuessedValues> label(List<Slot> more, Set<Slot> labelled) {
+    labelled.addAll(more);
+    Optional<GuessedValues> values = trial(labelled);
+    if (values.isPresent()) {
+      return values;
+    }
+    more.forEach(labelled::remove);
+    if (more.size() < 2) {
+      return values;
+    }
+    Optional<GuessedValues> first = label(more.subList(0, more.size() / 2), labelled);
+    return label(more.subList(more.size() / 2, more.size()), labelled).or(() -> first);
+  }
+
+  private Optional<GuessedValues> trial(Set<Slot> labelled) {
+    try {
+      return tried(statement.trial(casts.ofSlots(), labelled)).map(GuessedValues::new);
+    } catch (RefusedStatementException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<QueryPlan> tried(String text) {
+    try {
+      return Optional.of(planner.apply(text));
+    } catch (RefusedStatementException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean isTooFine(RefusedStatementException refusal) {
+    return String.valueOf(refusal.getMessage()).contains("Needed scale");
+  }
+
+  private void showDoubles() {
     List<QueryTable.Builder> seen = tables.stream().map(QueryTable::toBuilder).toList();
-    cures.forEach(
-        (origin, cure) -> {
-          SqlColumn.Builder column = seen.get(origin.table()).getColumnsBuilder(origin.column());
-          int digits = Math.max(column.getType().getPrecision(), ColumnTypes.SHORT_PRECISION + 1);
-          column.setOriginal(
-              cure == Cure.WIDE
-                  ? SqlTypes.decimal(digits, origin.scale())
-                  : SqlTypes.of(Kind.DOUBLE));
-        });
+    seen.stream()
+        .flatMap(each -> each.getColumnsBuilderList().stream())
+        .filter(SqlColumn.Builder::getGuessed)
+        .forEach(each -> each.setOriginal(SqlTypes.of(Kind.DOUBLE)));
+    show(seen.stream().map(QueryTable.Builder::build).toList());
+  }
+
+  private void show(List<QueryTable> seen) {
     for (int place = 0; place < seen.size(); place++) {
-      viewMaker.accept(seen.get(place).build(), place);
+      viewMaker.accept(seen.get(place), place);
     }
   }
 }

@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanExpression.Form;
 import org.deskfarm.format.wire.PlanNode;
@@ -13,6 +15,9 @@ import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.query.PlanExpressions;
+import org.deskfarm.sql.plan.Site.Origin;
+import org.deskfarm.sql.plan.Site.Slot;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the values of a plan that are DECIMAL only because a column's type was guessed. */
@@ -20,20 +25,27 @@ final class GuessedValues {
   /** The name of a struct's field whose value has a type that the statement chose. */
   static final String CHOSEN = "deskfarm_chosen";
 
-  /** A guessed column, by its table's place and its own. */
-  record Origin(int table, int column, int scale) {}
-
   /**
    * An expression of the plan, at any depth.
    *
    * @param origin of the guessed columns that its type comes from, the one with most decimals
-   * @param chosen it is the field of a struct that is labelled {@link #CHOSEN}
    */
-  record Value(PlanExpression expression, @Nullable Origin origin, boolean chosen) {
+  record Value(PlanExpression expression, @Nullable Origin origin, List<Value> arguments) {
     boolean guessed() {
       return origin != null;
     }
+
+    SqlType type() {
+      return expression.getType();
+    }
   }
+
+  /**
+   * A site that gives a value its type.
+   *
+   * @param shared other expressions read it too
+   */
+  record Source(Site site, SqlType type, boolean shared) {}
 
   private static final Comparator<Origin> FINENESS =
       Comparator.comparingInt(Origin::scale)
@@ -42,7 +54,11 @@ final class GuessedValues {
 
   private final QueryPlan plan;
   private final Map<Integer, Origin> columns = new HashMap<>();
+  private final Map<Integer, Origin> scanned = new HashMap<>();
+  private final Map<Integer, List<Value>> definitions = new HashMap<>();
+  private final Map<Integer, Integer> reads = new HashMap<>();
   private final List<Value> values = new ArrayList<>();
+  private final List<List<Value>> compared = new ArrayList<>();
 
   GuessedValues(QueryPlan plan) {
     this.plan = plan;
@@ -50,7 +66,10 @@ final class GuessedValues {
     // A recursion feeds nodes that come before it.
     do {
       known = columns.size();
+      definitions.clear();
+      reads.clear();
       values.clear();
+      compared.clear();
       plan.getNodesList().forEach(this::follow);
     } while (columns.size() > known);
   }
@@ -67,9 +86,83 @@ final class GuessedValues {
         .toList();
   }
 
-  /** That of its first field, if the expression makes a struct. */
-  static String label(PlanExpression value) {
-    return value.getForm() == Form.NESTED ? value.getType().getMembers(0).getName() : "";
+  /** Values that DuckDB may cast to one type: a call's operands, or one column of a UNION's. */
+  List<List<Value>> meetings() {
+    Stream<List<Value>> operands =
+        values.stream().filter(each -> !label(each.type()).equals(CHOSEN)).map(Value::arguments);
+    return Stream.of(
+            operands,
+            compared.stream(),
+            definitions.values().stream().filter(each -> each.size() > 1))
+        .flatMap(each -> each)
+        .toList();
+  }
+
+  /** The expression that works a value out, if that is a column or a lambda. */
+  Value resolved(Value value) {
+    if (value.expression().getForm() == Form.LAMBDA) {
+      return resolved(value.arguments().getLast());
+    }
+    List<Value> own = definitionsOf(value);
+    return own.size() == 1 ? resolved(own.getFirst()) : value;
+  }
+
+  /** The nearest sites from which the value comes unchanged. */
+  List<Source> sources(Value value) {
+    return sources(value, false).toList();
+  }
+
+  /** The types of the values that each slot stands for, in the plan of a trial. */
+  Map<Slot, List<SqlType>> slotTypes() {
+    Map<Slot, List<SqlType>> types = new HashMap<>();
+    for (Value value : values) {
+      slot(value.expression())
+          .ifPresent(slot -> types.computeIfAbsent(slot, _ -> new ArrayList<>()).add(value.type()));
+    }
+    types.replaceAll((_, all) -> all.stream().distinct().toList());
+    return types;
+  }
+
+  private static Optional<Slot> slot(PlanExpression value) {
+    return Optional.of(extracted(value))
+        .filter(label -> label.startsWith(Slot.OPERAND) || label.startsWith(Slot.ITEM))
+        .map(Slot::new);
+  }
+
+  private Stream<Source> sources(Value value, boolean sharedAbove) {
+    PlanExpression expression = value.expression();
+    Slot slot = slot(expression).orElse(null);
+    if (slot != null) {
+      // An operand has one reader, but the optimiser works out equal ones only once.
+      return Stream.of(
+          new Source(slot, value.type(), sharedAbove && slot.label().startsWith(Slot.ITEM)));
+    } else if (expression.getForm() == Form.CAST) {
+      return sources(value.arguments().getFirst(), sharedAbove);
+    } else if (!expression.hasColumn()) {
+      return Stream.empty();
+    }
+    boolean shared = sharedAbove || reads.getOrDefault(expression.getColumn(), 0) > 1;
+    Origin origin = scanned.get(expression.getColumn());
+    return origin != null
+        ? Stream.of(new Source(origin, value.type(), shared))
+        : definitionsOf(value).stream().flatMap(each -> sources(each, shared));
+  }
+
+  private List<Value> definitionsOf(Value value) {
+    return value.expression().hasColumn()
+        ? definitions.getOrDefault(value.expression().getColumn(), List.of())
+        : List.of();
+  }
+
+  /** The label of the struct from which the expression takes a field, if it does. */
+  private static String extracted(PlanExpression value) {
+    return value.getFunction().equals("struct_extract")
+        ? label(value.getArguments(0).getType())
+        : "";
+  }
+
+  private static String label(SqlType type) {
+    return type.getKind() == Kind.STRUCT ? type.getMembers(0).getName() : "";
   }
 
   private void follow(PlanNode node) {
@@ -81,16 +174,25 @@ final class GuessedValues {
             .filter(at -> own.get(at).getGuessed())
             .forEach(
                 at ->
-                    columns.put(
+                    scanned.put(
                         node.getMade(at).getId(),
                         new Origin(table, at, own.get(at).getType().getScale())));
+        columns.putAll(scanned);
       }
       case COMPUTE -> make(node, 0, node.getCompute().getItemsList());
       case REUSE -> make(node, 0, node.getReuse().getItemsList());
       case UNNEST -> make(node, 0, node.getUnnest().getItemsList());
       case WINDOW -> make(node, 0, node.getWindow().getItemsList());
       case FILTER -> node.getFilter().getItemsList().forEach(this::follow);
-      case JOIN -> node.getJoin().getConditionsList().forEach(this::follow);
+      case JOIN -> {
+        node.getJoin().getConditionsList().forEach(this::follow);
+        for (PlanNode.Comparison each : node.getJoin().getComparisonsList()) {
+          compared.add(
+              List.of(
+                  valueOf(PlanExpressions.of(each.getLeft())),
+                  valueOf(PlanExpressions.of(each.getRight()))));
+        }
+      }
       case AGGREGATE -> {
         make(node, 0, PlanDraft.valuesOf(node.getAggregate().getKeysList()));
         make(node, node.getAggregate().getKeysCount(), node.getAggregate().getCallsList());
@@ -103,7 +205,9 @@ final class GuessedValues {
         node.getRecursion().getOperandsList().forEach(each -> make(node, 0, each.getItemsList()));
         for (PlanNode each : plan.getNodesList()) {
           if (each.hasWorkingTable() && each.getWorkingTable() == node.getRecursion().getId()) {
-            make(each, 0, PlanDraft.valuesOf(node.getMadeList()));
+            for (int at = 0; at < each.getMadeCount(); at++) {
+              note(each.getMade(at).getId(), columns.get(node.getMade(at).getId()));
+            }
           }
         }
       }
@@ -112,38 +216,50 @@ final class GuessedValues {
   }
 
   private void follow(PlanExpression value) {
-    var _ = originOf(value, false);
+    var _ = valueOf(value);
   }
 
-  private @Nullable Origin originOf(PlanExpression value, boolean chosen) {
-    Origin origin = value.hasColumn() ? columns.get(value.getColumn()) : null;
-    boolean choice = label(value).equals(CHOSEN);
-    for (PlanExpression argument : value.getArgumentsList()) {
-      if (origin != null && argument.getForm() == Form.LAMBDA) {
+  private Value valueOf(PlanExpression expression) {
+    Origin origin = null;
+    if (expression.hasColumn()) {
+      origin = columns.get(expression.getColumn());
+      reads.merge(expression.getColumn(), 1, Integer::sum);
+    }
+    List<Value> arguments = new ArrayList<>();
+    for (PlanExpression argument : expression.getArgumentsList()) {
+      if (argument.getForm() == Form.LAMBDA) {
         // Its parameters take the values of the list before it.
         for (int at = 0; at < argument.getArgumentsCount() - 1; at++) {
-          columns.put(argument.getArguments(at).getColumn(), origin);
+          note(argument.getArguments(at).getColumn(), origin);
         }
       }
-      Origin own = originOf(argument, choice);
+      arguments.add(valueOf(argument));
+      Origin own = arguments.getLast().origin();
       origin = origin == null || (own != null && FINENESS.compare(own, origin) > 0) ? own : origin;
     }
-    value.getOrderList().forEach(key -> follow(key.getValue()));
-    value.getOver().getOrderList().forEach(key -> follow(key.getValue()));
-    if (value.hasFilter()) {
-      follow(value.getFilter());
+    expression.getOrderList().forEach(key -> follow(key.getValue()));
+    expression.getOver().getOrderList().forEach(key -> follow(key.getValue()));
+    if (expression.hasFilter()) {
+      follow(expression.getFilter());
     }
-    origin = holdsDecimals(value.getType()) && !choice ? origin : null;
-    values.add(new Value(value, origin, chosen));
-    return origin;
+    boolean guessed =
+        holdsDecimals(expression.getType()) && !label(expression.getType()).equals(CHOSEN);
+    values.add(new Value(expression, guessed ? origin : null, arguments));
+    return values.getLast();
   }
 
   private void make(PlanNode node, int first, List<PlanExpression> made) {
     for (int at = 0; at < made.size(); at++) {
-      Origin origin = originOf(made.get(at), false);
-      if (origin != null) {
-        columns.put(node.getMade(first + at).getId(), origin);
-      }
+      Value value = valueOf(made.get(at));
+      int column = node.getMade(first + at).getId();
+      definitions.computeIfAbsent(column, _ -> new ArrayList<>()).add(value);
+      note(column, value.origin());
+    }
+  }
+
+  private void note(int column, @Nullable Origin origin) {
+    if (origin != null) {
+      columns.put(column, origin);
     }
   }
 

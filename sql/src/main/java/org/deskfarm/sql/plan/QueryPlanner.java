@@ -91,8 +91,7 @@ public final class QueryPlanner implements AutoCloseable {
       parameters.forEach((name, value) -> refuseRounding(name, value, written, plan));
       String bound = withCasts(written, plan);
       try {
-        plan.addAllNames(
-            select("column_name FROM (DESCRIBE FROM query(" + SqlText.literal(bound) + "))"));
+        plan.addAllNames(names(written, bound, plan));
       } catch (RefusedStatementException e) {
         throw DoubtfulColumns.explain(e, plan.getTablesList(), statement);
       }
@@ -104,6 +103,23 @@ public final class QueryPlanner implements AutoCloseable {
     } finally {
       rollBack();
     }
+  }
+
+  /** A cast column is named as the statement spells it, and any other as its table does. */
+  private List<String> names(String written, String withCasts, QueryPlan.Builder plan) {
+    try {
+      if (!written.equals(withCasts)) {
+        // It may need its casts, and a DESCRIBE that fails can end the transaction.
+        var _ = addNodes(written, plan.clone());
+      }
+    } catch (RefusedStatementException _) {
+      return names(withCasts);
+    }
+    return names(written);
+  }
+
+  private List<String> names(String statement) {
+    return select("column_name FROM (DESCRIBE FROM query(" + SqlText.literal(statement) + "))");
   }
 
   private void refuseRounding(
@@ -125,12 +141,12 @@ public final class QueryPlanner implements AutoCloseable {
   private String withCasts(String statement, QueryPlan.Builder plan) {
     var trees = new SyntaxTrees(value -> select(value).getFirst());
     GuessedDecimals.Rewritten rewritten =
-        new GuessedDecimals(
-                trees,
-                plan.getTablesList(),
-                this::makeView,
-                trial -> addNodes(trial, plan.clone()).build())
-            .rewrite(statement);
+        GuessedDecimals.rewrite(
+            statement,
+            trees,
+            plan.getTablesList(),
+            this::makeView,
+            trial -> addNodes(trial, plan.clone()).build());
     plan.addAllGuessedResults(rewritten.guessedResults());
     return rewritten.statement();
   }

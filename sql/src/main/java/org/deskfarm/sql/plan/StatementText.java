@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 final class StatementText {
   private record Edit(int start, int end, String text) {}
 
+  private static final String BEFORE_VALUES = "SELECT * FROM (";
+  private static final String AFTER_VALUES = ") AS valueslist";
+
   private StatementText() {}
 
   /** Writes each {@code ?} as {@code $n}, with the number that DuckDB gives it. */
@@ -45,6 +48,22 @@ final class StatementText {
     Stream.concat(Stream.of(outermost), flattened(outermost).map(SqlPhrase::inside))
         .forEach(phrases -> share(phrases, readOnce, edits));
     return edited(statement, edits);
+  }
+
+  /** DuckDB prints a VALUES within a SELECT, which read again gives a slightly different plan. */
+  static String withBareValues(String printed) {
+    List<SqlPhrase> words = flattened(SqlPhrase.of(printed)).toList();
+    List<Edit> edits = new ArrayList<>();
+    for (int at = 3; at < words.size(); at++) {
+      SqlPhrase rows = words.get(at);
+      int start = words.get(at - 3).start();
+      if (printed.startsWith(BEFORE_VALUES + "VALUES ", start)
+          && printed.startsWith(AFTER_VALUES, rows.end() - 1)) {
+        edits.add(new Edit(start, start + BEFORE_VALUES.length(), ""));
+        edits.add(new Edit(rows.end() - 1, rows.end() - 1 + AFTER_VALUES.length(), ""));
+      }
+    }
+    return edited(printed, edits);
   }
 
   private static void share(List<SqlPhrase> phrases, Predicate<String> readOnce, List<Edit> edits) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class SyntaxTrees {
   private final UnaryOperator<String> evaluate;
   private final Map<String, JsonObject> templates = new HashMap<>();
+  private final Map<JsonObject, String> names = new HashMap<>();
 
   /**
    * @param evaluate gives the value of an expression
@@ -81,13 +82,6 @@ final class SyntaxTrees {
     return tree;
   }
 
-  /** In lower case. Empty unless the expression is a constant. */
-  static String constant(JsonObject expression) {
-    return expression.get("literal") instanceof JsonObject value
-        ? ParsedStatement.word(value, "text")
-        : "";
-  }
-
   private void keepNames(@Nullable JsonElement written, @Nullable JsonElement edited) {
     if (written instanceof JsonArray before && edited instanceof JsonArray after) {
       for (int at = 0; at < before.size(); at++) {
@@ -96,13 +90,22 @@ final class SyntaxTrees {
             && ParsedStatement.word(item, "alias").isEmpty()
             && !ParsedStatement.word(item, "class").equals("star")
             && !item.toString().contains("\"columns\":true")) {
-          JsonObject select = parse("SELECT 1");
-          items(select).set(0, item);
-          String name = print(select).substring("SELECT ".length());
-          after.get(at).getAsJsonObject().addProperty("alias", name);
+          after
+              .get(at)
+              .getAsJsonObject()
+              .addProperty("alias", names.computeIfAbsent(item, this::name));
         }
       }
     }
+  }
+
+  private String name(JsonObject item) {
+    if (item.get("column_names") instanceof JsonArray path) {
+      return path.asList().getLast().getAsString();
+    }
+    JsonObject select = parse("SELECT 1");
+    items(select).set(0, item);
+    return print(select).substring("SELECT ".length());
   }
 
   private static JsonArray items(JsonObject select) {

@@ -3,9 +3,11 @@ package org.deskfarm.sql.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.QueryPlan;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +34,14 @@ class GuessedDecimalsTest {
   private static final Twins TWINS =
       new Twins()
           .with("/t", DECIMALS, true)
+          .with(
+              "/claims",
+              """
+              SELECT id, id // 3 claim, (0.412345 + id // 3 * 0.01)::DECIMAL(18,6) rate,
+                ([1100.10, 2200.20, -3300.30][id % 3 + 1] * (id // 3 + 1))::DECIMAL(18,2) paid,
+                (1234567890123456.00 + id * 0.01)::DECIMAL(18,2) ref FROM range(30) t(id)
+              """,
+              true)
           .with("/declared", DECIMALS)
           .with("/doubles", ROWS.formatted("DOUBLE", "DOUBLE"));
 
@@ -68,6 +79,16 @@ class GuessedDecimalsTest {
         "SELECT least(sum(t.paid), max(d.rate)) FROM '/t' t JOIN '/declared' d USING (id)",
         "SELECT count(*) FROM '/t' WHERE paid > '25000.505'",
         "SELECT weighted_avg(paid * rate, paid) FROM '/t'",
+        "SELECT PAID FROM '/t' WHERE id = 1 UNION ALL SELECT sum(rate * rate * rate * rate) FROM"
+            + " '/t' ORDER BY 1",
+        "SELECT least(least(sum(paid), max(rate)), sum(paid * 0.001)) FROM '/t'",
+        "SELECT least(sum(COLUMNS('paid|rate')), 0.0000004125) FROM '/t'",
+        "SELECT least(sum(paid), max(rate)), grouping(id) FROM '/t' GROUP BY ROLLUP (id) ORDER BY"
+            + " id",
+        "SELECT least(t.paid * rate, rate * rate) FROM '/t' t GROUP BY least(paid * rate, rate *"
+            + " rate) ORDER BY 1",
+        "SELECT sum(paid * 1.0325 * 1.0325 * 1.0325 * 1.0325 * 1.0325 * 1.0325 * 1.0325 * 1.0325 *"
+            + " 1.0325 * 1.0325) FROM '/t'",
         "SELECT list_reduce(list(rate ORDER BY id), lambda a, b: a * b) FROM '/t'"
       })
   @MethodSource("mixtures")
@@ -118,12 +139,108 @@ class GuessedDecimalsTest {
         "median(paid)",
         "least(max(rate), sum(paid))",
         "sum(if(id > 4, paid * rate, paid * rate * rate))",
+        "(SELECT median(paid * k) FROM '/t', (VALUES (1), (2)) v(k), (VALUES ('unread')))",
+        "median(COLUMNS('paid|due'))",
         "sum(paid * 1.0325)::DECIMAL(18, 1)",
         "count(*) FILTER (paid > 25000.505 OR paid = 25000.51)"
       })
   void aSumOfAmountsStaysExactBeside(String other) {
     QueryPlan plan = plan("SELECT sum(paid), " + other + " FROM '/t'");
     assertThat(plan.getResults(0).getType()).isEqualTo(SqlTypes.decimal(38, 2));
+  }
+
+  @Test
+  void aRemainderOfAProductIsExact() {
+    assertThat(
+            answer(
+                "SELECT max((paid * rate) % 0.000000001) = 0, max((paid * paid) % 0.0000001) = 0"
+                    + " FROM '/t'"))
+        .containsExactly(List.of("true", "true"));
+  }
+
+  /** Each claim's payments cancel, which they don't as doubles. */
+  @ParameterizedTest
+  @MethodSource("neighbours")
+  void noOtherExpressionMakesASumOrAKeyInexact(String other) {
+    assertThat(
+            answer(
+                """
+                WITH t AS (FROM '/claims')
+                SELECT count(*) FILTER (balance <> 0), sum(refs), sum(net), count(other) FROM (
+                  SELECT sum(paid) balance, count(DISTINCT ref) refs, sum(paid * rate) net, %s other
+                  FROM t GROUP BY claim)
+                """
+                    .formatted(other)))
+        .containsExactly(List.of("0", "30", "0.00000000", "10"));
+  }
+
+  /** Whatever type they share, sums and products keep every digit. */
+  @ParameterizedTest
+  @MethodSource("exactMixtures")
+  void sumsThatMeetAreThoseOfExactArithmetic(String form, List<List<String>> factors) {
+    List<List<String>> rows = TWINS.plain().run("SELECT paid, rate FROM '/t'");
+    List<BigDecimal> sums =
+        factors.stream()
+            .map(
+                term ->
+                    rows.stream()
+                        .map(
+                            row ->
+                                term.stream()
+                                    .map(
+                                        each ->
+                                            each.replace("paid", row.get(0))
+                                                .replace("rate", row.get(1)))
+                                    .map(BigDecimal::new)
+                                    .reduce(BigDecimal.ONE, BigDecimal::multiply))
+                        .reduce(BigDecimal.ZERO, BigDecimal::add))
+            .toList();
+    Object[] terms =
+        factors.stream().map(each -> "sum(" + String.join(" * ", each) + ")").toArray();
+
+    assertThat(new BigDecimal(answer(form.formatted(terms)).getFirst().getFirst()))
+        .isEqualByComparingTo(sums.get(0).add(sums.get(1)));
+  }
+
+  static Stream<Arguments> exactMixtures() {
+    var random = new Random(2);
+    List<String> forms =
+        List.of(
+            "SELECT least(%s, %s) + greatest(%1$s, %2$s) FROM '/t'",
+            "SELECT if(count(*) > 3, %s, %s) + coalesce(%2$s, %1$s) FROM '/t'",
+            "SELECT list_sum([%s, %s]) FROM '/t'",
+            "SELECT sum(x) FROM (SELECT %s x FROM '/t' UNION ALL SELECT %s FROM '/t')",
+            "WITH a AS (SELECT %s x FROM '/t'), b AS (SELECT %s FROM '/t') SELECT sum(x) FROM (FROM"
+                + " a UNION ALL FROM b)",
+            "SELECT sum(value) FROM (UNPIVOT (SELECT %s a, %s b FROM '/t') ON COLUMNS(*))",
+            "SELECT %s + lag(%1$s, 1, %2$s) OVER (ORDER BY count(*)) FROM '/t'");
+    Supplier<List<String>> term =
+        () ->
+            Stream.concat(
+                    Stream.of(pick(random, "paid", "rate")),
+                    Stream.generate(() -> pick(random, "paid", "rate", "0.8", "1.035"))
+                        .limit(random.nextInt(3)))
+                .toList();
+    return IntStream.range(0, 56)
+        .mapToObj(
+            at -> Arguments.of(forms.get(at % forms.size()), List.of(term.get(), term.get())));
+  }
+
+  static Stream<String> neighbours() {
+    var random = new Random(3);
+    List<String> forms =
+        List.of(
+            "least(%s, %s)",
+            "CASE WHEN claim > 3 THEN %s ELSE %s * 1.05 END",
+            "greatest(%s, %s, 0.001, max(ref))",
+            "lag(%s, 1, %s) OVER (ORDER BY claim)",
+            "%s * %s * sum(paid * rate * rate * rate)",
+            "median(%s) OVER () + %s",
+            "(SELECT min(x) FROM (SELECT %s x FROM t UNION SELECT %s FROM t))",
+            "(WITH RECURSIVE r(n, x) AS (SELECT 0, %s FROM t UNION ALL SELECT n + 1, x * y FROM r,"
+                + " (SELECT %s y FROM t) WHERE n < 2) SELECT max(x) FROM r)");
+    return IntStream.range(0, 48)
+        .mapToObj(at -> forms.get(at % forms.size()).formatted(total(random), total(random)));
   }
 
   /** Sums, products and constants meet in every way that gives them one type. */
@@ -161,6 +278,10 @@ class GuessedDecimalsTest {
 
   private static String pick(Random random, String... choices) {
     return choices[random.nextInt(choices.length)];
+  }
+
+  private static List<List<String>> answer(String statement) {
+    return TWINS.chain(plan(statement)).run();
   }
 
   private static QueryPlan plan(String statement) {
