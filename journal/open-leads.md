@@ -7,10 +7,8 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 - `FolderMerge.place` checks each file's whole path again, and spends little of the budget. In the tester's runs of the large sync, 0.4.0 stalled but committed, and the draft exited 3.
 - The notices of `rm` and `unshare` are made inside `apply`, outside the guard. A new leader cuts all waiting queries in one turn.
-- `JobInput.fileStarts` has no checksum. `Inode.revise` changes a verdict under running jobs.
+- `Inode.revise` changes a verdict under running jobs.
 - Jobs on over 4 GB of 0.4.0's files go by that release's totals until a writer queries or describes them.
-- Tags lack the trash's closures and snapshots' limits.
-- An owner's `put --replace` or `sync` over a guest's private output may keep his limits, or be refused.
 - `Peer.close` stops no running attempt, and the old and new folder objects number their arrivals alike.
 
 ## Scripts and clients
@@ -31,7 +29,6 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 Models, as testers and fixers, showed these. Drafts for most are the patches in `drafts/` at 384227e1; each has tests that fail or were never run.
 
 - `capped_sum_makes_amounts_doubles`, caused by ce9bd6fc, with no draft. `least(sum(paid), sum(paid) * 0.8) ... HAVING sum(paid) <> 0` keeps claims whose payments cancel, since `DecimalLosses` has the amount read as DOUBLE at the scan. The rounding that the commit cured was worse.
-- Rights: an administrator's snapshot opens a guest's private output; `unshare` of a once shared part doesn't close it; `put --replace` undoes a part's `chown`; `trash restore` wipes a missing part's closure; kept state gives a removed folder back; a guest's output stops the owner's `sync`; a purge ends the retry of a job on a snapshot.
 - Readers: an early `2999/12/31` hides slashed dates; a word of `--null` passes for a header; a Parquet download hides a doubt; a small file puts names in doubt; fractions of 38 digits become text.
 - SQL: some casts and renames that a refusal advises are refused too.
 - In simulation: a job waits for ever for a PC that never reconciles, and a leader never recovers from a backlog of heartbeats. Their fixes, and others to scripts and clients, were held back by b3d5da08. Three of 60 seeds that switch release under nightly jobs fail.

@@ -12,6 +12,7 @@ A file gains readers only by `share`, `chown`, `group add`, or its owner's move 
 `WhoReadsTest` checks that without the rules. Four users run random commands, and after each it tries every file and snapshot as every user.
 It failed 4 of its 16 seeds on the old code, and passes 600 on the new. Its first two failures on the new code were its own: it overlooked a `chown` of the trash, and one of a folder above.
 It doesn't judge who writes, or what a `share` may open to the name that it was given. `WritersTest` and `ClosuresTest` do.
+Nor does it see a name open as one file follows another, or an administrator's commands. Five leaks hid there, and `ClosedPartsTest` now draws those.
 
 | Mechanism | Serves |
 |---|---|
@@ -48,4 +49,4 @@ The trash goes by path, and a path may have had several folders.
 
 - A part is closed to a name and not to a person. Sharing its folder with that person's group opens it.
 - `rm` ends a name's rights, so what is put there next has its folder's.
-- Tags have neither a trashed item's closures nor a snapshot's limits. Such files come back from a recovery below `/recovered-trash`, and a move from there carries no limit.
+- A given part that one replacement lacks is the folder owner's when it comes back.

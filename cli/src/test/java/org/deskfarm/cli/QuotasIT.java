@@ -103,6 +103,28 @@ class QuotasIT {
   }
 
   @Test
+  void theCopyOfAFileThatAnEndedJobShippedGivesWayToAPut() throws Exception {
+    addUser("shipper", "1.5MB");
+    as("shipper", 0, "put small.csv /shipper/in");
+    as(
+        "shipper",
+        0,
+        "stream --input /shipper/in --output /shipper/out --mapper cat --files one/mb");
+    as("shipper", 0, "put one/mb /shipper/mb");
+    assertThat(used("shipper")).isLessThan(1_100_000);
+  }
+
+  @Test
+  void aWriterIsToldWhoCanEmptyTheTrashThatHeIsChargedFor() throws Exception {
+    addUser("writer", "1.5MB");
+    farm.ok("put", "small.csv", "/written/small.csv");
+    farm.ok("share", "/written", "--with", "writer", "--write");
+    as("writer", 0, "put one/mb /written/mb");
+    as("writer", 0, "rm /written/mb");
+    assertThat(as("writer", 0, "trash empty")).contains("1.0 MB").contains("admin");
+  }
+
+  @Test
   void aFailedJobsWorkGivesWayToTheMendedJob() throws Exception {
     addUser("cy", "10MB");
     as("cy", 0, "put small.csv /cy/in");

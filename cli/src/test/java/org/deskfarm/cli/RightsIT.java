@@ -180,6 +180,22 @@ final class RightsIT extends OnOneFarm {
   }
 
   @Test
+  void aGuestsClosedOutputStopsNoLoadByTheFoldersOwner() throws Exception {
+    write("loaded/motor/a.txt", "x\n");
+    write("loaded/home/a.txt", "y\n");
+    ok("ann", "put loaded /loaded");
+    ok("ann", "share /loaded --with bob --write");
+    ok("bob", "put loaded /workings");
+    ok("bob", "stream --input /workings --mapper cat --output /loaded/_checks");
+    write("loaded/motor/b.txt", "z\n");
+
+    ok("ann", "sync loaded /loaded --settle 0s --verify --delete");
+    ok("bob", "cat /loaded/_checks");
+    ok("ann", "put --replace loaded /loaded");
+    ok("ann", "cat /loaded");
+  }
+
+  @Test
   void smallFilesOfOneFolderShareAnObjectButHaveKeysOfTheirOwn() throws Exception {
     int files = 40;
     for (int each = 0; each < files; each++) {

@@ -29,6 +29,7 @@ import org.deskfarm.format.wire.UserUsage;
 /** The store's names. Each call sees them at one moment, and the coordinator may refuse it. */
 public final class Names {
   private static final int MOST_TRIES = 20;
+  private static final long PAUSE_MILLIS = 250;
 
   private final Requests requests;
 
@@ -221,6 +222,8 @@ public final class Names {
         if (refused.reason() != Refusal.Reason.CHANGED || tries == MOST_TRIES) {
           throw refused;
         }
+        // It may have no room for another long answer until some have been read.
+        Thread.sleep((tries - 1) * PAUSE_MILLIS);
       }
     }
   }

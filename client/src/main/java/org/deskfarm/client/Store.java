@@ -40,6 +40,7 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.transfer.CopyCheck;
 import org.deskfarm.transfer.CopyCheck.DamagedCopy;
@@ -60,11 +61,21 @@ public final class Store {
 
   public PutResult put(PutSource source, String remote, PutOptions asked, Progress progress)
       throws IOException, InterruptedException {
-    OpenedFiles replaced =
-        asked.replace() ? replacedBy(source, remote) : OpenedFiles.getDefaultInstance();
+    OpenedFiles replaced;
+    boolean readable = true;
+    try {
+      replaced = asked.replace() ? replacedBy(source, remote) : OpenedFiles.getDefaultInstance();
+    } catch (Refused refused) {
+      if (refused.reason() != Refusal.Reason.FORBIDDEN) {
+        throw refused;
+      }
+      // A folder's owner may replace an output that she can't read. The rest keeps its options.
+      replaced = source.isFolder() ? withoutContents(remote) : OpenedFiles.getDefaultInstance();
+      readable = false;
+    }
     PutOptions options =
         asked.code() ? asked : asked.readAs(asked.readings().settled(source, replaced));
-    if (!replaced.getBase().isEmpty()) {
+    if (readable && !replaced.getBase().isEmpty()) {
       Optional<PutResult> unchanged = unchanged(source, replaced, options);
       if (unchanged.isPresent()) {
         return unchanged.get();
@@ -96,6 +107,18 @@ public final class Store {
       }
     }
     return OpenedFiles.getDefaultInstance();
+  }
+
+  private OpenedFiles withoutContents(String remote) throws IOException, InterruptedException {
+    var listed = OpenedFiles.newBuilder().setBase(Paths.tidy(remote)).setFolder(true);
+    for (StampedFile each : names.stamps(remote)) {
+      var file = listed.addFilesBuilder().setPath(Paths.join(listed.getBase(), each.getName()));
+      file.getManifestBuilder().setSize(each.getSize());
+      if (each.hasReading()) {
+        file.getManifestBuilder().setReading(each.getReading());
+      }
+    }
+    return listed.build();
   }
 
   private Optional<PutResult> unchanged(PutSource source, OpenedFiles stored, PutOptions options)

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,9 +16,11 @@ import java.util.stream.Stream;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.put.Comparison;
 import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.NamedFile;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.transfer.Transfers;
 import org.jspecify.annotations.Nullable;
@@ -104,11 +107,30 @@ final class StoredTwins {
       }
       opened = new HashMap<>();
       int depth = Paths.names(folder).size();
-      for (NamedFile file : names.openWithText(common).getFilesList()) {
+      for (NamedFile file : open(common, wanted)) {
         opened.put(Paths.names(file.getPath()).stream().skip(depth).collect(joining("/")), file);
       }
     }
     return opened;
+  }
+
+  /** All of a folder at once, unless it has a guest's closed output, which is then left aside. */
+  private List<NamedFile> open(String above, List<String> wanted)
+      throws IOException, InterruptedException {
+    try {
+      return names.openWithText(above).getFilesList();
+    } catch (Refused refused) {
+      if (refused.reason() != Refusal.Reason.FORBIDDEN || wanted.contains(above)) {
+        throw refused;
+      }
+    }
+    int depth = Paths.names(above).size();
+    List<NamedFile> files = new ArrayList<>();
+    for (var part :
+        wanted.stream().collect(groupingBy(path -> Paths.names(path).get(depth))).entrySet()) {
+      files.addAll(open(Paths.join(above, part.getKey()), part.getValue()));
+    }
+    return files;
   }
 
   private Stream<String> toCompare(SyncStep step) {

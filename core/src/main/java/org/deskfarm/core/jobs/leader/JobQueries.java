@@ -130,10 +130,14 @@ final class JobQueries {
         && job.view().getSubmittedMillis() >= filter.getSubmittedSinceMillis();
   }
 
-  /** Empty if the caller may not know where it is. */
+  /** Empty if the caller may not know where it is. Until the commit, no listing has the name. */
   private String outputShown(JobHistory job, Identity caller) {
     String output = job.view().getOutput();
-    return job.belongsTo(caller) || output.isEmpty() || storage.shows(output, caller) ? output : "";
+    return job.belongsTo(caller)
+            || output.isEmpty()
+            || (job.state() == JobState.COMMITTED && storage.shows(output, caller))
+        ? output
+        : "";
   }
 
   /** A name is by default the command, and what tasks say may quote it or their records. */

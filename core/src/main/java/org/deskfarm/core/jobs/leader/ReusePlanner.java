@@ -20,6 +20,7 @@ import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.KeptStates;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Selection;
+import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.core.store.state.StateRuns;
 import org.deskfarm.format.wire.Admitted;
 import org.deskfarm.format.wire.KeptFile;
@@ -80,7 +81,8 @@ final class ReusePlanner {
     KeptStates states = storage.states();
     FileList files = admitted.getMapEmptyFiles() ? input : input.withoutEmptyFiles();
     var planner = new ReusePlanner(job, files, user.name());
-    String path = states.spelling(planner.plan.getPath());
+    String path =
+        Spellings.like(job.getOutput(), states.spelling(planner.plan.getPath()), storage::exists);
     planner.plan.setPath(path);
     checkApart(job, path);
     states.check(path, user);
@@ -96,7 +98,7 @@ final class ReusePlanner {
 
   private static void checkApart(SubmitJob job, String state) {
     String output = job.getOutput();
-    if (Paths.within(state, output) || Paths.within(output, state)) {
+    if (Spellings.within(state, output) || Spellings.within(output, state)) {
       throw new Refused(
           Reason.INVALID,
           "the kept state %s and the output %s need paths apart".formatted(state, output));

@@ -47,10 +47,10 @@ public final class JobInput {
   private final int[] fragmentStarts;
 
   /** Each file's first split, and then the number of splits. */
-  private final int[] fileStarts;
+  private final Starts fileStarts;
 
   /** The same for the chunks of each uneven file, counted from the file's first split. */
-  private final Int2ObjectMap<int[]> chunkStarts = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Starts> chunkStarts = new Int2ObjectOpenHashMap<>();
 
   private long exactCount;
 
@@ -84,11 +84,11 @@ public final class JobInput {
                 spec.getProgram().getStage().getFirstFilesList().stream(), Stream.of(files.count()))
             .mapToInt(Integer::intValue)
             .toArray();
-    fileStarts = new int[files.count() + 1];
+    fileStarts = new Starts(files.count());
     var skipped = new SkippedInput(files, fragmentStarts, spec.getSkippedList());
     for (int file = 0; file < files.count(); file++) {
       long splits = cut(file, skipped.next());
-      fileStarts[file + 1] = fileStarts[file] + (int) splits;
+      fileStarts.set(file + 1, fileStarts.get(file) + (int) splits);
       exactCount += splits;
     }
     sized = new int[Math.clamp(exactCount, 1, SIZES_KEPT)];
@@ -108,7 +108,7 @@ public final class JobInput {
   }
 
   public int count() {
-    return generators + fileStarts[files.count()];
+    return generators + fileStarts.get(files.count());
   }
 
   /** Right even for a plan with more splits than can be numbered, which must be refused. */
@@ -118,8 +118,8 @@ public final class JobInput {
 
   /** Its place among the files. */
   int file(int split) {
-    if (files.count() == 0 || !isOf(split, lastFile)) {
-      lastFile = runOf(split, fileStarts);
+    if (files.count() == 0 || !fileStarts.covers(lastFile, split)) {
+      lastFile = fileStarts.runOf(split);
     }
     return lastFile;
   }
@@ -132,7 +132,7 @@ public final class JobInput {
     List<Stretch> stretches = new ArrayList<>();
     for (int from = 0, to = 1; from < map.getSplitsCount(); from = to++) {
       int file = file(map.getSplits(from));
-      while (to < map.getSplitsCount() && isOf(map.getSplits(to), file)) {
+      while (to < map.getSplitsCount() && fileStarts.covers(file, map.getSplits(to))) {
         to++;
       }
       stretches.add(new Stretch(file, from, to));
@@ -144,7 +144,7 @@ public final class JobInput {
     long bytes = 0;
     for (Stretch each : generators > 0 ? List.<Stretch>of() : byFile(map)) {
       bytes +=
-          each.to - each.from == fileStarts[each.file + 1] - fileStarts[each.file]
+          each.to - each.from == fileStarts.length(each.file)
               ? files.manifest(each.file).size()
               : IntStream.range(each.from, each.to).mapToLong(i -> bytes(map.getSplits(i))).sum();
     }
@@ -153,7 +153,7 @@ public final class JobInput {
 
   /** Past the last file, the number of splits. */
   public int firstSplit(int file) {
-    return fileStarts[file];
+    return fileStarts.get(file);
   }
 
   public String path(int split) {
@@ -257,13 +257,13 @@ public final class JobInput {
         && slices(file.longestChunk()) == 1) {
       return file.chunkCount();
     }
-    int[] starts = new int[file.chunkCount() + 1];
+    var starts = new Starts(file.chunkCount());
     long splits = 0;
     for (int i = 0; i < file.chunkCount(); i++) {
       Chunk chunk = file.chunk(i);
       boolean startsRecord = Splits.firstRecord(chunk, records) >= 0;
       splits += startsRecord && !skipped.get(i) ? slices(chunk.getLength()) : 0;
-      starts[i + 1] = (int) splits;
+      starts.set(i + 1, (int) splits);
     }
     chunkStarts.put(index, starts);
     return splits;
@@ -272,25 +272,21 @@ public final class JobInput {
   /** Each such slice is given the whole file, and takes its own lines from it. */
   private int askedSlices(int file) {
     int asked = mapsByFile.getOrDefault(files.path(file), 1);
-    return Math.max(1, Math.min(asked, MOST_ASKED_SPLITS - fileStarts[file]));
+    return Math.max(1, Math.min(asked, MOST_ASKED_SPLITS - fileStarts.get(file)));
   }
 
   private Place place(int split) {
     int file = file(split);
-    int inFile = split - fileStarts[file];
+    int inFile = split - fileStarts.get(file);
     if (!mapsByFile.isEmpty() && whole(files.manifest(file))) {
-      return new Place(file, 0, inFile, fileStarts[file + 1] - fileStarts[file]);
+      return new Place(file, 0, inFile, fileStarts.length(file));
     }
-    int[] starts = chunkStarts.get(file);
+    Starts starts = chunkStarts.get(file);
     if (starts == null) {
       return new Place(file, inFile, 0, 1);
     }
-    int chunk = runOf(inFile, starts);
-    return new Place(file, chunk, inFile - starts[chunk], starts[chunk + 1] - starts[chunk]);
-  }
-
-  private boolean isOf(int split, int file) {
-    return split >= fileStarts[file] && split < fileStarts[file + 1];
+    int chunk = starts.runOf(inFile);
+    return new Place(file, chunk, inFile - starts.get(chunk), starts.length(chunk));
   }
 
   private boolean whole(PackedManifest file) {

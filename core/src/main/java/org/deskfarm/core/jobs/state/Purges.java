@@ -3,6 +3,7 @@ package org.deskfarm.core.jobs.state;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -40,8 +41,9 @@ final class Purges {
       return;
     }
     KeptAnswers answers = jobs.queries().answers;
+    Predicate<JobHistory> loses = losersOf(files);
     for (JobHistory job : jobs.histories().all().toList()) {
-      if (!reads(job, files)) {
+      if (!loses.test(job)) {
         continue;
       }
       job.notePurged();
@@ -59,7 +61,19 @@ final class Purges {
   /** Whether their going would cost a job its start, its retry or its answer. */
   boolean inUse(GoneFiles files) {
     return jobs.histories().recent().stream()
-        .anyMatch(job -> jobs.inUse(job.id()) && reads(job, files));
+        .filter(job -> jobs.inUse(job.id()))
+        .anyMatch(losersOf(files));
+  }
+
+  /** For a job on a snapshot, a file goes for good only with the last snapshot that has it. */
+  private Predicate<JobHistory> losersOf(GoneFiles files) {
+    GoneFiles unkept = files.withoutThoseInSnapshots();
+    return job -> reads(job, files) && (!isOnSnapshot(job) || reads(job, unkept));
+  }
+
+  private boolean isOnSnapshot(JobHistory job) {
+    return job.recipe().getVersionsList().stream()
+        .anyMatch(read -> jobs.storage().isInSnapshot(read.getPath()));
   }
 
   /** Exact wherever more than messages could be lost. */

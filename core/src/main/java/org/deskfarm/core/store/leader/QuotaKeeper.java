@@ -44,11 +44,18 @@ public final class QuotaKeeper {
   private final Catalogue catalogue;
   final RoomSurvey survey;
   private final IntConsumer abortPut;
+  private final Consumer<String> dropCode;
   private Predicate<String> ordinary = _ -> false;
   private Function<Predicate<String>, Map<String, Usage>> work = _ -> Map.of();
   private Function<String, Stream<Leftover>> failedWork = _ -> Stream.of();
 
-  QuotaKeeper(Loop loop, Catalogue catalogue, Members members, IntConsumer abortPut) {
+  QuotaKeeper(
+      Loop loop,
+      Catalogue catalogue,
+      Members members,
+      IntConsumer abortPut,
+      Consumer<String> dropCode) {
+    this.dropCode = dropCode;
     this.catalogue = catalogue;
     this.abortPut = abortPut;
     survey = new RoomSurvey(loop, catalogue, members);
@@ -85,8 +92,8 @@ public final class QuotaKeeper {
   }
 
   /**
-   * Silent puts give way, and then failed jobs' work, but only those that must, and only if that is
-   * enough. Otherwise it returns the objection.
+   * Idle job code gives way, then silent puts, and then failed jobs' work, but only those that
+   * must, and only if that is enough. Otherwise it returns the objection.
    */
   private @Nullable String makeRoom(String user, Usage more, @Nullable Put own, LongSupplier room) {
     String objection = excess(user, more, room);
@@ -109,7 +116,9 @@ public final class QuotaKeeper {
   }
 
   private List<Leftover> leftovers(String user, @Nullable Put own) {
-    return Stream.concat(silentPuts(user, own), failedWork.apply(user)).toList();
+    return Stream.of(idleCode(user), silentPuts(user, own), failedWork.apply(user))
+        .flatMap(each -> each)
+        .toList();
   }
 
   private static Usage total(List<Leftover> leftovers) {
@@ -123,6 +132,11 @@ public final class QuotaKeeper {
                 Stream.ofNullable(catalogue.puts.find(lease))
                     .filter(put -> put.owner.equals(user) && !put.equals(own))
                     .map(put -> new Leftover(put.usage(), _ -> abortPut.accept(lease))));
+  }
+
+  private Stream<Leftover> idleCode(String user) {
+    return catalogue.code.idle(user).entrySet().stream()
+        .map(code -> new Leftover(code.getValue(), _ -> dropCode.accept(code.getKey())));
   }
 
   private @Nullable String excess(String user, Usage more, LongSupplier room) {

@@ -96,7 +96,7 @@ public final class StoreLeader implements SessionManager.Listener {
     stranded =
         new StrandedCopies(loop, catalogue, locator, placer, replicaReports.repairer.awaited);
     var memory = new MemoryLimit(catalogue, log);
-    var quotas = new QuotaKeeper(loop, catalogue, members, this::abortPut);
+    var quotas = new QuotaKeeper(loop, catalogue, members, this::abortPut, this::dropCode);
     roomLog = new RoomLog(loop, members);
     var decisions =
         new Decisions(catalogue, members, locator, memory, new PutQuotas(catalogue.puts, quotas));
@@ -309,6 +309,10 @@ public final class StoreLeader implements SessionManager.Listener {
   private void abortPut(int lease) {
     recorder.append(
         StoreRecord.newBuilder().setAbortPut(AbortPut.newBuilder().setLease(lease)), () -> {});
+  }
+
+  private void dropCode(String path) {
+    recorder.append(StoreRecord.newBuilder().setDropCode(path), () -> {});
   }
 
   private void logTime() {

@@ -96,6 +96,9 @@ final class Arrival {
         Sharings.withholding(
             node.sharing(),
             Sharings.without(closures.getWithheldList(), present.getWithheldList())));
+    if (!there.isCommon()) {
+      node.rewriteRights(each -> each.setSharing(Sharings.withoutUpgrades(each.sharing())));
+    }
     if (isAnothers(there)) {
       giveToOwnerOfPlace();
     }

@@ -33,11 +33,16 @@ record Audience(
 
   /** Its grants count in place of {@code readers}, but not of {@code limits}. */
   static Audience ofSnapshot(
-      String owner, List<PrincipalSet> readers, List<String> grants, List<PrincipalSet> limits) {
+      String owner,
+      List<PrincipalSet> readers,
+      List<String> grants,
+      List<PrincipalSet> limits,
+      boolean ownerCleared) {
     Set<String> named = amended(grants, List.of(), Set.of(owner));
     List<Set<String>> sets = new ArrayList<>();
     readers.forEach(set -> sets.add(amended(set.getPrincipalsList(), List.of(), named)));
-    limits.forEach(set -> sets.add(amended(set.getPrincipalsList(), List.of(), Set.of(owner))));
+    Set<String> cleared = ownerCleared ? Set.of(owner) : Set.of();
+    limits.forEach(set -> sets.add(amended(set.getPrincipalsList(), List.of(), cleared)));
     return new Audience(owner, List.of(owner), sets, Set.of(), true);
   }
 

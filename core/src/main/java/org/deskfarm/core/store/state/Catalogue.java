@@ -46,7 +46,7 @@ public final class Catalogue implements JobStorage {
   private final TreeChanges changes = new TreeChanges(names);
   private final Outputs outputs = new Outputs(clock, objects, holdings, names);
   private final KeptStates states = new KeptStates(clock, objects, holdings, names);
-  private final CodeShelf code = new CodeShelf(clock, objects, holdings);
+  public final CodeShelf code = new CodeShelf(clock, objects, holdings);
   public final Puts puts = new Puts(clock, leases, objects, holdings, names, code);
 
   public final Restoration restoration = new Restoration(this, outputs);
@@ -151,6 +151,11 @@ public final class Catalogue implements JobStorage {
   }
 
   @Override
+  public boolean isInSnapshot(String typed) {
+    return names.snapshots.holding(Paths.ROOT + String.join("/", Paths.names(typed))) != null;
+  }
+
+  @Override
   public boolean isReserved(String path) {
     return names.reservations.jobAt(path) != 0;
   }
@@ -186,6 +191,7 @@ public final class Catalogue implements JobStorage {
       case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
       case COMMIT_PUT -> puts.commit(record.getCommitPut(), user, record.getPreparation());
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
+      case DROP_CODE -> code.dropIfIdle(record.getDropCode());
       case MOVE -> changes.move(record.getMove(), user);
       case REMOVE -> tell(reply, changes.remove(record.getRemove(), user));
       case RESTORE -> changes.restore(record.getRestore(), user);

@@ -31,6 +31,9 @@ public final class CodeShelf {
   static final String FOLDER = "/.code";
   static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
 
+  /** A client that has stored code submits its job within this time, or has gone. */
+  private static final long AWAITED_MILLIS = Duration.ofHours(1).toMillis();
+
   final UsageLedger usage = new UsageLedger();
 
   private final StoreClock clock;
@@ -94,12 +97,34 @@ public final class CodeShelf {
     if (file == null) {
       throw new Refused(NOT_FOUND, "the job code " + path + " isn't in the store; submit again");
     }
-    keep(file.toBuilder().setUsed(clock.elapsed).build());
+    keep(file.toBuilder().setUsed(clock.elapsed).clearAwaited().build());
     return file.getManifest();
   }
 
   void expire() {
     forget(file -> clock.elapsed - file.getUsed() >= KEPT_MILLIS);
+  }
+
+  /** By path, what each piece of a user's code takes that no job needs. */
+  public Map<String, Usage> idle(String user) {
+    Map<String, Usage> idle = new TreeMap<>();
+    all().stream()
+        .filter(file -> userOf(file.getPath()).equals(user) && isIdle(file))
+        .forEach(file -> idle.put(file.getPath(), Usage.of(file.getManifest().getChunksList())));
+    return idle;
+  }
+
+  void dropIfIdle(String path) {
+    forget(file -> file.getPath().equals(path) && isIdle(file));
+  }
+
+  private boolean isIdle(CodeFact file) {
+    return (!file.getAwaited() || clock.elapsed - file.getUsed() >= AWAITED_MILLIS)
+        && objects(file.getPath()).allMatch(object -> table.holds(object) == 1);
+  }
+
+  private static String userOf(String path) {
+    return Paths.names(path).get(1);
   }
 
   /** Every file's {@code copied_from}. */
@@ -137,6 +162,7 @@ public final class CodeShelf {
     return file.toBuilder()
         .setPath(put.getPath())
         .setUsed(clock.elapsed)
+        .setAwaited(true)
         .setSourcesKnown(true)
         .clearCopiedFrom()
         .addAllCopiedFrom(sources);
@@ -148,7 +174,7 @@ public final class CodeShelf {
   }
 
   private void count(String path, Manifest file, BinaryOperator<Usage> sign) {
-    String user = Paths.names(path).get(1);
+    String user = userOf(path);
     usage.set(user, sign.apply(usage.of(user), Usage.of(file.getChunksList())));
   }
 

@@ -4,6 +4,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.CHANGED;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,7 +34,10 @@ public final class Days {
   /** By day: what is left of its digest once the files that have been found are taken off. */
   private final Map<Integer, Long> differences = new TreeMap<>();
 
-  private Days(List<ListedDay> listed) {
+  private final Set<Inode> unlisted;
+
+  private Days(List<ListedDay> listed, Set<Inode> unlisted) {
+    this.unlisted = unlisted;
     listed.forEach(day -> differences.put(day.getDay(), day.getDigest()));
   }
 
@@ -59,8 +63,9 @@ public final class Days {
   }
 
   /** Refuses unless each of these days has just the files that the sync found there. */
-  static void requireAsListed(List<ListedDay> listed, String folder, Namespace names) {
-    var days = new Days(listed);
+  static void requireAsListed(
+      List<ListedDay> listed, String folder, Namespace names, Set<Inode> unlisted) {
+    var days = new Days(listed, unlisted);
     Inode top = names.find(folder);
     if (top != null && !listed.isEmpty()) {
       days.subtract(Paths.prefix(folder), "", top);
@@ -86,7 +91,7 @@ public final class Days {
               int day = all ? ALL : of(top + name);
               if (node.isFolder() && (day == UNDATED || differences.containsKey(day))) {
                 subtract(top, name + "/", node);
-              } else if (!node.isFolder() && !node.isKeptState()) {
+              } else if (!node.isFolder() && !node.isKeptState() && !unlisted.contains(node)) {
                 differences.computeIfPresent(
                     day, (_, left) -> left - digest(name, node.packed().start()));
               }

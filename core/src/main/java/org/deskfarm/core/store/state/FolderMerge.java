@@ -45,9 +45,12 @@ final class FolderMerge {
   /** From the synced folder down to each file that is replaced or removed. */
   private final Set<String> corrected = new LinkedHashSet<>();
 
+  /** Nearly all files have the audience of the one before. */
+  private @Nullable Audience lastWritten;
+
   /**
    * Refuses whatever {@link #apply} couldn't do, and changes only the put's own tree. It relies on
-   * {@link Namespace#checkMergeable} for reservations, and for the right to write.
+   * {@link Namespace#checkMergeable} for reservations, and for the folder itself.
    *
    * @param number that of the commit's preparation
    */
@@ -101,6 +104,20 @@ final class FolderMerge {
         });
   }
 
+  private boolean writes(Spot spot) {
+    if (!spot.audience().equals(lastWritten) && !clearance.writes(spot.audience())) {
+      return false;
+    }
+    lastWritten = spot.audience();
+    return true;
+  }
+
+  private void requireWrite(Spot spot) {
+    if (!writes(spot)) {
+      throw Namespace.foreign(spot, clearance.user);
+    }
+  }
+
   private void correct(String folder) {
     if (corrected.add(folder) && !folder.equals(put.path())) {
       correct(Paths.parent(folder));
@@ -108,6 +125,7 @@ final class FolderMerge {
   }
 
   private void merge(Spot folder, Inode arriving) {
+    requireWrite(folder);
     int before = added.size();
     // Another client may have made a name in its other spelling since this one listed the folder.
     var stored = new Spellings.Lookup(folder.node().children().keySet());
@@ -141,6 +159,7 @@ final class FolderMerge {
     }
     Namespace.checkNoGuests(folder, clearance);
     if (old != null) {
+      requireWrite(new Spot(path, old, audience));
       correct(folder.path());
     } else if (name.contains("@")) {
       names.snapshots.requireNoneAt(path);
@@ -193,6 +212,7 @@ final class FolderMerge {
   private @Nullable Spot inPlace(StampedFile file, TreeCursor stored) {
     Spot spot = stored.find(prefix + file.getName());
     return spot != null
+            && writes(spot)
             && !spot.node().isFolder()
             && !spot.node().isKeptState()
             && spot.node().packed().start() == file.getStart()

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -131,6 +132,12 @@ public final class FolderSnapshots {
   /** Each, with the path that it is read as. */
   public void forEach(BiConsumer<String, Inode> action) {
     kept.values().forEach(each -> action.accept(each.readAs(), each.node));
+  }
+
+  /** Those that others' outputs had when the one that is read as this path diverged. */
+  public Sharing limitsOf(String readAs) {
+    Kept snapshot = Objects.requireNonNull(kept.get(composed(readAs)));
+    return Sharing.newBuilder().addAllInputReaders(snapshot.fact.getLimitsList()).build();
   }
 
   /**
@@ -353,7 +360,10 @@ public final class FolderSnapshots {
       throw clearance.denied(closed.path(), closed);
     }
     names.reservations.checkFree(Paths.tidy(readAs), clearance);
-    var fact = SnapshotFact.newBuilder();
+    Clearance owners = names.clearance(new Identity(Identity.Role.USER, owner));
+    var fact =
+        SnapshotFact.newBuilder()
+            .setOwnerCleared(Clearance.firstFailing(spot, owners::reads) == null);
     Inode copy = node.sharingFiles(owner);
     fact.getEntryBuilder()
         .setPath(path)

@@ -8,9 +8,9 @@ import java.util.List;
  * Files that go for good, in each of the forms in which a job may know them.
  *
  * @param starts see {@link PackedManifest#start}
- * @param oldestMillis when the first of them was made
+ * @param oldestMillis when the first of them was made, or 0 if one is from before release 0.4.0
  */
-public record GoneFiles(LongSet starts, FileMarks marks, long oldestMillis) {
+public record GoneFiles(List<Inode> files, LongSet starts, FileMarks marks, long oldestMillis) {
   static GoneFiles of(List<Inode> trees) {
     List<Inode> files =
         trees.stream()
@@ -18,8 +18,17 @@ public record GoneFiles(LongSet starts, FileMarks marks, long oldestMillis) {
             .filter(file -> !file.isKeptState() && file.packed().chunkCount() > 0)
             .toList();
     return new GoneFiles(
+        files,
         LongOpenHashSet.toSet(files.stream().mapToLong(file -> file.packed().start())),
         FileMarks.ofPurged(files),
-        files.stream().mapToLong(file -> file.createdMillis).min().orElse(0));
+        files.stream()
+            .mapToLong(file -> file.preparation == 0 ? 0 : file.createdMillis)
+            .min()
+            .orElse(0));
+  }
+
+  public GoneFiles withoutThoseInSnapshots() {
+    List<Inode> rest = files.stream().filter(file -> !file.isInSnapshot()).toList();
+    return rest.size() == files.size() ? this : of(rest);
   }
 }

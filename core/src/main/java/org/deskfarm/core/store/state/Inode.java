@@ -275,9 +275,28 @@ public final class Inode {
     }
   }
 
+  /** For a put's draft. Each part that was given away in what it replaces stays that owner's. */
+  void ownedLike(Inode old, Audience audience) {
+    var lookup = new Spellings.Lookup(children.keySet());
+    for (String name : old.childrenWithOtherRights()) {
+      String same = lookup.find(name);
+      Audience part = audience.below(old.child(name));
+      if (same != null && !part.isGuest()) {
+        edit(
+            List.of(same),
+            child -> {
+              if (!part.owner().equals(audience.owner())) {
+                child.changeOwner(child.owner, part.owner(), _ -> false);
+              }
+              child.ownedLike(old.child(name), part);
+            });
+      }
+    }
+  }
+
   /**
    * For a draft. Each name in it keeps the rights that it has in what the draft replaces, but for
-   * those that another owner gave.
+   * those that another owner gave, and the limits of their output.
    */
   Inode sharedLike(@Nullable Inode old) {
     if (hasSharing() || !isUniform()) {
@@ -285,7 +304,8 @@ public final class Inode {
     }
     if (old != null && (old.hasSharing() || !old.isUniform())) {
       Sharing.Builder kept = old.sharing().toBuilder().clearMissing();
-      setSharing(old.owner.equals(owner) ? kept : kept.clearGrants().clearGivenIn());
+      setSharing(
+          old.owner.equals(owner) ? kept : kept.clearGrants().clearGivenIn().clearInputReaders());
       var lookup = new Spellings.Lookup(children.keySet());
       for (String name : old.childrenWithOtherRights()) {
         String same = lookup.find(name);

@@ -42,6 +42,9 @@ public interface JobStorage {
 
   boolean exists(String path);
 
+  /** Of a name or a pattern as it was typed. */
+  boolean isInSnapshot(String typed);
+
   /** Whether a job has reserved just this name. */
   boolean isReserved(String path);
 

@@ -113,7 +113,8 @@ public final class KeptStates {
    * go to the trash, where it would take room for days.
    */
   public void publish(String path, String payer, @Nullable KeptState state) {
-    String owner = names.reservations.remove(path).getOwner();
+    String ownerOfPlace = names.endReservation(path);
+    String owner = names.find(path) == null ? ownerOfPlace : names.ownerAt(path, ownerOfPlace);
     if (state != null) {
       StateRuns.objects(state).forEach(run -> holdings.hold(run.getId()));
     }

@@ -136,6 +136,13 @@ public final class Namespace {
     return maker;
   }
 
+  /** Returns whose the place is now. The folder that it was reserved in may have been removed. */
+  String endReservation(String path) {
+    String reservedFor = reservations.remove(path).getOwner();
+    Audience above = spot(Paths.parent(path)).audience();
+    return above.isCommon() ? reservedFor : above.owner();
+  }
+
   /** Refuses unless this user could give this name to something now, in place of what has it. */
   void checkReplaceable(String path, Identity user) {
     checkMayReplace(path, user);
@@ -151,13 +158,36 @@ public final class Namespace {
     checkUsable(path, user, ownerAt(path, user.name()));
   }
 
-  /** Refuses unless this user could change each thing in a folder, as a sync does. */
-  void checkMergeable(String path, Identity user) {
-    checkReplaceable(path, user);
-    Clearance.Spot closed =
-        find(path) == null ? null : Clearance.firstFailing(spot(path), clearance(user)::writes);
-    if (closed != null) {
-      throw foreign(closed, user);
+  /**
+   * Refuses unless this user could change each thing in a folder, as a sync does. Returns the
+   * guests' outputs that the user can't, which a sync passes over, or any writer could stop a
+   * night's load.
+   */
+  Set<Inode> checkMergeable(String path, Identity user) {
+    Set<Inode> closed = new HashSet<>();
+    if (find(path) == null || spot(path).audience().isCommon()) {
+      checkReplaceable(path, user);
+    } else {
+      clearance(user).requireSight(path);
+      checkUsable(path, user, ownerAt(path, user.name()));
+      reservations.checkFree(path, clearance(user));
+    }
+    if (find(path) != null) {
+      addClosedOutputs(spot(path), clearance(user), closed);
+    }
+    return closed;
+  }
+
+  private static void addClosedOutputs(
+      Clearance.Spot spot, Clearance clearance, Set<Inode> closed) {
+    if (clearance.writes(spot.audience())) {
+      spot.node()
+          .childrenWithOtherRights()
+          .forEach(name -> addClosedOutputs(spot.child(name), clearance, closed));
+    } else if (spot.audience().isGuest()) {
+      spot.node().forEachNode(closed::add);
+    } else {
+      throw foreign(spot, clearance.user);
     }
   }
 
@@ -366,7 +396,7 @@ public final class Namespace {
             : clearance::removes);
   }
 
-  private static Refused foreign(Clearance.Spot spot, Identity user) {
+  static Refused foreign(Clearance.Spot spot, Identity user) {
     if (spot.audience().owner().equals(user.name())) {
       return new Refused(
           FORBIDDEN,

@@ -144,10 +144,7 @@ final class Outputs {
 
   void publish(String path, String submitter, List<NamedFile> files, Preparation preparation) {
     Inode folder = draft(path, submitter, files, preparation).nodeAt(path);
-    String reservedFor = names.reservations.remove(path).getOwner();
-    // The folder that it was reserved in may have been removed since.
-    Audience above = names.spot(Paths.parent(path)).audience();
-    String ownerOfPlace = above.isCommon() ? reservedFor : above.owner();
+    String ownerOfPlace = names.endReservation(path);
     var chunks = new LongArrayList();
     folder.files().forEach(file -> file.packed().forEachObject(chunks::add));
     chunks.forEach(holdings::hold);

@@ -18,6 +18,7 @@ import org.deskfarm.format.wire.StoreReply;
  */
 public final class PagedAnswers {
   private static final long KEPT_MILLIS = 60_000;
+  private static final long IDLE_MILLIS = 10_000;
 
   /** All open answers together hold this many references at most, unless one alone has more. */
   private static final long MOST_REFERENCES = 4_000_000;
@@ -86,7 +87,12 @@ public final class PagedAnswers {
     cursor.last = page.setMore(NextPage.newBuilder().setCursor(id).setNumber(cursor.next)).build();
     cursors.putLast(id, cursor);
     while (cursors.size() > 1 && references() > MOST_REFERENCES) {
-      cursors.pollFirstEntry();
+      // If newcomers pushed out answers that are being read, none might ever reach its end.
+      if (loop.now() - cursors.firstEntry().getValue().used > IDLE_MILLIS) {
+        cursors.pollFirstEntry();
+      } else {
+        cursors.pollLastEntry();
+      }
     }
     return Reply.newBuilder().setStore(cursor.last);
   }

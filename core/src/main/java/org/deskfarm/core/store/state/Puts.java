@@ -182,13 +182,16 @@ public final class Puts {
     }
     long date = clock.dateOf(preparation);
     if (put.request.getMerge()) {
-      Days.requireAsListed(whole.days, put.path(), names);
+      Days.requireAsListed(whole.days, put.path(), names, names.checkMergeable(put.path(), user));
       var merge = new FolderMerge(names, put, whole, user, date, preparation.getNumber());
       return new Assembly(whole, merge.draft(), merge::apply);
     }
     names.checkNewNames(put.path(), node);
-    node.draftedAs(names.ownerAt(put.path(), put.owner), date, preparation.getNumber())
-        .sharedLike(old);
+    node.draftedAs(names.ownerAt(put.path(), put.owner), date, preparation.getNumber());
+    if (old != null) {
+      node.ownedLike(old, names.spot(put.path()).audience());
+    }
+    node.sharedLike(old);
     return new Assembly(
         whole,
         new CommitDraft(put.path(), node),
@@ -368,7 +371,7 @@ public final class Puts {
     if (request.getCode()) {
       code.checkVacant(request, user);
     } else if (request.getMerge()) {
-      names.checkMergeable(request.getPath(), user);
+      var _ = names.checkMergeable(request.getPath(), user);
     } else if (request.getReplace()) {
       names.checkReplaceable(request.getPath(), user);
     } else {

@@ -134,12 +134,13 @@ public final class Reads {
   /** The files under a folder, without their keys. There are none if nothing has the name. */
   public static PagedAnswers.Answer stamps(String typed, Catalogue catalogue, Identity user) {
     String folder = catalogue.spelling(Paths.tidy(typed));
-    catalogue.names.checkMergeable(folder, user);
+    Set<Inode> closed = catalogue.names.checkMergeable(folder, user);
     Inode node = catalogue.names.find(folder);
     if (node != null && !node.isFolder()) {
       throw new Refused(INVALID, folder + " is a file, not a folder");
     }
-    FileList files = TreeWalk.files(node == null ? Map.of() : Map.of(folder, node), (_, _) -> true);
+    FileList all = TreeWalk.files(node == null ? Map.of() : Map.of(folder, node), (_, _) -> true);
+    FileList files = closed.isEmpty() ? all : all.only(file -> !closed.contains(all.node(file)));
     var listed = StampedFiles.newBuilder();
     return new FilePages(files) {
       private int count;

@@ -213,8 +213,12 @@ public final class Rights {
             .formatted(closed.path(), Principals.name(principal));
   }
 
+  static boolean hasRoom(int principals) {
+    return principals < MOST_NAMES;
+  }
+
   static void requireRoom(String path, int principals) {
-    if (principals >= MOST_NAMES) {
+    if (!hasRoom(principals)) {
       throw new Refused(
           INVALID,
           "the rights to %s may list %d names; share it with a group".formatted(path, MOST_NAMES));

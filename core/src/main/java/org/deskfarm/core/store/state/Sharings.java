@@ -34,6 +34,13 @@ final class Sharings {
     return sharing.toBuilder().clearGrants().addAllGrants(others);
   }
 
+  /** Nobody gave these. They stood for the top of the store, which was open before 0.4.0. */
+  static Sharing.Builder withoutUpgrades(Sharing sharing) {
+    List<Grant> given =
+        sharing.getGrantsList().stream().filter(grant -> !grant.getFromUpgrade()).toList();
+    return sharing.toBuilder().clearGrants().addAllGrants(given);
+  }
+
   static Sharing.Builder withholding(Sharing sharing, List<String> principals) {
     return sharing.toBuilder().addAllWithheld(without(principals, sharing.getWithheldList()));
   }

@@ -32,7 +32,8 @@ final class SnapshotRights {
         snapshot.owner(),
         throughFolder(snapshot),
         snapshot.fact().getGrantsList(),
-        limits(snapshot));
+        limits(snapshot),
+        snapshot.fact().getOwnerCleared());
   }
 
   /** To be called while its files are still in place. */
@@ -48,7 +49,12 @@ final class SnapshotRights {
 
   /** Whether it has something of another owner's that this principal may not read. */
   boolean isLimitedAgainst(Kept snapshot, String principal) {
-    return !Audience.ofSnapshot(snapshot.owner(), List.of(), List.of(), limits(snapshot))
+    return !Audience.ofSnapshot(
+            snapshot.owner(),
+            List.of(),
+            List.of(),
+            limits(snapshot),
+            snapshot.fact().getOwnerCleared())
         .includes(names.groups.standingFor(principal));
   }
 
@@ -138,7 +144,12 @@ final class SnapshotRights {
     List<PrincipalSet> limits = limits(snapshot);
     for (String each : named) {
       report.addRights(
-          held(each, snapshot.readAs(), each.equals(snapshot.owner()) ? List.of() : limits));
+          held(
+              each,
+              snapshot.readAs(),
+              each.equals(snapshot.owner()) && snapshot.fact().getOwnerCleared()
+                  ? List.of()
+                  : limits));
     }
     List<PrincipalSet> sets = readersThroughFolder(snapshot);
     for (String each :
@@ -171,7 +182,8 @@ final class SnapshotRights {
   private List<PrincipalSet> readersThroughFolder(Kept snapshot) {
     return Audience.commonReaders(
         List.of(
-            Audience.ofSnapshot(snapshot.owner(), throughFolder(snapshot), List.of(), List.of())));
+            Audience.ofSnapshot(
+                snapshot.owner(), throughFolder(snapshot), List.of(), List.of(), true)));
   }
 
   private List<PrincipalSet> throughFolder(Kept snapshot) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
@@ -120,8 +121,20 @@ public final class Spellings {
         path + " comes twice, with its accents written in two ways; rename one of them");
   }
 
+  /** A tidy path, with the folders that it and another have yet to make spelt as in that other. */
+  public static String like(String other, String path, Predicate<String> exists) {
+    for (String folder = other; !exists.test(folder); folder = Paths.parent(folder)) {
+      if (within(path, folder)) {
+        List<String> names = Paths.names(path);
+        return Paths.join(
+            folder, String.join("/", names.subList(Paths.names(folder).size(), names.size())));
+      }
+    }
+    return path;
+  }
+
   /** As {@link Paths#within}, however either is spelt. */
-  static boolean within(String path, String folder) {
+  public static boolean within(String path, String folder) {
     return Paths.within(composed(path), composed(folder));
   }
 

@@ -7,10 +7,12 @@ import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
+import org.deskfarm.format.ByteSizes;
 import org.deskfarm.format.wire.EmptyTrash;
 import org.deskfarm.format.wire.Match;
 import org.deskfarm.format.wire.Move;
@@ -110,7 +112,9 @@ final class TreeChanges {
       arrival.attach(item.closures().toBuilder().clearWithheld().build(), parentOwner);
       names.edit(
           Paths.parent(path),
-          folder -> folder.setSharing(item.closures().toBuilder().clearInputReaders()));
+          folder ->
+              folder.setSharing(
+                  Sharings.withholding(folder.sharing(), item.closures().getWithheldList())));
     } else {
       arrival.attach(item.closures(), parentOwner);
     }
@@ -128,7 +132,23 @@ final class TreeChanges {
           NOT_FOUND, "the trash holds nothing of yours from " + path + hintFor(path, user));
     }
     names.trash.inOneSweep(items, names.trash::purge);
-    return names.snapshots.keepersOf(items.stream().map(Trash.Item::node).toList(), user);
+    String kept = names.snapshots.keepersOf(items.stream().map(Trash.Item::node).toList(), user);
+    return path.equals(Paths.ROOT) ? (kept + " " + stillCharged(user.name())).strip() : kept;
+  }
+
+  private String stillCharged(String user) {
+    long bytes = names.trash.usage.of(user).size();
+    return bytes == 0
+        ? ""
+        : "%s that you stored stays in the trash, and counts against your quota, until it expires or is emptied by %s."
+            .formatted(
+                ByteSizes.spell(bytes),
+                names.trash.items().stream()
+                    .map(Trash.Item::node)
+                    .filter(node -> node.files().anyMatch(file -> file.payer.equals(user)))
+                    .map(node -> node.owner.equals(Inode.SHARED) ? "an administrator" : node.owner)
+                    .distinct()
+                    .collect(Collectors.joining(" and ")));
   }
 
   private String hintFor(String path, Identity user) {

@@ -57,7 +57,7 @@ public final class TreeWalk {
       nested |= folder != null && path.startsWith(folder);
       folder = path.endsWith("/") ? path : folder;
     }
-    ordered.forEach((path, node) -> walk.add(Paths.tidy(path), node));
+    ordered.forEach((path, node) -> walk.add(node.isFolder() ? Paths.parent(path) : path, node));
     return nested ? sortedAndDistinct(files.build()) : files.build();
   }
 

@@ -58,8 +58,11 @@ final class Withdrawal {
           "%s is not shared with %s by name, but with %s"
               .formatted(path, Principals.name(principal), otherWays(spot.audience())));
     }
-    // With no right to take away, it is meant for when the folder above is shared.
-    boolean closes = inherited || withheld || !(granted || above.isCommon());
+    // It holds when the folder above is shared later, too. But a full list keeps no grant in place.
+    boolean closes =
+        inherited
+            || withheld
+            || (!above.isCommon() && (!granted || Rights.hasRoom(sharing.getWithheldCount())));
     if (closes && !withheld) {
       Rights.requireRoom(path, sharing.getWithheldCount());
     }

@@ -16,6 +16,7 @@ import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.RecoveredFolders;
 import org.deskfarm.core.store.state.TaggedTree;
 import org.deskfarm.format.wire.Naming;
+import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.TaggedFolder;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  * that can wait. Kept states are left out, since they can be made again.
  */
 final class NamedFiles {
-  record Named(Folder folder, String name, Inode file) {}
+  /** {@code closures} are those that it has from where it was, if it is at the top of the trash. */
+  record Named(Folder folder, String name, Inode file, Sharing closures) {
+    Sharing sharing() {
+      return closed(file, closures);
+    }
+  }
 
   /** The top and the trash are folders with no parent. */
   static final class Folder {
@@ -32,6 +38,7 @@ final class NamedFiles {
     final Inode node;
     private final String name;
     private long id;
+    private Sharing closures = OPEN;
 
     /** It has yet to be made, by the commit that names it or something in it. */
     private boolean drafted;
@@ -54,10 +61,14 @@ final class NamedFiles {
       return RecoveredFolders.isStage(node) || (parent != null && parent.isStaged());
     }
 
+    Sharing sharing() {
+      return closed(node, closures);
+    }
+
     TaggedFolder describe() {
       var folder = TaggedFolder.newBuilder();
-      if (node.hasSharing()) {
-        folder.setSharing(node.sharing());
+      if (!sharing().equals(OPEN)) {
+        folder.setSharing(sharing());
       }
       return folder
           .setId(id())
@@ -78,6 +89,8 @@ final class NamedFiles {
           && (parent.node.createdMillis == node.createdMillis || parent.node.birth != 0);
     }
   }
+
+  static final Sharing OPEN = Sharing.getDefaultInstance();
 
   private final Predicate<Inode> wanted;
   private final Deque<Named> files = new ArrayDeque<>();
@@ -101,7 +114,7 @@ final class NamedFiles {
                 top.drafted = true;
                 found.addChildren(top);
               } else {
-                found.add(folder, Paths.name(path), node);
+                found.add(folder, Paths.name(path), node, OPEN);
               }
             });
     return found.files;
@@ -138,23 +151,35 @@ final class NamedFiles {
     found.addChildren(new Folder(null, "", names.get(Paths.ROOT)));
     var trash = new Folder(null, "", Inode.folder(Inode.SHARED, 0));
     trash.id = TaggedTree.TRASH;
-    names.trash.items().forEach(item -> found.add(trash, item.path(), item.node()));
+    names
+        .trash
+        .items()
+        .forEach(item -> found.add(trash, item.path(), item.node(), item.closures()));
     Set<Inode> seen = new HashSet<>();
     var kept = new NamedFiles(file -> file.onlyInSnapshots && wanted.test(file) && seen.add(file));
-    names.snapshots.forEach((path, node) -> kept.add(trash, path, node));
+    names.snapshots.forEach(
+        (path, node) -> kept.add(trash, path, node, names.snapshots.limitsOf(path)));
     found.files.addAll(kept.files);
     return found.files;
   }
 
-  private void add(Folder parent, String name, Inode node) {
+  private void add(Folder parent, String name, Inode node, Sharing closures) {
     if (node.isFolder()) {
-      addChildren(new Folder(parent, name, node));
+      var folder = new Folder(parent, name, node);
+      folder.closures = closures;
+      addChildren(folder);
     } else if (!node.isKeptState() && wanted.test(node)) {
-      files.add(new Named(parent, name, node));
+      files.add(new Named(parent, name, node, closures));
     }
   }
 
+  private static Sharing closed(Inode node, Sharing closures) {
+    return closures.equals(OPEN)
+        ? node.sharing()
+        : node.sharing().toBuilder().mergeFrom(closures).build();
+  }
+
   private void addChildren(Folder folder) {
-    folder.node.children().forEach((name, child) -> add(folder, name, child));
+    folder.node.children().forEach((name, child) -> add(folder, name, child, OPEN));
   }
 }

@@ -24,6 +24,7 @@ import org.deskfarm.core.store.tags.NamedFiles.Named;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.Grant;
 import org.deskfarm.format.wire.Manifest;
+import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.Tag;
 import org.deskfarm.format.wire.TaggedFile;
 import org.jspecify.annotations.Nullable;
@@ -134,11 +135,11 @@ final class TagWalk {
       }
       Named named = link.files().get(tag.getFilesCount());
       tag.addFiles(readings.fold(describe(named)));
-      addGroups(named.file());
+      addGroups(named.sharing());
       Folder folder = named.folder();
       for (; folder.parent != null && described.add(folder); folder = folder.parent) {
         tag.addFolders(folder.describe());
-        addGroups(folder.node);
+        addGroups(folder.sharing());
       }
       if (tag.getFilesCount() == link.files().size()) {
         made.accept(finish(link.object(), tag));
@@ -146,13 +147,13 @@ final class TagWalk {
       return named.file().packed().headBytes();
     }
 
-    private void addGroups(Inode node) {
-      if (!node.hasSharing()) {
+    private void addGroups(Sharing sharing) {
+      if (sharing.equals(NamedFiles.OPEN)) {
         return;
       }
       Stream.concat(
-              node.sharing().getGrantsList().stream().map(Grant::getPrincipal),
-              node.sharing().getInputReadersList().stream()
+              sharing.getGrantsList().stream().map(Grant::getPrincipal),
+              sharing.getInputReadersList().stream()
                   .flatMap(set -> set.getPrincipalsList().stream()))
           .filter(Principals::isGroup)
           .map(Principals::name)
@@ -193,8 +194,8 @@ final class TagWalk {
     if (text != null) {
       manifest.setUnpacked(text.head());
     }
-    if (named.file().hasSharing()) {
-      file.setSharing(named.file().sharing());
+    if (!named.sharing().equals(NamedFiles.OPEN)) {
+      file.setSharing(named.sharing());
     }
     return file.setName(named.name())
         .setParent(named.folder().id())

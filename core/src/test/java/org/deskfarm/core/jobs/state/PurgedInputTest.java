@@ -8,6 +8,7 @@ import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.Move;
+import org.deskfarm.format.wire.SnapshotChange;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TaskFailed;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,23 @@ class PurgedInputTest extends OnAJobLog {
   }
 
   @Test
+  void aJobOnASnapshotKeepsItsRetryUntilThatIsRemoved() {
+    put(ANN, "/in/a", 1);
+    var snapshot = SnapshotChange.newBuilder().setPath("/in").setName("q");
+    store(ANN, StoreRecord.newBuilder().setChangeSnapshot(snapshot));
+    long onSnapshot = fail(submit(ANN, job("/in@q", "/out")));
+    long onFolder = fail(submit(ANN, job("/in", "/other")));
+
+    remove("/in");
+    assertThat(jobs.suspended(onFolder)).isNull();
+    assertThat(jobs.suspended(onSnapshot)).isNotNull();
+
+    store(ANN, StoreRecord.newBuilder().setChangeSnapshot(snapshot.setRemove(true)));
+    assertThat(jobs.suspended(onSnapshot)).isNull();
+    assertThat(image().toString()).doesNotContain(RECORD);
+  }
+
+  @Test
   void butNotOneThatWasMadeAfterItEnded() {
     long job = failUnderAnEarlierRelease();
     date += 1_000;
@@ -100,8 +118,20 @@ class PurgedInputTest extends OnAJobLog {
     assertThat(jobs.history(job).status().getFailure()).contains(RECORD);
   }
 
+  @Test
+  void evenIfTheClockSteppedBackBetweenThePutAndTheJob() {
+    date = 5_000;
+    long job = failUnderAnEarlierRelease();
+    // Without its work, it no longer knows its files.
+    cancel(job);
+    assertThat(image().toString()).contains(RECORD);
+
+    remove("/in");
+
+    assertThat(image().toString()).doesNotContain(RECORD);
+  }
+
   private long failUnderAnEarlierRelease() {
-    date = 1;
     put(ANN, "/in/a", 1);
     long job = fail(submit(ANN, job("/in", "/out")));
     var earlier = image().toBuilder();

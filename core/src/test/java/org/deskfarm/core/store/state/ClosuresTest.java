@@ -3,6 +3,8 @@ package org.deskfarm.core.store.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.deskfarm.format.wire.StampedFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,85 @@ final class ClosuresTest {
     store.run("ann sync /claims -medical/a -medical/b -motor/a", "ann sync /claims medical/c");
     assertThat(store.reads("bob", "/claims/medical/c")).isFalse();
     assertThat(store.catalogue.exists("/claims/motor")).isFalse();
+  }
+
+  @Test
+  void whatAnUpgradeLeftOpenTakesTheRightsOfTheFolderThatItIsMovedTo() {
+    new Rights(store.catalogue.names).openToEveryone();
+    store.run("ann put /private a", "ann mv /claims /private/old", "ann mv /team /renamed");
+    assertThat(store.reads("cat", "/private/old")).isFalse();
+    assertThat(store.reads("cat", "/renamed")).isTrue();
+  }
+
+  @Test
+  void anOwnersPutInPlaceOfAGuestsOutputHasNoneOfItsLimits() {
+    store.run("ann share-write /team bob", "ann share /team cat", "bob put /his a");
+    store.run("bob job /team/out /his", "ann put /team/out a");
+    assertThat(store.reads("cat", "/team/out")).isTrue();
+  }
+
+  @Test
+  void anAdministratorsSnapshotOpensNoGuestsOutputToTheFoldersOwner() {
+    store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
+    store.run("it snapshot /team");
+    assertThat(store.reads("ann", "/team@q/out")).isFalse();
+    store.run("ann rm /team/out");
+    assertThat(store.reads("ann", "/team@q/out")).isFalse();
+  }
+
+  @Test
+  void butAGuestCannotShutHerOutOfHerOwnSnapshot() {
+    store.run("ann share-write /team bob", "bob job /team/out /team/a", "ann snapshot /team");
+    store.run("bob unshare /team/out ann");
+    assertThat(store.reads("ann", "/team@q")).isTrue();
+  }
+
+  @Test
+  void unsharingAPartThatWasSharedByNameClosesIt() {
+    store.run("ann share /claims/medical bob", "ann unshare /claims/medical bob");
+    store.run("ann share /claims bob");
+    assertThat(store.reads("bob", "/claims/medical")).isFalse();
+  }
+
+  @Test
+  void aGivenPartKeepsItsOwnerAndHisRightsThroughAReplacement() {
+    store.run("it chown /claims/medical bob", "bob unshare /claims/medical ann");
+    store.run("bob share /claims/medical nurse", "it put /claims medical/c motor/a");
+    assertThat(
+            Stream.of("ann", "bob", "nurse").filter(user -> store.reads(user, "/claims/medical/c")))
+        .containsExactly("bob", "nurse");
+  }
+
+  @Test
+  void aRestoreIntoAMissingPartLeavesItClosed() {
+    store.run(
+        "ann share /claims bob", "ann put /claims/medical/a", "ann unshare /claims/medical bob");
+    store.run(
+        "ann put /claims motor/a", "ann restore /claims/medical/a", "ann put /claims medical/c");
+    assertThat(store.reads("bob", "/claims/medical/c")).isFalse();
+  }
+
+  @Test
+  void aKeptStateGivesNoRemovedFolderBack() {
+    store.run(
+        "ann chown /claims/motor bob", "bob keep /claims/motor/state", "ann rm /claims/motor");
+    store.run("bob kept /claims/motor/state", "ann put /claims/motor/new");
+    assertThat(store.reads("bob", "/claims/motor/new")).isFalse();
+  }
+
+  @Test
+  void aSyncPassesOverAGuestsClosedOutputAndCannotChangeIt() {
+    store.run("ann share-write /team bob", "ann share-write /team loader", "bob put /his a");
+    store.run("bob job /team/out /his", "ann sync /team b", "loader sync /team c -out/a");
+    assertThat(store.refusal("loader sync /team out/a")).contains("belongs to bob");
+    assertThat(store.reads("bob", "/team/out/a")).isTrue();
+    assertThat(
+            Reads.stamps("/team", store.catalogue, TypedStore.user("ann"))
+                .next()
+                .getStamps()
+                .getFilesList())
+        .extracting(StampedFile::getName)
+        .containsExactly("a", "b", "c");
   }
 
   @Test

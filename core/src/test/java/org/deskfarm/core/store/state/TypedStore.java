@@ -7,6 +7,7 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.GroupChange;
+import org.deskfarm.format.wire.KeptState;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Preparation;
 import org.deskfarm.format.wire.PrincipalSet;
@@ -18,15 +19,15 @@ import org.deskfarm.format.wire.StoreReply;
  * A catalogue that takes short commands, such as "ann share /claims bob". All files are empty, "it"
  * is the administrator, and principals are written as they are logged.
  */
-final class TypedStore {
-  Catalogue catalogue = new Catalogue();
+public final class TypedStore {
+  public Catalogue catalogue = new Catalogue();
   private long time;
 
   static Identity user(String name) {
     return new Identity(name.equals("it") ? Identity.Role.ADMIN : Identity.Role.USER, name);
   }
 
-  void run(String... commands) {
+  public void run(String... commands) {
     Stream.of(commands).forEach(this::notice);
   }
 
@@ -82,6 +83,11 @@ final class TypedStore {
         change.getGroupBuilder().setName(path).addAllMembers(rest);
         new Rights(catalogue.names).apply(change.build());
       }
+      case "keep" -> {
+        catalogue.states().check(path, user);
+        catalogue.states().reserve(path, ++time, user.name());
+      }
+      case "kept" -> catalogue.states().publish(path, user.name(), KeptState.getDefaultInstance());
       case "start" -> start(user, path, rest);
       case "commit" -> commit(user, path);
       case "job" -> {
