@@ -98,6 +98,21 @@ final class TableEdgesIT extends InOwnFolders {
         () -> assertAnswer("SELECT max(paid) FROM '~/t.csv' WHERE status = 'settled'", "2000"));
   }
 
+  @Test
+  void aDoubtfulColumnIsNotWrittenToParquetAsText() throws Exception {
+    String text = "line,paid\nmotor,\"1,200.50\"\nhome, -   \nliab,(300.25)\npet,95.00\n";
+    String copy = local("t.parquet").toString();
+    put("t.csv", text, "--decimal-mark=.");
+    assertThatThrownBy(() -> run("get", "--table", "~/t.csv", copy))
+        .hasMessageContainingAll("paid", "--null");
+    assertThat(local("t.parquet")).doesNotExist();
+
+    put("settled.csv", text, "--decimal-mark=.", "--null=-");
+    run("get", "--table", "~/settled.csv", copy);
+    run("put", copy, "~/copy.parquet");
+    assertAnswer("SELECT max(paid) FROM '~/copy.parquet'", "1200.50");
+  }
+
   private void assertBothCopiesGiveOneRecord(String text, String option, String value)
       throws Exception {
     put("t/own.csv", text, "--encoding=windows-1252");

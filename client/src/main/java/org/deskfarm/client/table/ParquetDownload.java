@@ -14,6 +14,7 @@ import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.input.TableFeed;
 import org.deskfarm.format.schema.TableSchema;
+import org.deskfarm.format.wire.ColumnDoubt;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.sql.plan.QueryTables;
 import org.deskfarm.sql.plan.RefusedStatementException;
@@ -60,6 +61,14 @@ final class ParquetDownload {
     Optional<String> problem = schema.folderColumns().problemOfWhole();
     if (problem.isPresent()) {
       throw new NotATable(problem.get());
+    }
+    for (ColumnDoubt doubt : table.getDoubtsList()) {
+      // Names that only SQL can't tell apart say nothing against the values.
+      if (doubt.getAllowed() != ColumnDoubt.Allowed.UNNAMED) {
+        throw new NotATable(
+            "the column \"%s\" would be mere text in Parquet, but it %s Or get the table as CSV."
+                .formatted(table.getColumns(doubt.getColumn()).getName(), doubt.getReason()));
+      }
     }
     return table;
   }

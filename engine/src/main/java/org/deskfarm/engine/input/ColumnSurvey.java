@@ -47,7 +47,6 @@ final class ColumnSurvey {
   private boolean hasValues;
   private boolean hasTruths;
   private boolean hasSureDecimals;
-  private boolean beyondDouble;
   private boolean isText;
 
   // Of exact numbers, by their scales; and of dates and times, with the scale 0.
@@ -169,19 +168,22 @@ final class ColumnSurvey {
     if (declared != null) {
       return declared.toBuilder().setAllNull(!hasValues);
     } else if (texts.areFreeText()) {
-      var text = new ColumnFacts();
-      text.add(ColumnType.VARCHAR);
-      text.add(ValueTrait.WORD);
-      return text.column();
+      return ColumnFacts.ofFreeText().column();
     } else if (texts.areMany()) {
       // Some were only counted.
       facts.add(ValueTrait.WORD);
+      facts.add(ValueTrait.MANY_TEXTS);
     }
     ValueRange range = finiteRange();
     if (range != null) {
       facts.addRange(range);
     }
     return facts.column();
+  }
+
+  /** At least so many more of these rows have text than a number or a date. */
+  long textLead(long rows) {
+    return declared != null || isSettled() ? -rows : texts.lead();
   }
 
   Optional<ValueRange> range() {
@@ -316,11 +318,16 @@ final class ColumnSurvey {
     if (fraction && number.precision() >= ColumnFacts.DOUBLE_DIGITS) {
       facts.add(ValueTrait.LONG_FRACTION);
     }
-    if (!beyondDouble
+    boolean keepsWholePart =
+        fraction && number.precision() - value.scale <= ColumnFacts.DOUBLE_DIGITS;
+    if (keepsWholePart && number.precision() >= ColumnTypes.LONG_PRECISION) {
+      facts.add(ValueTrait.ENDLESS_FRACTION);
+    }
+    ValueTrait loss = keepsWholePart ? ValueTrait.FINER_THAN_DOUBLE : ValueTrait.BEYOND_DOUBLE;
+    if (!facts.has(loss)
         && number.precision() > (fraction ? MOST_DOUBLE_DIGITS : ColumnFacts.DOUBLE_DIGITS)
         && !isDouble(number)) {
-      facts.add(ValueTrait.BEYOND_DOUBLE);
-      beyondDouble = true;
+      facts.add(loss);
     }
   }
 

@@ -51,7 +51,7 @@ final class Footnotes {
       addRecords();
       return;
     }
-    List<String> row = Header.values(reader.splitter);
+    List<String> row = reader.header.row(reader.splitter);
     List<String> amongFigures =
         IntStream.of(figureColumns)
             .filter(column -> !reader.rawField(column).isEmpty())

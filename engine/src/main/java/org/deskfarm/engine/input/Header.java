@@ -24,7 +24,7 @@ import org.deskfarm.format.wire.TextOptions;
  * @param undecoded it isn't UTF-8, so some name has lost letters
  * @param ruled a row of dashes follows it
  * @param bodyLine the first line after it, or after the head if there is no header
- * @param sample the rows that follow it in the file's head
+ * @param sample the rows that follow it in the file's head, as {@link #row} gives them
  */
 record Header(
     List<String> names,
@@ -36,12 +36,24 @@ record Header(
     boolean ruled,
     long line,
     long bodyLine,
-    List<List<String>> sample) {
+    List<List<String>> sample,
+    NullWords nullWords) {
   private static final int NAMES_SHOWN = 30;
 
   /** Of a file that names its columns apart from its rows. */
   static Header of(List<String> names) {
-    return new Header(names, true, names.size(), false, false, false, false, 0, 0, List.of());
+    return new Header(
+        names,
+        true,
+        names.size(),
+        false,
+        false,
+        false,
+        false,
+        0,
+        0,
+        List.of(),
+        new NullWords(TextOptions.getDefaultInstance()));
   }
 
   static Header read(byte[] head, FirstRows first, TextOptions options) throws IOException {
@@ -82,7 +94,8 @@ record Header(
             false,
             first.line(),
             bodyLine,
-            List.of());
+            List.of(),
+            new NullWords(options));
     var filter = new RowFilter(alone, splitter, options, List.of());
     var totals = TotalCheck.of(null, false, alone, splitter, options);
     List<List<String>> sample = new ArrayList<>();
@@ -92,7 +105,7 @@ record Header(
         if (filter.isData()) {
           totals.checkRow();
           rowNames.add(splitter);
-          sample.add(values(splitter));
+          sample.add(alone.row(splitter));
         }
       }
     } catch (BadRecordException e) {
@@ -113,7 +126,18 @@ record Header(
         filter.isRuled(),
         first.line(),
         bodyLine,
-        sample);
+        sample,
+        alone.nullWords);
+  }
+
+  /** The splitter's current row, with its null words {@link NullWords#respell respelled}. */
+  List<String> row(RowSplitter splitter) {
+    return nullWords.respell(values(splitter));
+  }
+
+  /** The same of the names, which may be a record's values. */
+  List<String> namesAsRow() {
+    return nullWords.respell(names);
   }
 
   /** Whether the rows were taken to start with R's row names, though each ends with a delimiter. */

@@ -32,20 +32,19 @@ final class HeaderCheck {
       "name its columns with --columns, or with --output-columns in the job that writes it; if the"
           + " row is a header, give --has-header";
 
-  private final Header header;
+  private final List<String> names;
   private final List<List<String>> sample;
 
   private HeaderCheck(Header header) {
-    this.header = header;
+    names = header.namesAsRow();
     sample = header.sample().stream().filter(row -> row.size() == header.width()).toList();
   }
 
   /** False if the row passes only because nothing speaks against it. */
   static boolean proves(Header header, String path) {
     var check = new HeaderCheck(header);
-    List<String> names = header.names();
     long standingOut =
-        check.columns().filter(c -> standsOut(names.get(c), check.values(c, 0))).count();
+        check.columns().filter(c -> standsOut(check.names.get(c), check.values(c, 0))).count();
     if (check.looksLikeTitle()) {
       throw new BadRecordException(
           "the first row, %s, looks like a title; leave it out with --skip-rows, or give --has-header"
@@ -69,7 +68,6 @@ final class HeaderCheck {
     if (sample.isEmpty()) {
       return false;
     }
-    List<String> names = header.names();
     List<String> next = sample.getFirst();
     if (next.stream().anyMatch(HeaderCheck::isFigure)) {
       return false;
@@ -88,13 +86,13 @@ final class HeaderCheck {
    * have a word for a figure that isn't known yet.
    */
   private boolean hasSignsOfRecord(long enough) {
-    List<String> figures = header.names().stream().filter(HeaderCheck::isFigure).toList();
+    List<String> figures = names.stream().filter(HeaderCheck::isFigure).toList();
     // pandas calls a column 0 if it has no name.
     boolean labels = figures.equals(List.of("0")) || namesPeriods(figures);
     List<String> signs =
         columns()
             .filter(this::isLikeThoseBeneath)
-            .mapToObj(header.names()::get)
+            .mapToObj(names::get)
             .filter(name -> !(labels && isFigure(name)))
             .toList();
     return signs.size() >= enough || signs.stream().anyMatch(DATE.asMatchPredicate());
@@ -105,7 +103,7 @@ final class HeaderCheck {
     if (!FirstRowFigures.areSeries(figures)) {
       return false;
     }
-    List<Integer> places = columns().filter(c -> isFigure(header.names().get(c))).boxed().toList();
+    List<Integer> places = columns().filter(c -> isFigure(names.get(c))).boxed().toList();
     // Even steps are no chance, unless the records have them too.
     boolean mayBeChance =
         !FirstRowFigures.areEvenlySpaced(figures)
@@ -113,12 +111,11 @@ final class HeaderCheck {
                 .map(row -> places.stream().map(row::get).toList())
                 .anyMatch(FirstRowFigures::areEvenlySpaced);
     return !(mayBeChance
-        && places.stream()
-            .allMatch(c -> FirstRowFigures.isAmong(header.names().get(c), values(c, 0))));
+        && places.stream().allMatch(c -> FirstRowFigures.isAmong(names.get(c), values(c, 0))));
   }
 
   private boolean isLikeThoseBeneath(int column) {
-    String name = header.names().get(column);
+    String name = names.get(column);
     if (!isFigure(name)) {
       // Any long list of words has "word" in it.
       return looksLikeValue(column) && !shape(name).equals(name.toLowerCase(Locale.ROOT));
@@ -130,7 +127,7 @@ final class HeaderCheck {
   }
 
   private boolean looksLikeValue(int column) {
-    String name = header.names().get(column);
+    String name = names.get(column);
     List<String> values = values(column, 0);
     String shape = shape(name);
     return isFigure(name)
@@ -149,7 +146,7 @@ final class HeaderCheck {
   }
 
   private IntStream columns() {
-    return IntStream.range(0, header.names().size());
+    return IntStream.range(0, names.size());
   }
 
   private List<String> values(int column, int firstRow) {

@@ -23,6 +23,7 @@ final class Margins {
   /** A row that is a margin if it is the file's last. */
   record Suspect(long line, BadRecordException refusal) {}
 
+  private final Header header;
   private final RowSplitter splitter;
   private final Text value = new Text();
 
@@ -39,6 +40,7 @@ final class Margins {
   private @Nullable Suspect latest;
 
   Margins(Header header, RowSplitter splitter, TextOptions options) {
+    this.header = header;
     this.splitter = splitter;
     int width = header.names().size();
     List<List<String>> rows = header.sample().stream().filter(r -> r.size() >= width).toList();
@@ -73,7 +75,7 @@ final class Margins {
         || !splitter.value(place, value).equals(LABEL_TEXT)) {
       return;
     }
-    List<String> row = Header.values(splitter);
+    List<String> row = header.row(splitter);
     if (!labelled.isEmpty() && !labelled.contains(row)) {
       return;
     } else if (firstRowsHaveSum) {

@@ -3,7 +3,9 @@ package org.deskfarm.engine.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
 import org.deskfarm.api.Text;
+import org.deskfarm.engine.totals.MissingValues;
 import org.deskfarm.format.wire.TextOptions;
 
 /**
@@ -33,6 +35,22 @@ final class NullWords {
       }
     }
     return false;
+  }
+
+  /**
+   * The values as the checks of headers, notes and totals take them: with a word for nothing that
+   * those know in place of each of these. A figure such as -999 still shows a column of figures.
+   */
+  List<String> respell(List<String> values) {
+    return areNone()
+        ? values
+        : values.stream()
+            .map(
+                value ->
+                    include(Text.of(value)) && !HeaderCheck.isFigure(value)
+                        ? MissingValues.USUAL
+                        : value)
+            .toList();
   }
 
   /** Empties the field if it is one of them. */

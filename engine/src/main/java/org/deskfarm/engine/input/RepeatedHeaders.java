@@ -28,6 +28,7 @@ final class RepeatedHeaders {
 
   private final boolean haveFigures;
   private final TextOptions options;
+  private final NullWords nullWords;
   private final int[] hashes;
   private final boolean allAscii;
 
@@ -43,6 +44,7 @@ final class RepeatedHeaders {
       figureColumns[place] = figures > 0 && 2 * figures >= sample.size();
     }
     this.options = options;
+    nullWords = new NullWords(options);
     names = named(ColumnNames.comparable(header));
     words =
         named(ColumnNames.withoutLayout(header.stream().filter(n -> !isFigure(n)).toList()))
@@ -126,7 +128,8 @@ final class RepeatedHeaders {
   }
 
   /** Whether it has a word where most of the file's first rows have a figure. */
-  private boolean hasWordForFigure(List<String> fields) {
+  private boolean hasWordForFigure(List<String> written) {
+    List<String> fields = nullWords.respell(written);
     return places(fields)
         .anyMatch(
             i ->

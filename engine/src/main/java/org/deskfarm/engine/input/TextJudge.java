@@ -10,6 +10,7 @@ import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.schema.TextLeads;
 import org.deskfarm.format.schema.ValueRanges;
 import org.deskfarm.format.table.Cells;
 import org.deskfarm.format.table.Figures;
@@ -76,7 +77,7 @@ final class TextJudge {
     rowNames =
         reader.header.width() == width + 1 && !reader.header.declared() ? new RowNames() : null;
     try {
-      evidence = reader.provesHeader(named) ? null : new HeaderEvidence(reader.columnNames());
+      evidence = reader.provesHeader(named) ? null : new HeaderEvidence(reader.header.namesAsRow());
     } catch (TaskException e) {
       // A job that names its columns can still read it, and needs the verdict.
       problem = e.getMessage();
@@ -243,6 +244,8 @@ final class TextJudge {
       }
       var ranges = Arrays.stream(surveys).map(ColumnSurvey::range).toList();
       summary.setRows(rows).addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
+      summary.addAllTextLeads(
+          TextLeads.pack(Arrays.stream(surveys).mapToLong(each -> each.textLead(rows)), rows));
     }
     return new FileSchema(columns.build(), summary.build(), problem, reader.emptyRows());
   }

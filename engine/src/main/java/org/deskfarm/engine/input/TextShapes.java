@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.ValueTrait;
@@ -18,6 +19,7 @@ final class TextShapes {
   private static final int MOST_PLACEHOLDERS = 32;
   private static final int REMEMBERED_BITS = 7;
   private static final long MIXER = 0x9E3779B97F4A7C15L;
+  private static final Pattern DIGIT = Pattern.compile("\\d");
 
   private final Set<Long> kinds = new HashSet<>();
 
@@ -44,20 +46,16 @@ final class TextShapes {
     if (areMany()) {
       return;
     }
-    byte[] ones = field.toByteArray();
-    for (int at = 0; at < ones.length; at++) {
-      ones[at] = isDigit(ones[at]) ? (byte) '1' : ones[at];
-    }
-    boolean always =
-        judge.judge(Text.of(new String(ones, UTF_8))) == ColumnType.VARCHAR
-            && (judge.trait == ValueTrait.WORD || judge.trait == ValueTrait.CODED);
-    if (always) {
+    // Ones fit every part of a date or a time but the year, which must be a likely one.
+    String ones = DIGIT.matcher(new String(field.toByteArray(), UTF_8)).replaceAll("1");
+    boolean coded = isPlainText(ones, judge);
+    if (coded && isPlainText(ones.replace("1111", "2011"), judge)) {
       known = known.length == 0 ? new long[1 << REMEMBERED_BITS] : known;
       known[slot(hash(field, false))] = hash(field, false);
     }
     // Only its digits keep the sort code 20-45-67 from being a date, so each such is a kind.
     kinds.add(
-        always || Numbers.mayBeNumber(field)
+        coded || Numbers.mayBeNumber(field)
             ? hash(field, true)
             : Arrays.hashCode(field.toByteArray()));
   }
@@ -72,12 +70,21 @@ final class TextShapes {
     lead -= count;
   }
 
+  long lead() {
+    return lead;
+  }
+
   boolean areFreeText() {
     return lead > 0 && areMany();
   }
 
   boolean areMany() {
     return kinds.size() > MOST_PLACEHOLDERS;
+  }
+
+  private static boolean isPlainText(String value, ValueJudge judge) {
+    return judge.judge(Text.of(value)) == ColumnType.VARCHAR
+        && (judge.trait == ValueTrait.WORD || judge.trait == ValueTrait.CODED);
   }
 
   private static long hash(Text field, boolean anyLength) {

@@ -93,12 +93,12 @@ final class TotalLooks {
     }
     if (field > 0
         && mayHaveBareTotals
-        && usual.isBareTotal(Header.values(splitter), options.getDecimalMark())) {
+        && usual.isBareTotal(header.row(splitter), options.getDecimalMark())) {
       return splitter.window.end;
     } else if (!mayBeLabel(value, at)) {
       return NONE;
     }
-    List<String> values = Header.values(splitter).stream().map(Currencies::without).toList();
+    List<String> values = header.row(splitter).stream().map(Currencies::without).toList();
     String label = values.get(field);
     boolean subtotal = isSubtotal(label, field);
     if ((subtotal || TOTAL.matcher(label).matches())

@@ -25,10 +25,12 @@ final class UsualValues {
   private final List<List<String>> rows;
   private final List<String> names;
   private final int width;
+  private final NullWords nullWords;
 
   UsualValues(Header header) {
     names = header.names();
     width = names.size();
+    nullWords = header.nullWords();
     rows = header.sample().stream().filter(row -> row.size() >= width).toList();
   }
 
@@ -204,13 +206,13 @@ final class UsualValues {
   boolean areWholeRows(List<String> lines, int column) {
     boolean anyFigure = false;
     for (int line = 0; line < lines.size(); line++) {
-      String[] values = lines.get(line).split(",", -1);
+      List<String> values = nullWords.respell(List.of(lines.get(line).split(",", -1)));
       int first = line == 0 ? column : 0;
-      if (first + values.length != (line == lines.size() - 1 ? column + 1 : width)) {
+      if (first + values.size() != (line == lines.size() - 1 ? column + 1 : width)) {
         return false;
       }
-      for (int at = 0; at < values.length; at++) {
-        String value = values[at].strip();
+      for (int at = 0; at < values.size(); at++) {
+        String value = values.get(at).strip();
         if (holdsFigures(rows, first + at) && !HeaderCheck.isNull(value)) {
           if (!HeaderCheck.isFigure(value)) {
             return false;

@@ -26,10 +26,13 @@ final class ValueJudge {
 
   private static final Pattern SPACED_DIGITS = Pattern.compile("\\d+(\\h\\d+)+");
 
-  /** Versions and accounts, as 2024.1.3 and 4000/10/2. The year 9999 stands for no end. */
+  /**
+   * Versions and accounts, as 2024.1.3 and 4000/10/2. The year 9999 stands for no end, and so does
+   * the last day of any far year.
+   */
   private static final Pattern NO_DATE =
       Pattern.compile(
-          "\\d{4}\\.(\\d\\.\\d+|\\d+\\.\\d)|(?!1[6-9]|2[01]|9999)\\d{4}[-./]\\d+[-./]\\d+");
+          "\\d{4}\\.(\\d\\.\\d+|\\d+\\.\\d)|(?!1[6-9]|2[01]|9999|\\d{4}.12.31)\\d{4}[-./]\\d+[-./]\\d+");
 
   private final TypedValue value;
   private final Numbers numbers;

@@ -8,6 +8,8 @@ public final class MissingValues {
   private static final Set<String> WORDS =
       Set.of("", "-", "na", "n/a", "nan", "null", "none", "\\n");
 
+  public static final String USUAL = "NA";
+
   private MissingValues() {}
 
   public static boolean include(String value) {

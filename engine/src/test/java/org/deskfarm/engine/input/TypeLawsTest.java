@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.api.Column;
 import org.deskfarm.format.schema.ColumnTypes;
@@ -49,25 +50,94 @@ class TypeLawsTest {
       if (random.nextInt(4) == 0) {
         values.add(any(BAD));
       }
-      String whole = verdict(field(List.of(TypesTest.judged(text(values), HEADED))));
-      Collections.shuffle(values, random);
-      List<NamedFile> files = new ArrayList<>();
-      for (List<String> file : cut(values)) {
-        List<FoundSchema> splits = new ArrayList<>();
-        for (List<String> split : cut(file)) {
-          splits.add(FileSchema.judge(Records.fetched("/a", text(split)), HEADED).found("/a"));
-        }
-        FoundSchema joined = TableSchema.ofSplits(splits);
-        files.add(
-            NamedFile.newBuilder()
-                .setManifest(
-                    Manifest.newBuilder()
-                        .setColumns(joined.getColumns())
-                        .setSummary(joined.getSummary()))
-                .build());
-      }
-      assertThat(verdict(field(files))).as("%s", values).isEqualTo(whole);
+      assertOneVerdictHoweverCut(values);
     }
+  }
+
+  @Test
+  void namesOutweighNumbersOfOtherFilesAsTheyDoTheirOwn() throws IOException {
+    List<String> names = IntStream.range(1, 40).mapToObj("a"::repeat).toList();
+    for (int round = 0; round < 300; round++) {
+      List<String> others = new ArrayList<>();
+      for (String value : List.of("308", "12.5", "Golf", "")) {
+        others.addAll(Collections.nCopies(random.nextInt(any(List.of(3, 60))), value));
+      }
+      List<List<String>> parts = new ArrayList<>(cut(others));
+      parts.add(random.nextInt(3), names);
+      String whole =
+          verdictOfFiles(List.of(List.of(parts.stream().flatMap(List::stream).toList())));
+      assertThat(verdictOfFiles(List.of(parts))).as("splits %s", parts).isEqualTo(whole);
+      assertThat(verdictOfFiles(cut(parts).stream().filter(file -> !file.isEmpty()).toList()))
+          .as("files %s", parts)
+          .isEqualTo(whole);
+    }
+  }
+
+  @Test
+  void aValueHidesNoOtherOfItsShape() throws IOException {
+    List<String> shapes =
+        List.of(
+            "Y/N/N",
+            "Y.N.N",
+            "Y-N-N",
+            "Y-n-n",
+            "Y/n/N",
+            "N/N/Y",
+            "N.N.N",
+            "YNN",
+            "Y/N",
+            "Y/N/N N:N",
+            "Y-N-N N:N+NN",
+            "N:N",
+            "N-Jan-Y",
+            "Y Jan N",
+            "N,Nn",
+            "(N)",
+            "Y.N");
+    for (int round = 0; round < 2_000; round++) {
+      String shape = any(shapes);
+      assertOneVerdictHoweverCut(new ArrayList<>(List.of(filled(shape), filled(shape))));
+    }
+  }
+
+  private String filled(String shape) {
+    return shape
+        .replace("Y", any(List.of("0000", "0001", "2024", "2024", "2999", "9999")))
+        .replace("N", any(List.of("00", "01", "12", "99")))
+        .replaceAll("(?<!a)n", any(List.of("0", "5")));
+  }
+
+  @Test
+  void aFileIsJudgedAlikeWhateverItsWordForNull() throws IOException {
+    List<String> rows =
+        List.of(
+            "C#,fire,#.25",
+            "C#,theft,#.75",
+            "C#,storm,#.10",
+            "C#,flood,?",
+            "C#,?,#.50",
+            "flood,?,?");
+    for (int round = 0; round < 1_000; round++) {
+      var text =
+          new StringBuilder(any(List.of("", "claim,cause,paid\n", "claim,cause,paid\n,,EUR\n")));
+      for (int row = random.nextInt(2, 12); row > 0; row--) {
+        text.append(any(rows).replace("#", "" + random.nextInt(100, 999))).append('\n');
+      }
+      text.append(
+          any(List.of("", ",,\nSource: claims,,\n", "Total,?,5\n", "All,?,500\n", "claim,?,?\n")));
+      String word = any(List.of(".", "#N/A", "missing"));
+      assertThat(judgedWithNull(text.toString(), word))
+          .as("%s in %s", word, text)
+          .isEqualTo(judgedWithNull(text.toString(), "NA"));
+    }
+  }
+
+  private static List<Object> judgedWithNull(String text, String word) throws IOException {
+    FileSchema schema =
+        FileSchema.judge(
+            Records.fetched("/a", text.replace("?", word)),
+            TextOptions.newBuilder().addNullWords(word).build());
+    return List.of(schema.problem() == null, schema.summary());
   }
 
   @Test
@@ -186,6 +256,34 @@ class TypeLawsTest {
     assertThat(compared).isGreaterThan(1_000);
   }
 
+  private void assertOneVerdictHoweverCut(List<String> values) throws IOException {
+    String whole = verdict(field(List.of(TypesTest.judged(text(values), HEADED))));
+    Collections.shuffle(values, random);
+    assertThat(verdictOfFiles(cut(values).stream().map(this::cut).toList()))
+        .as("%s", values)
+        .isEqualTo(whole);
+  }
+
+  /** Takes the values of each split of each file. */
+  private static String verdictOfFiles(List<List<List<String>>> values) throws IOException {
+    List<NamedFile> files = new ArrayList<>();
+    for (List<List<String>> file : values) {
+      List<FoundSchema> splits = new ArrayList<>();
+      for (List<String> split : file) {
+        splits.add(FileSchema.judge(Records.fetched("/a", text(split)), HEADED).found("/a"));
+      }
+      FoundSchema joined = TableSchema.ofSplits(splits);
+      files.add(
+          NamedFile.newBuilder()
+              .setManifest(
+                  Manifest.newBuilder()
+                      .setColumns(joined.getColumns())
+                      .setSummary(joined.getSummary()))
+              .build());
+    }
+    return verdict(field(files));
+  }
+
   private List<String> someValues() {
     List<String> family = any(FAMILIES);
     return new ArrayList<>(Stream.generate(() -> any(family)).limit(random.nextInt(1, 5)).toList());
@@ -195,7 +293,7 @@ class TypeLawsTest {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private List<List<String>> cut(List<String> values) {
+  private <T> List<List<T>> cut(List<T> values) {
     int at = random.nextInt(values.size() + 1);
     return List.of(values.subList(0, at), values.subList(at, values.size()));
   }

@@ -86,6 +86,8 @@ class TypesTest {
           | 31/01/2023                => VARCHAR PRINTING
           25JAN45                     => VARCHAR PRINTING
           2024.1.3|4000.10.15         => VARCHAR SURE
+          2999/12/31|2024/01/15       => DATE 2024-01-15 2999-12-31
+          0001/01/01|2024/01/15       => VARCHAR PRINTING
           2024.05.07                  => DATE 2024-05-07 2024-05-07
           2024-05-07 23:00-05:00|2024-05-01 => TIMESTAMPTZ 2024-05-01 00:00:00+00 2024-05-08 04:00:00+00
           Tue May 07 13:45:10 UTC 2024 => TIMESTAMPTZ 2024-05-07 13:45:10+00 2024-05-07 13:45:10+00
@@ -211,6 +213,26 @@ class TypesTest {
                 TextOptions.newBuilder().addNullWords("NA").addNullWords("-999").build(),
                 "7|NA| NA|\"NA\"|-999|12"))
         .isEqualTo("BIGINT 7 12");
+  }
+
+  /** Each # is twelve digits. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          1234.###|12.5|.###3333      => DOUBLE
+          .###3333                    => DOUBLE
+          12.###|18.#402587|3.3E-02   => DOUBLE
+          0.0000##3333|1234567.5      => DOUBLE
+          0.##3333|12.5               => DECIMAL(38,28)
+          1234.###|202405070000000001 => VARCHAR
+          ##.##|0.5                   => VARCHAR
+          """)
+  void quotientsThatNoDecimalHoldsAreDoubles(String pattern, String expected) throws IOException {
+    String values = pattern.replace("#", "3".repeat(12));
+    assertThat(column(Records.DEFAULTS, values)).startsWith(expected);
+    assertThat(column(Records.DEFAULTS, values.split("\\|", -1))).startsWith(expected);
   }
 
   @Test

@@ -46,6 +46,19 @@ public final class ColumnFacts {
     return found;
   }
 
+  /** Names or notes, among which a number or a date is just another text. */
+  public static ColumnFacts ofFreeText() {
+    var text = new ColumnFacts();
+    text.add(ColumnType.VARCHAR);
+    text.add(ValueTrait.WORD);
+    text.add(ValueTrait.MANY_TEXTS);
+    return text;
+  }
+
+  public boolean has(ValueTrait trait) {
+    return traits.contains(trait);
+  }
+
   /** Returns whether it is the first value of this type. */
   public boolean add(ColumnType type) {
     return types.add(type);
@@ -177,15 +190,17 @@ public final class ColumnFacts {
   }
 
   private TypedColumn.Builder numbers() {
-    boolean fitDouble = !traits.contains(ValueTrait.BEYOND_DOUBLE);
+    boolean exact = types.stream().allMatch(ColumnTypes::isExact);
+    boolean tooLong = wholeDigits + scale > ColumnTypes.LONG_PRECISION;
+    // Quotients were rounded when they were written, and a double only rounds them further.
+    boolean quotients = has(ValueTrait.ENDLESS_FRACTION) || (exact && tooLong);
+    boolean fitDouble =
+        !has(ValueTrait.BEYOND_DOUBLE) && (quotients || !has(ValueTrait.FINER_THAN_DOUBLE));
     if (types.stream().allMatch(type -> ColumnTypes.bits(type) > 0)) {
       return of(Collections.max(types, Comparator.comparingInt(ColumnTypes::bits)));
     } else if (types.equals(Set.of(ColumnType.FLOAT))) {
       return of(ColumnType.FLOAT);
-    } else if ((areReal() && fitDouble)
-        || !types.stream().allMatch(ColumnTypes::isExact)
-        || wholeDigits + scale > ColumnTypes.LONG_PRECISION) {
-      boolean exact = types.stream().allMatch(ColumnTypes::isExact);
+    } else if ((areReal() && fitDouble) || !exact || tooLong) {
       return fitDouble ? of(ColumnType.DOUBLE).setScale(exact ? scale : 0) : of(ColumnType.VARCHAR);
     }
     // A sum's type has room for 38 digits, and uses few. A value that doesn't fit fails its query.

@@ -81,9 +81,7 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
       List<Optional<ValueRange>> ranges = member.ranges();
       for (int own = 0; own < ranges.size(); own++) {
         if (member.fields.get(own) >= 0) {
-          columns
-              .get(member.fields.get(own))
-              .add(member, member.own.getColumns(own), ranges.get(own));
+          columns.get(member.fields.get(own)).add(member, own, ranges.get(own));
         }
       }
       if (!ranges.isEmpty()) {
@@ -115,7 +113,7 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
               List.of());
       List<Optional<ValueRange>> ranges = part.ranges();
       for (int place = 0; place < ranges.size(); place++) {
-        columns.get(place).add(part, part.own.getColumns(place), ranges.get(place));
+        columns.get(place).add(part, place, ranges.get(place));
       }
       summary.setRows(summary.getRows() + split.getSummary().getRows());
     }
@@ -126,6 +124,8 @@ public record TableSchema(List<Field> fields, List<TableFile> files) {
             splits.stream().anyMatch(each -> each.getSummary().getVerdict().getHeaderUnproven()));
     List<TypedColumn> types = columns.stream().map(Widening::column).toList();
     summary.addAllRanges(ValueRanges.pack(types, columns.stream().map(Widening::range).toList()));
+    summary.addAllTextLeads(
+        TextLeads.pack(columns.stream().mapToLong(Widening::textLead), summary.getRows()));
 
     return first.toBuilder()
         .setColumns(ColumnList.newBuilder().addAllColumns(types).build().toByteString())

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.format.wire.ValueTrait;
 import org.jspecify.annotations.Nullable;
 
 /** Joins one column of many files, or of one file's splits, whatever their order. */
@@ -25,12 +26,14 @@ final class Widening {
   private @Nullable ValueRange range;
   private boolean rangeKnown = true;
   private int files;
+  private long textLead;
 
   Widening(String name) {
     this.name = name;
   }
 
-  void add(TableSchema.TableFile file, TypedColumn column, Optional<ValueRange> own) {
+  void add(TableSchema.TableFile file, int place, Optional<ValueRange> own) {
+    TypedColumn column = file.own().getColumns(place);
     files++;
     if (column.getType() == ColumnType.NO_VALUES) {
       return;
@@ -39,6 +42,8 @@ final class Widening {
       return;
     }
     facts.add(column, own);
+    boolean declaredText = column.getType() == ColumnType.VARCHAR && column.getTraits() == 0;
+    textLead += declaredText ? 0 : TextLeads.of(file.summary(), place);
     examples.putIfAbsent(ColumnTypes.spell(column), file.file().getPath());
     typedInParquet |= file.own().getParquet() && column.getType() != ColumnType.VARCHAR;
     rangeKnown &= own.isPresent();
@@ -47,7 +52,11 @@ final class Widening {
 
   /** As a file's schema holds it. */
   TypedColumn column() {
-    return (examples.isEmpty() ? withoutValues() : facts.column()).setName(name).build();
+    return (examples.isEmpty() ? withoutValues() : weighed().column()).setName(name).build();
+  }
+
+  long textLead() {
+    return textLead;
   }
 
   Optional<ValueRange> range() {
@@ -57,7 +66,7 @@ final class Widening {
   /** As a table has it. */
   TableSchema.Field field() {
     TypedColumn column =
-        examples.isEmpty() ? column() : facts.columnOfTable().setName(name).build();
+        examples.isEmpty() ? column() : weighed().columnOfTable().setName(name).build();
     boolean text = column.getType() == ColumnType.VARCHAR;
     String where =
         examples.entrySet().stream()
@@ -79,6 +88,14 @@ final class Widening {
                             found.cause(),
                             "It is " + where + ". " + found.cure()));
     return new TableSchema.Field(column, text ? Optional.empty() : range(), files, doubt);
+  }
+
+  private ColumnFacts weighed() {
+    return textLead > 0
+            && facts.has(ValueTrait.MANY_TEXTS)
+            && facts.column().getType() == ColumnType.VARCHAR
+        ? ColumnFacts.ofFreeText()
+        : facts;
   }
 
   private TypedColumn.Builder withoutValues() {
