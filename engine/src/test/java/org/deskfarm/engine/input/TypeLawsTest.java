@@ -2,6 +2,8 @@ package org.deskfarm.engine.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -59,7 +61,7 @@ class TypeLawsTest {
     List<String> names = IntStream.range(1, 40).mapToObj("a"::repeat).toList();
     for (int round = 0; round < 300; round++) {
       List<String> others = new ArrayList<>();
-      for (String value : List.of("308", "12.5", "Golf", "")) {
+      for (String value : List.of("308", "12", "Golf", "")) {
         others.addAll(Collections.nCopies(random.nextInt(any(List.of(3, 60))), value));
       }
       List<List<String>> parts = new ArrayList<>(cut(others));
@@ -71,6 +73,19 @@ class TypeLawsTest {
           .as("files %s", parts)
           .isEqualTo(whole);
     }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "names_hide_their_decimals",
+      rank = Rank.MISREAD_INPUT,
+      summary = "A doubtful column may be grouped as text if its only decimals are in a file that is mostly names.",
+      failsWith = "VARCHAR 1")
+  void decimalsAmongNamesCountOnceNumbersOutweighThose() throws IOException {
+    List<String> names = new ArrayList<>(IntStream.range(1, 40).mapToObj("a"::repeat).toList());
+    names.add("12.5");
+    assertThat(verdictOfFiles(List.of(List.of(names), List.of(Collections.nCopies(50, "308")))))
+        .isEqualTo("VARCHAR 2");
   }
 
   @Test
@@ -132,12 +147,12 @@ class TypeLawsTest {
     }
   }
 
-  private static List<Object> judgedWithNull(String text, String word) throws IOException {
+  private static String judgedWithNull(String text, String word) throws IOException {
     FileSchema schema =
         FileSchema.judge(
             Records.fetched("/a", text.replace("?", word)),
             TextOptions.newBuilder().addNullWords(word).build());
-    return List.of(schema.problem() == null, schema.summary());
+    return schema.problem() == null ? schema.summary().toString() : "refused";
   }
 
   @Test
