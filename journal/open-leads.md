@@ -29,7 +29,6 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 Models, as testers and fixers, showed these. Drafts for most are the patches in `drafts/` at 384227e1; each has tests that fail or were never run.
 
 - `capped_sum_makes_amounts_doubles`, caused by ce9bd6fc, with no draft. `least(sum(paid), sum(paid) * 0.8) ... HAVING sum(paid) <> 0` keeps claims whose payments cancel, since `DecimalLosses` has the amount read as DOUBLE at the scan. The rounding that the commit cured was worse.
-- Readers: an early `2999/12/31` hides slashed dates; a word of `--null` passes for a header; a Parquet download hides a doubt; a small file puts names in doubt; fractions of 38 digits become text.
 - SQL: some casts and renames that a refusal advises are refused too.
 - In simulation: a job waits for ever for a PC that never reconciles, and a leader never recovers from a backlog of heartbeats. Their fixes, and others to scripts and clients, were held back by b3d5da08. Three of 60 seeds that switch release under nightly jobs fail.
 - `JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` failed once with those fixes, as its job committed. Repair probably outran the test, but the output wasn't checked.

@@ -1,9 +1,11 @@
-# A file of names hides its decimals
+# A file of names hid its decimals
 
-**Found by** a model, as fixer, with a seeded test. If other files' whole numbers outweigh a file of names, the column is in doubt, but may be grouped though that file has `12.5`. In one file the same rows may not.
+**Found by** a model, as fixer, with a seeded test. If other files' whole numbers outweighed a file of names, the column was in doubt, but could be grouped though that file had `12.5`. In one file the same rows could not.
 
-**Cause.** A file of free text keeps no traits of its numbers, so that such files share their lists of columns.
+**Cause.** A file of free text kept no traits of its numbers, so that such files would share their lists of columns.
 
-**Open.** No fix was tried. Keeping the traits, and dropping them only for a whole table, should cure it.
+**Fix.** A file and its splits keep all traits, and only a whole table drops them (`Widening.weighed`). Past the 500th column, which has no stored weight, a file still decides alone.
 
-**Test.** `TypeLawsTest.decimalsAmongNamesCountOnceNumbersOutweighThose`.
+**Test.** `TypeLawsTest.decimalsAmongNamesCountOnceNumbersOutweighThose`, and `namesOutweighNumbersOfOtherFilesAsTheyDoTheirOwn`.
+
+**Cost.** Files whose notes hold different kinds of number no longer share one list of columns on the seats. This wasn't measured.

@@ -164,10 +164,13 @@ final class ColumnSurvey {
     return real;
   }
 
-  TypedColumn.Builder column() {
+  /**
+   * @param keepsLead its {@link #textLead} is stored, so its table can weigh it against other files
+   */
+  TypedColumn.Builder column(boolean keepsLead) {
     if (declared != null) {
       return declared.toBuilder().setAllNull(!hasValues);
-    } else if (texts.areFreeText()) {
+    } else if (texts.areFreeText() && !keepsLead) {
       return ColumnFacts.ofFreeText().column();
     } else if (texts.areMany()) {
       // Some were only counted.

@@ -32,8 +32,9 @@ final class RepeatedHeaders {
   private final int[] hashes;
   private final boolean allAscii;
 
-  RepeatedHeaders(List<String> header, List<List<String>> sample, TextOptions options) {
-    this.header = header;
+  RepeatedHeaders(List<String> written, List<List<String>> sample, TextOptions options) {
+    nullWords = new NullWords(options);
+    header = nullWords.respell(written);
     haveFigures = header.stream().anyMatch(RepeatedHeaders::isFigure);
     figureColumns = new boolean[header.size()];
     for (int place = 0; place < figureColumns.length; place++) {
@@ -44,7 +45,6 @@ final class RepeatedHeaders {
       figureColumns[place] = figures > 0 && 2 * figures >= sample.size();
     }
     this.options = options;
-    nullWords = new NullWords(options);
     names = named(ColumnNames.comparable(header));
     words =
         named(ColumnNames.withoutLayout(header.stream().filter(n -> !isFigure(n)).toList()))
@@ -52,8 +52,8 @@ final class RepeatedHeaders {
             .distinct()
             .toList();
     hashes =
-        named(header).stream().map(Text::of).mapToInt(RepeatedHeaders::hash).sorted().toArray();
-    allAscii = header.stream().flatMapToInt(String::chars).allMatch(c -> c < 0x80);
+        named(written).stream().map(Text::of).mapToInt(RepeatedHeaders::hash).sorted().toArray();
+    allAscii = written.stream().flatMapToInt(String::chars).allMatch(c -> c < 0x80);
   }
 
   /** If not, a row that has a figure in it is no header. */
@@ -79,7 +79,7 @@ final class RepeatedHeaders {
   boolean include(List<String> values) {
     // The file before it may have ended with padding, and no line end.
     List<String> fields =
-        values.stream().map(value -> FILLER.matcher(value).replaceFirst("")).toList();
+        nullWords.respell(values.stream().map(value -> FILLER.matcher(value).replaceFirst("")).toList());
     List<String> row = named(ColumnNames.comparable(fields));
     boolean same = !row.isEmpty() && row.equals(names);
     boolean allowed = Allowance.LOOKALIKES.isIn(options);
@@ -128,8 +128,7 @@ final class RepeatedHeaders {
   }
 
   /** Whether it has a word where most of the file's first rows have a figure. */
-  private boolean hasWordForFigure(List<String> written) {
-    List<String> fields = nullWords.respell(written);
+  private boolean hasWordForFigure(List<String> fields) {
     return places(fields)
         .anyMatch(
             i ->

@@ -2,8 +2,6 @@ package org.deskfarm.engine.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -61,7 +59,7 @@ class TypeLawsTest {
     List<String> names = IntStream.range(1, 40).mapToObj("a"::repeat).toList();
     for (int round = 0; round < 300; round++) {
       List<String> others = new ArrayList<>();
-      for (String value : List.of("308", "12", "Golf", "")) {
+      for (String value : List.of("308", "12.5", "Golf", "")) {
         others.addAll(Collections.nCopies(random.nextInt(any(List.of(3, 60))), value));
       }
       List<List<String>> parts = new ArrayList<>(cut(others));
@@ -76,11 +74,6 @@ class TypeLawsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "names_hide_their_decimals",
-      rank = Rank.MISREAD_INPUT,
-      summary = "A doubtful column may be grouped as text if its only decimals are in a file that is mostly names.",
-      failsWith = "VARCHAR 1")
   void decimalsAmongNamesCountOnceNumbersOutweighThose() throws IOException {
     List<String> names = new ArrayList<>(IntStream.range(1, 40).mapToObj("a"::repeat).toList());
     names.add("12.5");
@@ -98,6 +91,8 @@ class TypeLawsTest {
             "Y-n-n",
             "Y/n/N",
             "N/N/Y",
+            "nN/N/Y",
+            "Y/nN/N",
             "N.N.N",
             "YNN",
             "Y/N",
@@ -147,12 +142,12 @@ class TypeLawsTest {
     }
   }
 
-  private static String judgedWithNull(String text, String word) throws IOException {
+  private static List<Object> judgedWithNull(String text, String word) throws IOException {
     FileSchema schema =
         FileSchema.judge(
             Records.fetched("/a", text.replace("?", word)),
             TextOptions.newBuilder().addNullWords(word).build());
-    return schema.problem() == null ? schema.summary().toString() : "refused";
+    return List.of(schema.problem() == null, schema.summary());
   }
 
   @Test

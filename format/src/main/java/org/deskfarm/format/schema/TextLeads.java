@@ -15,6 +15,10 @@ public final class TextLeads {
 
   private TextLeads() {}
 
+  public static boolean areKeptFor(int place) {
+    return place < MOST_COLUMNS;
+  }
+
   public static List<Long> pack(LongStream leads, long rows) {
     List<Long> stored = leads.limit(MOST_COLUMNS).map(lead -> lead + rows).boxed().toList();
     return stored.reversed().stream().dropWhile(each -> each == 0).toList().reversed();

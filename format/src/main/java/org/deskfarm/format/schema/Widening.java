@@ -52,7 +52,7 @@ final class Widening {
 
   /** As a file's schema holds it. */
   TypedColumn column() {
-    return (examples.isEmpty() ? withoutValues() : weighed().column()).setName(name).build();
+    return (examples.isEmpty() ? withoutValues() : facts.column()).setName(name).build();
   }
 
   long textLead() {
@@ -90,6 +90,7 @@ final class Widening {
     return new TableSchema.Field(column, text ? Optional.empty() : range(), files, doubt);
   }
 
+  /** Only a whole table can be weighed, since one more file may turn the scale. */
   private ColumnFacts weighed() {
     return textLead > 0
             && facts.has(ValueTrait.MANY_TEXTS)

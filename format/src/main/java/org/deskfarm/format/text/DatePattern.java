@@ -1,5 +1,6 @@
 package org.deskfarm.format.text;
 
+import java.time.format.SignStyle;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -32,6 +33,8 @@ public final class DatePattern {
 
   private static final Pattern SEPARATED_PAIR =
       Pattern.compile("'[^']*'|(?<![A-Za-z])(?:(d)d|(M)M)(?![A-Za-z])");
+  private static final Pattern LONE_LETTER =
+      Pattern.compile("'[^']*'|((?<![dp])d(?!d)|(?<![Mp])M(?!M))");
   private static final Pattern TIME_AT_END = Pattern.compile("(,? +|'T'|:)[Hhk][^yuMd]*$");
 
   private static final Pattern WORD = Pattern.compile("[A-Za-z]+");
@@ -143,9 +146,21 @@ public final class DatePattern {
   }
 
   private static DateTimeFormatter formatter(String pattern) {
-    return new DateTimeFormatterBuilder()
-        .parseCaseInsensitive()
-        .appendPattern(pattern)
+    var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+    // Left to itself, Java takes any number of digits for a day, as in the invoice 001/02/2024.
+    int done = 0;
+    for (MatchResult letter : LONE_LETTER.matcher(pattern).results().toList()) {
+      if (letter.group(1) != null) {
+        ChronoField field =
+            letter.group().equals("d") ? ChronoField.DAY_OF_MONTH : ChronoField.MONTH_OF_YEAR;
+        builder
+            .appendPattern(pattern.substring(done, letter.start()))
+            .appendValue(field, 1, 2, SignStyle.NOT_NEGATIVE);
+        done = letter.end();
+      }
+    }
+    return builder
+        .appendPattern(pattern.substring(done))
         // Strict parsing wants an era with "yyyy", which is how everyone writes a year.
         .parseDefaulting(ChronoField.ERA, 1)
         .toFormatter(Locale.US)
