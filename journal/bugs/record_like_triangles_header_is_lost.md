@@ -10,4 +10,4 @@
 
 **Test.** `GuessedTypesIT.aFirstRecordThatCouldHeadATriangleIsNotLost`, and `HeadersTest.aSeriesLikeThoseBeneathItIsNoSureHeader` and `ordinaryHeadersPass`.
 
-**Cost.** `origin,12,24` above counts of about that size needs `--has-header`.
+**Cost.** `origin,12,24` above counts of about that size needed `--has-header`, [until the rule was narrowed](triangle_of_counts_needs_has_header.md).

@@ -5,6 +5,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Tells figures that name columns, such as years or a triangle's ages, from a record's. */
 final class FirstRowFigures {
@@ -13,6 +14,9 @@ final class FirstRowFigures {
 
   /** So many of a record's figures are seldom in order by chance. */
   private static final int LONG_SERIES = 5;
+
+  /** So many rows are in order only if they were sorted. */
+  private static final int MANY_ROWS = 8;
 
   private FirstRowFigures() {}
 
@@ -34,6 +38,20 @@ final class FirstRowFigures {
   static boolean areEvenlySpaced(List<String> figures) {
     List<BigDecimal> steps = steps(figures);
     return steps.size() > 1 && steps.stream().distinct().count() == 1;
+  }
+
+  /** As 12 and 24 are. */
+  static boolean areMultiples(List<String> figures) {
+    return areEvenlySpaced(Stream.concat(Stream.of("0"), figures.stream()).toList());
+  }
+
+  /** Whether a column's values go up or down by one, or are many whole numbers in order. */
+  static boolean countRows(List<String> values) {
+    List<BigDecimal> steps = steps(values);
+    return steps.stream().map(BigDecimal::signum).distinct().count() == 1
+        && steps.stream().allMatch(step -> step.scale() <= 0)
+        && (steps.size() >= MANY_ROWS
+            || steps.stream().allMatch(step -> step.abs().compareTo(BigDecimal.ONE) == 0));
   }
 
   /**

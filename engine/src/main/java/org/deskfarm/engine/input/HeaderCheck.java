@@ -89,27 +89,37 @@ final class HeaderCheck {
     List<String> figures = names.stream().filter(HeaderCheck::isFigure).toList();
     // pandas calls a column 0 if it has no name.
     boolean labels = figures.equals(List.of("0")) || namesPeriods(figures);
-    List<String> signs =
-        columns()
-            .filter(this::isLikeThoseBeneath)
-            .mapToObj(names::get)
-            .filter(name -> !(labels && isFigure(name)))
-            .toList();
-    return signs.size() >= enough || signs.stream().anyMatch(DATE.asMatchPredicate());
+    List<String> signs = columns().filter(this::isLikeThoseBeneath).mapToObj(names::get).toList();
+    return signs.stream().filter(name -> !(labels && isFigure(name))).count() >= enough
+        || signs.stream().anyMatch(DATE.asMatchPredicate());
   }
 
   /** A record's figures may be in order too, but are then of the size of the others' figures. */
   private boolean namesPeriods(List<String> figures) {
-    if (!FirstRowFigures.areSeries(figures)) {
+    // A record may lack an amount, but seldom the number or year that it is listed by.
+    List<String> keys =
+        columns()
+            .filter(c -> standsOut(names.get(c), values(c, 0)))
+            .filter(c -> FirstRowFigures.countRows(values(c, 0)))
+            .mapToObj(names::get)
+            .toList();
+    if (keys.stream().anyMatch(UsualNames::isKey)
+        || (keys.stream().anyMatch(UsualNames::isSubject)
+            && FirstRowFigures.areMultiples(figures))) {
+      return true;
+    } else if (!FirstRowFigures.areSeries(figures)) {
       return false;
     }
     List<Integer> places = columns().filter(c -> isFigure(names.get(c))).boxed().toList();
-    // Even steps are no chance, unless the records have them too.
+    // Even steps are no chance, unless the records have them too. Among small counts a few do.
+    long even =
+        sample.stream()
+            .map(row -> places.stream().map(row::get).toList())
+            .filter(FirstRowFigures::areEvenlySpaced)
+            .count();
     boolean mayBeChance =
         !FirstRowFigures.areEvenlySpaced(figures)
-            || sample.stream()
-                .map(row -> places.stream().map(row::get).toList())
-                .anyMatch(FirstRowFigures::areEvenlySpaced);
+            || (keys.isEmpty() ? even > 0 : 2 * even > sample.size());
     return !(mayBeChance
         && places.stream().allMatch(c -> FirstRowFigures.isAmong(names.get(c), values(c, 0))));
   }

@@ -79,7 +79,8 @@ final class RepeatedHeaders {
   boolean include(List<String> values) {
     // The file before it may have ended with padding, and no line end.
     List<String> fields =
-        nullWords.respell(values.stream().map(value -> FILLER.matcher(value).replaceFirst("")).toList());
+        nullWords.respell(
+            values.stream().map(value -> FILLER.matcher(value).replaceFirst("")).toList());
     List<String> row = named(ColumnNames.comparable(fields));
     boolean same = !row.isEmpty() && row.equals(names);
     boolean allowed = Allowance.LOOKALIKES.isIn(options);

@@ -219,7 +219,8 @@ final class TextJudge {
       throw new BadRecordException(
           "--types has %s, but %s"
               .formatted(
-                  ColumnTypes.spell(List.of(surveys[place].column(false).build())), e.getMessage()));
+                  ColumnTypes.spell(List.of(surveys[place].column(false).build())),
+                  e.getMessage()));
     }
   }
 
@@ -240,7 +241,10 @@ final class TextJudge {
     var columns = ColumnList.newBuilder();
     if (problem == null) {
       for (int place = 0; place < surveys.length; place++) {
-        columns.addColumns(surveys[place].column(TextLeads.areKeptFor(place)).setName(reader.columnNames().get(place)));
+        columns.addColumns(
+            surveys[place]
+                .column(TextLeads.areKeptFor(place))
+                .setName(reader.columnNames().get(place)));
       }
       var ranges = Arrays.stream(surveys).map(ColumnSurvey::range).toList();
       summary.setRows(rows).addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));

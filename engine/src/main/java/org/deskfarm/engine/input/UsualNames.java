@@ -102,8 +102,11 @@ final class UsualNames {
 
   /** Whether each of several names is that of a subject. */
   static boolean areSubjects(List<String> names) {
-    return names.size() > 1
-        && names.stream().map(UsualNames::lastWord).allMatch(SUBJECTS::contains);
+    return names.size() > 1 && names.stream().allMatch(UsualNames::isSubject);
+  }
+
+  static boolean isSubject(String name) {
+    return SUBJECTS.contains(lastWord(name));
   }
 
   private static String lastWord(String name) {

@@ -65,11 +65,43 @@ class HeadersTest {
         "unknown,1000,2500\n17,1200,2600\n23,900,3100\n",
         "unknown,2019,2021\n17,2018,2022\n23,2020,2020\n",
         "unknown,105,152,171,183,187\n17,120,161,190,204,209\n",
-        "unknown,100,200,300\n17,150,300,450\n"
+        "unknown,100,200,300\n17,150,300,450\n",
+        "unknown,1,2,3\n17,2,3,4\n45,1,1,5\n23,2,2,1\n",
+        "Prior,10,20,30\n2019,11,22,33\n2020,12,24,36\n",
+        "Prior,10,20\n2019,11,25\n2020,12,21\n",
+        "new,1000,2500\n1,1200,2600\n2,900,3100\n",
+        "no,2500\n100,1200\n250,3100\n100,900\n"
       })
   void aSeriesLikeThoseBeneathItIsNoSureHeader(String text) {
     assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", text)))
         .hasMessageContainingAll("looks like data", "--has-header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "origin,12,24,36\n2019,10,20,30\n2020,11,22,33\n",
+        "AY,12,24,36\n2019,10,20,30\n2020,14,25,\n2021,13,,\n",
+        "UWY,6,18,30\n2021,10,20,30\n2020,7,19,22\n2019,9,21,26\n",
+        "origin,12,24\n2019,14,25\n2020,11,\n",
+        "respondent,1,2,3\n1,2,3,4\n2,1,1,5\n3,5,2,2\n",
+        """
+        respondent,1,2,3
+        11,2,3,4
+        14,1,1,5
+        15,5,2,2
+        19,1,2,3
+        20,4,4,1
+        27,3,1,3
+        31,2,2,2
+        32,5,1,4
+        40,1,3,2
+        """,
+        "year,1\n2019,2\n2020,1\n"
+      })
+  void periodsBesideTheNameOfWhatCountsTheRowsAreAHeader(String text) throws IOException {
+    assertThat(plainRows(DEFAULTS, fetched("/a.csv", text)))
+        .hasSize((int) text.lines().count() - 1);
   }
 
   @ParameterizedTest
