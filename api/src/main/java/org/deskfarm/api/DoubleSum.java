@@ -56,7 +56,15 @@ public final class DoubleSum {
 
   /** Adds a record's sum, unrounded. */
   public DoubleSum add(Tuple record, SumField field) {
-    return addStored(record.text(field.index));
+    Text held = record.text(field.index);
+    if (held.length() == Long.BYTES) {
+      long first = ByteBuffer.wrap(held.bytes()).getLong(held.offset());
+      return add(Double.longBitsToDouble(Field.ordered(first ^ Long.MIN_VALUE)));
+    } else if (held.isEmpty()) {
+      return this;
+    }
+    return addStored(
+        new Text().wrap(held.bytes(), held.offset() + Long.BYTES, held.length() - Long.BYTES));
   }
 
   DoubleSum addStored(Text text) {
@@ -97,10 +105,27 @@ public final class DoubleSum {
     return this;
   }
 
-  /** As a {@link SumField} holds it: a byte and the carries, if there are any, and then doubles. */
+  /**
+   * As a {@link SumField} holds it: its value, in bytes that sort as numbers do, and then its
+   * {@link #stored} form if that value may be rounded.
+   */
+  Text held() {
+    if (infinite != 0 || (carries == 0 && size <= 1)) {
+      return held(value());
+    }
+    Text exact = stored();
+    ByteBuffer held = ByteBuffer.allocate(Long.BYTES + exact.length());
+    return text(held.putLong(sortable(value())).put(exact.bytes(), 0, exact.length()));
+  }
+
+  static Text held(double value) {
+    return text(ByteBuffer.allocate(Long.BYTES).putLong(sortable(value)));
+  }
+
+  /** A byte and the carries, if there are any, and then doubles. */
   Text stored() {
     if (infinite != 0) {
-      return stored(infinite);
+      return text(ByteBuffer.allocate(Double.BYTES).putDouble(infinite));
     }
     int carryBytes = carries == 0 ? 0 : 1 + Long.BYTES;
     ByteBuffer stored = ByteBuffer.allocate(carryBytes + size * Double.BYTES);
@@ -110,12 +135,16 @@ public final class DoubleSum {
     for (int i = 0; i < size; i++) {
       stored.putDouble(parts[i]);
     }
-    return new Text().wrap(stored.array(), 0, stored.capacity());
+    return text(stored);
   }
 
-  static Text stored(double value) {
-    long bits = Double.doubleToLongBits(value);
-    return new Text().wrap(ByteBuffer.allocate(Long.BYTES).putLong(bits).array(), 0, Long.BYTES);
+  private static long sortable(double value) {
+    // Adding zero turns -0.0 into 0.0, as reading the sum does.
+    return Field.ordered(Double.doubleToLongBits(value + 0.0)) ^ Long.MIN_VALUE;
+  }
+
+  private static Text text(ByteBuffer full) {
+    return new Text().wrap(full.array(), 0, full.capacity());
   }
 
   /** Each subtraction is exact, since it leaves a smaller multiple of the value's last bit. */

@@ -54,13 +54,13 @@ public abstract class Emitter {
   }
 
   public final Emitter set(SumField field, double value) {
-    setText(field.index, DoubleSum.stored(value));
+    setText(field.index, DoubleSum.held(value));
     return this;
   }
 
   /** For a map that has added some values up itself. */
   public final Emitter set(SumField field, DoubleSum sum) {
-    setText(field.index, sum.stored());
+    setText(field.index, sum.held());
     return this;
   }
 

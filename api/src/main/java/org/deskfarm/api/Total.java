@@ -26,7 +26,7 @@ public abstract class Total extends Tuple {
 
   /** Adds another record's sum to this one's, exactly. */
   public final void add(SumField field, Tuple next) {
-    setText(field.index, sum.clear().add(this, field).add(next, field).stored());
+    setText(field.index, sum.clear().add(this, field).add(next, field).held());
   }
 
   public final void set(DateField field, LocalDate value) {

@@ -40,7 +40,7 @@ class DoubleSumTest {
   }
 
   private static Tuple holding(DoubleSum sum) {
-    Text stored = sum.stored();
+    Text stored = sum.held();
     return new Tuple() {
       @Override
       protected long number(int field) {

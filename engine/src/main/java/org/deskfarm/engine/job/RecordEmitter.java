@@ -116,6 +116,11 @@ abstract class RecordEmitter extends Emitter {
     }
   }
 
+  /** Whether the record that is about to be sent has this field. */
+  final boolean isSet(int field) {
+    return setFor[field] == record;
+  }
+
   private void begin(int field) {
     takeTurn();
     setFor[field] = record;

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.job;
 
+import org.deskfarm.api.SumField;
 import java.util.stream.IntStream;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.Schema;
@@ -18,12 +19,19 @@ final class ShuffleEmitter extends RecordEmitter {
   /** Descending fields, whose zero is not stored as zero. */
   private final int[] presetFields;
 
+  /** One that is not set has no bytes, and would sort before the negative ones. */
+  private final int[] sumFields;
+
   ShuffleEmitter(Schema schema, RecordSink sink, TaskContext context, boolean threads) {
     super(schema.size(), threads);
     this.schema = schema;
     this.sink = sink;
     this.context = context;
     presetFields = IntStream.range(0, schema.size()).filter(i -> schema.unset(i) != 0).toArray();
+    sumFields =
+        IntStream.range(0, schema.size())
+            .filter(i -> schema.field(i) instanceof SumField)
+            .toArray();
     preset();
   }
 
@@ -39,6 +47,11 @@ final class ShuffleEmitter extends RecordEmitter {
 
   @Override
   void send() {
+    for (int field : sumFields) {
+      if (!isSet(field)) {
+        set((SumField) schema.field(field), 0);
+      }
+    }
     sink.emit();
     preset();
     context.alive();
@@ -46,6 +59,9 @@ final class ShuffleEmitter extends RecordEmitter {
 
   @Override
   boolean sendColumns(long[][] columns, int count) {
+    if (sumFields.length > 0) {
+      return false;
+    }
     for (int field : presetFields) {
       if (field >= columns.length || columns[field] == null) {
         return false;

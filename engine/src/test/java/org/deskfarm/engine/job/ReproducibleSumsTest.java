@@ -1,5 +1,6 @@
 package org.deskfarm.engine.job;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -94,5 +95,42 @@ class ReproducibleSumsTest {
     Collections.shuffle(lines, random);
     var result = LocalJob.of(job).chunkSize(chunkSize).input("in", String.join("\n", lines)).run();
     return Double.parseDouble(result.lines().getFirst());
+  }
+
+  public static final class ListsSums extends LineJob {
+    private final SumField amount = value().sumField();
+
+    @Override
+    public void map(Line line, Emitter out) {
+      String[] terms = line.text().toString().split(" ");
+      if (terms.length > 1) {
+        var sum = new DoubleSum();
+        Arrays.stream(terms).mapToDouble(Double::parseDouble).forEach(sum::add);
+        out.set(amount, sum);
+      } else if (!terms[0].equals("unset")) {
+        out.set(amount, Double.parseDouble(terms[0]));
+      }
+      out.emit();
+    }
+
+    @Override
+    public void reduce(Group group, Output out) {
+      while (group.next()) {
+        out.append(group.get(amount)).endLine();
+      }
+    }
+  }
+
+  @Test
+  void tiesComeInTheOrderOfTheirSums() throws Exception {
+    List<String> lines =
+        new ArrayList<>(List.of("unset", "1 -1", "1e30 1", "-1e30 1", "1e308 1", "-Infinity"));
+    values.forEach(value -> lines.add(value.toString()));
+    var result = LocalJob.of(ListsSums.class).input("in", String.join("\n", lines)).run();
+
+    assertThat(result.lines().stream().map(Double::valueOf).toList())
+        .hasSameSizeAs(lines)
+        .contains(0.0, 1e30, -1e30, 1e308)
+        .isSorted();
   }
 }
