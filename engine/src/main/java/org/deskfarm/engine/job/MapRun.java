@@ -26,7 +26,6 @@ import org.deskfarm.format.wire.MapTask;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.Workload;
-import org.jspecify.annotations.Nullable;
 
 /** Feeds a map's input to a job, and sends what it emits to the shuffle or to the job's output. */
 final class MapRun {
@@ -40,9 +39,7 @@ final class MapRun {
   private final List<Column> columns;
   private final List<SampleShare> shares;
   private final boolean threads;
-
-  /** Null if the job has nowhere to keep a row. */
-  private final @Nullable KeptRecords keptRows;
+  private final KeptRecords keptRows = new KeptRecords();
 
   private long inputRecords;
   private Runnable betweenSplits = () -> {};
@@ -57,7 +54,6 @@ final class MapRun {
     readers = new Readers(program);
     columns = NamedColumns.of(loaded.job);
     threads = PartOutput.mayHaveThreads(workload);
-    keptRows = KeptRecords.mayKeepRows(loaded.job) ? new KeptRecords() : null;
     shares = SampleShare.of(workload.getTask().getMap(), Source.ofSplits(workload));
   }
 
@@ -223,12 +219,8 @@ final class MapRun {
 
   private void mapRow(CsvJob job, Row row, RecordEmitter out) {
     try {
-      if (keptRows == null) {
-        job.map(row, out);
-      } else {
-        job.map(keptRows.lend(row), out);
-        keptRows.expire();
-      }
+      job.map(keptRows.lend(row), out);
+      keptRows.expire();
       out.endOfInputRecord();
     } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
       throw Thrown.failure(RecordReader.location(row), "map", e);

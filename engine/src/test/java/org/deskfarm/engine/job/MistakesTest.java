@@ -1,5 +1,6 @@
 package org.deskfarm.engine.job;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -392,6 +393,28 @@ class MistakesTest {
         .containsExactly("1");
     assertThatThrownBy(LocalJob.of(KeepsRows.class).input("in.csv", "a,b\n1,2\n3,4\n")::run)
         .hasMessageContaining("line 3")
+        .hasMessageContaining("A Row is reused");
+  }
+
+  public static final class KeepsRowInHelper extends CsvJob {
+    private static final class Largest {
+      @Nullable Row row;
+    }
+
+    private final Largest largest = new Largest();
+
+    @Override
+    public void map(Row row, Emitter out) {
+      if (largest.row == null || row.getLong(A) > largest.row.getLong(A)) {
+        largest.row = row;
+        out.output().append(row.getLong(A)).endLine();
+      }
+    }
+  }
+
+  @Test
+  void aRowThatAHelperKeepsFailsToo() {
+    assertThatThrownBy(LocalJob.of(KeepsRowInHelper.class).input("in.csv", "a,b\n1,2\n3,4\n")::run)
         .hasMessageContaining("A Row is reused");
   }
 
