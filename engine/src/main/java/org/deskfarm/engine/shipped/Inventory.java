@@ -1,5 +1,8 @@
 package org.deskfarm.engine.shipped;
 
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Set;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
@@ -47,6 +50,7 @@ public final class Inventory {
   private final Path folder;
   private final Map<Path, Content> written = new LinkedHashMap<>();
   private final Map<Path, Map<String, Object>> stamps = new HashMap<>();
+  private final Map<Path, Set<PosixFilePermission>> modes = new HashMap<>();
   private final Map<Path, FileTime> complete = new LinkedHashMap<>();
 
   private long lastFullCheckNanos = System.nanoTime();
@@ -103,9 +107,17 @@ public final class Inventory {
     return Optional.empty();
   }
 
-  /** Gives a file a second name. */
+  /** Gives a file a second name, and the mode that it had before any task could change it. */
   synchronized void link(Path file, Path name) throws IOException {
     Map<String, Object> before = stamp(file);
+    var view = Files.getFileAttributeView(file, PosixFileAttributeView.class);
+    if (view != null) {
+      Set<PosixFilePermission> mode = view.readAttributes().permissions();
+      Set<PosixFilePermission> first = modes.computeIfAbsent(file, _ -> mode);
+      if (!first.equals(mode)) {
+        view.setPermissions(first);
+      }
+    }
     Files.createLink(name, file);
     restamp(file, before);
   }

@@ -46,6 +46,21 @@ class ShippedFilesTest {
   }
 
   @Test
+  void aTasksChangeOfALinkedFilesModeDoesNotReachTheNext() throws IOException {
+    Path installed = Files.createDirectory(folder.resolve("installed"));
+    Path shared = Files.write(installed.resolve("big"), new byte[(int) ShippedFiles.COPY_LIMIT + 1]);
+    var mode = Files.getPosixFilePermissions(shared);
+    var inventory = new Inventory(installed);
+    for (String task : List.of("first", "second")) {
+      Path work = Files.createDirectory(folder.resolve(task));
+      try (var _ = OwnCopies.provide(inventory, work, new TaskContext(0))) {
+        assertThat(Files.getPosixFilePermissions(work.resolve("big"))).isEqualTo(mode);
+        assertThat(work.resolve("big").toFile().setExecutable(true)).isTrue();
+      }
+    }
+  }
+
+  @Test
   void nothingIsWrittenOutsideTheArchivesFolder() throws IOException {
     Path outside = Files.createDirectory(folder.resolve("outside"));
     assertThatThrownBy(() -> install("a", zip("../../outside/x")))
