@@ -33,6 +33,9 @@ final class ShuffledLines {
   /** Whether a key has been seen that would be cut if it were split as a reducer's line. */
   private volatile boolean keysHoldReducersSeparator;
 
+  /** Whether a script was given a separator that its line lacked, and may so pass one on. */
+  private volatile boolean fedAddedSeparator;
+
   ShuffledLines(StreamingSettings settings) {
     this.settings = settings;
     sortFields =
@@ -79,7 +82,8 @@ final class ShuffledLines {
       }
       if (keyEnd < end) {
         int valueStart = form.fields().after(keyEnd, end);
-        emitter.emit(line, start, keyEnd, line, valueStart, end, valueStart < end);
+        boolean separated = valueStart < end || !fedAddedSeparator;
+        emitter.emit(line, start, keyEnd, line, valueStart, end, separated);
       } else {
         emitter.split(settings.mapOutput, line, start, end);
       }
@@ -101,17 +105,28 @@ final class ShuffledLines {
 
   /** Writes each record as a line: its key and, if wanted, a separator and its value. */
   Scripts.Feed lines(RecordCursor records, boolean withValues, byte[] separator) {
-    return lines(records, () -> withValues, separator);
+    return lines(
+        records,
+        () -> {
+          if (!fedAddedSeparator && hadNoSeparator(records)) {
+            fedAddedSeparator = true;
+          }
+          return withValues;
+        },
+        separator);
   }
 
   /** Writes the records as the output of a job that has no reducer. */
   Scripts.Feed output(RecordCursor records) {
     return lines(
         records,
-        () ->
-            settings.mapOutput.hasValue()
-                && !(settings.plainOutput && records.length(valueField + 1) == 0),
+        () -> settings.mapOutput.hasValue() && !hadNoSeparator(records),
         settings.outputSeparator);
+  }
+
+  /** That is known only where the output is to be plain. */
+  private boolean hadNoSeparator(RecordCursor records) {
+    return settings.plainOutput && records.length(valueField + 1) == 0;
   }
 
   private Scripts.Feed lines(RecordCursor records, BooleanSupplier withValue, byte[] separator) {

@@ -17,6 +17,10 @@ public final class StreamingSettings {
   static final String CSV_COLUMNS = "stream.csv.columns";
   static final String CSV_RETURNS = "stream.csv.returns";
   static final String CSV_HEADERS_DIFFER = "stream.csv.headers.differ";
+
+  /** One of the names between commas, which may be quoted as in CSV. */
+  private static final Pattern LISTED_NAME =
+      Pattern.compile(" *\"((?:[^\"]|\"\")*+)\" *(?=,|$)|[^,]+");
   static final String UNREAD_INPUT_FAILS = "stream.unread.input.is.failure";
 
   private static final Pattern IDENTITY =
@@ -148,9 +152,10 @@ public final class StreamingSettings {
         partitionBy.isEmpty() || !given.is(HadoopNames.PARTITIONER, "HashPartitioner"),
         "HashPartitioner takes the whole key. To name fields, use KeyFieldBasedPartitioner.");
     csvColumns =
-        Pattern.compile(",")
-            .splitAsStream(given.text(CSV_COLUMNS, ""))
-            .map(String::strip)
+        LISTED_NAME
+            .matcher(given.text(CSV_COLUMNS, ""))
+            .results()
+            .map(name -> name.group(1) != null ? name.group(1).replace("\"\"", "\"") : name.group().strip())
             .filter(name -> !name.isEmpty())
             .toList();
     csvReturns = given.flag(CSV_RETURNS, false);

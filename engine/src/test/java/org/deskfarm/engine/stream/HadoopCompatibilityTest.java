@@ -206,6 +206,20 @@ class HadoopCompatibilityTest {
   }
 
   @Test
+  void aCombinerKeepsTheTabBeforeAnEmptyValue() throws IOException {
+    String lines = "a\t\nb\t1\n";
+    job.set(StreamingSettings.PLAIN_OUTPUT, "true").combiner("uniq");
+    assertThat(job.input(lines + lines).run(1)).containsExactly(lines);
+  }
+
+  @Test
+  void aCombinerAddsNoTabToALineThatHadNone() throws IOException {
+    String lines = "a,1\nb,2\n";
+    job.set(StreamingSettings.PLAIN_OUTPUT, "true").combiner("uniq");
+    assertThat(job.input(lines + lines).run(1)).containsExactly(lines);
+  }
+
+  @Test
   void aLocalTrialReadsItsWholeSampleHoweverUnevenTheFilesAre() throws Exception {
     List<Path> files = new ArrayList<>();
     for (int lines : List.of(1, 700, 0, 300, 40)) {

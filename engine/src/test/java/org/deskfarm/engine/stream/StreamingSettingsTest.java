@@ -1,5 +1,6 @@
 package org.deskfarm.engine.stream;
 
+import org.deskfarm.format.wire.RecordKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -84,5 +85,15 @@ class StreamingSettingsTest {
 
   private static Program program(String name, String value) {
     return Program.newBuilder().putParameters(name, value).build();
+  }
+
+  @Test
+  void aColumnWithACommaIsNamedInQuotes() {
+    Program program =
+        program("stream.csv.columns", "y, \"Hale, Ward & Co\",6\" pipe,\"a \"\"b\"\"\"").toBuilder()
+            .setRecords(RecordKind.CSV_ROWS)
+            .build();
+    assertThat(new StreamingSettings(program).csvColumns)
+        .containsExactly("y", "Hale, Ward & Co", "6\" pipe", "a \"b\"");
   }
 }
