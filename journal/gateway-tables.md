@@ -67,7 +67,7 @@ So the general path is that of `get --table`, into a temporary file. On three lo
 | 4 GB | Over 21 s. pyarrow gave up after 10, twice | |
 
 Streaming the first answer wouldn't do: pyarrow begins with a `HEAD`, which needs the size. So each task now notes whether its rows are CSV byte for byte (`PlainRows`),
-and such an output is served straight from its parts. A tab between fields becomes a comma. The tab that ends a script's line becomes CR, which keeps every offset.
+and such an output is served straight from its parts. A tab between fields becomes a comma. The tab that ends a script's line once became CR, which kept every offset; [such an output is now read first](bugs/gateway_table_has_other_line_ends.md).
 A row must have a field that starts as a figure does, which rules out blank rows and a repeated header without knowing the names. A property test holds these bytes to those of `get --table`.
 The note travels among a part's options, so a put drops it: the copy may have been edited.
 

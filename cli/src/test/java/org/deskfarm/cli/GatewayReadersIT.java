@@ -113,7 +113,7 @@ final class GatewayReadersIT extends OnOneFarm {
         "--output-columns=id,paid");
     String key = "/deskfarm/.tables/plain.out.csv";
     String table = reader.read(key);
-    assertThat(table).startsWith("id,paid\r\n");
+    assertThat(table).startsWith("id,paid\n").isEqualTo(farm.ok("cat", "/plain.out", "--table").out());
     assertThat(table.lines().skip(1)).containsExactlyInAnyOrder("A,1", "B,2", "C,3", "D,4");
     for (int from = 0; from < table.length(); from++) {
       int to = Math.min(table.length(), from + 7);
@@ -131,6 +131,23 @@ final class GatewayReadersIT extends OnOneFarm {
         "--replace",
         "--keep-options");
     assertThat(reader.read("/deskfarm-2/.tables/plain.out.csv")).contains("E\tF,5\n");
+  }
+
+  @Test
+  void accentsMayBeComposedEitherWay() throws Exception {
+    farm.ok("put", write("paid.csv", "id,paid\nA,1\n"), "/caf\u00e9/");
+    assertThat(reader.read("/deskfarm?list-type=2&prefix=cafe%CC%81%2F"))
+        .contains("<Key>cafe\u0301/paid.csv</Key>");
+    assertThat(reader.read("/deskfarm/cafe%CC%81/paid.csv")).isEqualTo("id,paid\nA,1\n");
+  }
+
+  @Test
+  void whatATableLeavesOutIsNamed() throws Exception {
+    farm.ok("put", write("x.csv", "id,paid\nA,1\n"), "/hiding/");
+    farm.ok("put", write("y.csv", "id,paid\nB,2\n"), "/hiding/_late/");
+    Deskfarm gateway = begin("gateway", "--json");
+    assertThat(new S3Reader(gateway).read("/deskfarm/.tables/hiding.csv")).hasLineCount(2);
+    assertThat(gateway.err()).contains("left out /hiding/_late");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package org.deskfarm.cli.gateway;
 
+import org.deskfarm.client.get.InputFiles;
+import org.deskfarm.cli.files.GetCommand;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -40,9 +43,11 @@ final class CsvTables implements AutoCloseable {
   private final Names names;
   private final Store store;
   private final RangeReader reader;
+  private final Consumer<String> log;
   private final Map<Version, Spool> spools = new HashMap<>();
 
-  CsvTables(Names names, Store store, RangeReader reader) {
+  CsvTables(Names names, Store store, RangeReader reader, Consumer<String> log) {
+    this.log = log;
     this.reader = reader;
     this.names = names;
     this.store = store;
@@ -136,6 +141,10 @@ final class CsvTables implements AutoCloseable {
     private synchronized void fill(OpenedFiles opened) throws IOException, InterruptedException {
       if (file != null || plain != null) {
         return;
+      }
+      List<String> hidden = InputFiles.of(opened).leftOut();
+      if (!hidden.isEmpty()) {
+        log.accept(GetCommand.leftOut(hidden));
       }
       plain = PlainOutput.of(opened);
       if (plain != null) {

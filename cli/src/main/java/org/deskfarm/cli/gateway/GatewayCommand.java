@@ -51,7 +51,7 @@ public final class GatewayCommand extends Subcommand implements Callable<Integer
     var signatures = Signatures.withNewKeys();
     try (Cluster cluster = connect();
         RangeReader reader = cluster.store().rangeReader();
-        var tables = new CsvTables(cluster.names(), cluster.store(), reader)) {
+        var tables = new CsvTables(cluster.names(), cluster.store(), reader, terminal()::message)) {
       // Fails now, and not at the first read, if the cluster is away or refuses this user.
       cluster.names().list("/");
       var files = new StoredFiles(cluster.names(), reader, terminal()::message);

@@ -18,24 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** An output whose table is a header and then its parts, byte for byte but for their tabs. */
 final class PlainOutput {
   private final List<NamedFile> parts;
-  private final byte forTab;
   private final byte[] header;
 
   private PlainOutput(List<NamedFile> parts, TextOptions reading) {
     this.parts = parts;
-    forTab = (byte) reading.getOutput().getTabInCsv().charAt(0);
     var names = new ByteArrayOutputStream();
     var export = new CsvExport(TextOptions.getDefaultInstance(), names);
     export.add(List.<List<String>>of(reading.getColumnsList()));
     export.finish();
-    if (forTab == '\r') {
-      // Some readers refuse a file with two kinds of line end.
-      names.write('\n');
       header = names.toByteArray();
-      header[header.length - 2] = '\r';
-    } else {
-      header = names.toByteArray();
-    }
   }
 
   /** Null if the files have to be read to make a table. */
@@ -49,7 +40,7 @@ final class PlainOutput {
     // The names of folders below may hold a column.
     int below = opened.getBase().length() + 1;
     return readings.size() == 1
-            && !readings.getFirst().getOutput().getTabInCsv().isEmpty()
+            && readings.getFirst().getOutput().getTabInCsv().equals(",")
             && readings.getFirst().getLineBreakSigns() == 0
             && parts.stream().allMatch(part -> part.getPath().indexOf('=', below) < 0)
         ? new PlainOutput(parts, readings.getFirst())
@@ -83,14 +74,14 @@ final class PlainOutput {
 
     @Override
     public void write(int value) throws IOException {
-      out.write(value == '\t' ? forTab : value);
+      out.write(value == '\t' ? (byte) ',' : value);
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
       for (int at = 0; at < length; at++) {
-        copy[at] = copy[at] == '\t' ? forTab : copy[at];
+        copy[at] = copy[at] == '\t' ? (byte) ',' : copy[at];
       }
       out.write(copy);
     }

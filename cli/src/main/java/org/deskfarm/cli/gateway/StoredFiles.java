@@ -1,5 +1,7 @@
 package org.deskfarm.cli.gateway;
 
+import org.deskfarm.core.store.state.Spellings;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,7 +97,7 @@ final class StoredFiles implements Files {
     }
     NamedFile file =
         names.open(entry.getPath()).getFilesList().stream()
-            .filter(each -> each.getPath().equals(entry.getPath()))
+            .filter(each -> speltAs(entry.getPath(), each.getPath()).equals(entry.getPath()))
             .filter(each -> PackedManifest.startOf(each.getManifest()) == entry.getStart())
             .findAny()
             .orElseThrow(() -> S3Exception.changed(entry.getPath() + " has just been replaced."));
@@ -112,7 +114,10 @@ final class StoredFiles implements Files {
       throws IOException, InterruptedException {
     try {
       List<Entry> entries = itself ? names.find(path) : names.list(path);
-      return entries.stream().filter(entry -> !entry.getKeptState()).toList();
+      return entries.stream()
+          .filter(entry -> !entry.getKeptState())
+          .map(entry -> entry.toBuilder().setPath(speltAs(path, entry.getPath())).build())
+          .toList();
     } catch (Refused refused) {
       if (refused.reason() == Reason.NOT_FOUND
           || (refused.reason() == Reason.INVALID && !isPlainName(path))) {
@@ -120,6 +125,21 @@ final class StoredFiles implements Files {
       }
       throw refused;
     }
+  }
+
+  /** The leader answers with a path's accents as they are stored. S3's clients expect their own. */
+  private static String speltAs(String asked, String stored) {
+    if (stored.startsWith(asked)) {
+      return stored;
+    }
+    List<String> given = Paths.names(asked);
+    List<String> names = new ArrayList<>(Paths.names(stored));
+    for (int at = 0; at < Math.min(given.size(), names.size()); at++) {
+      if (Spellings.composed(given.get(at)).equals(Spellings.composed(names.get(at)))) {
+        names.set(at, given.get(at));
+      }
+    }
+    return "/" + String.join("/", names);
   }
 
   /** Otherwise the leader may refuse it as a bad name or pattern, which no file can have. */

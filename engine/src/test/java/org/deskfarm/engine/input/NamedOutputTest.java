@@ -154,12 +154,12 @@ class NamedOutputTest {
         var export = new CsvExport(TextOptions.getDefaultInstance(), table);
         export.addAll(List.of(parts));
         export.finish();
-        String rows = (String.join("\n", lines) + "\n").replace("\t", forTab).replace("\r\n", "\n");
+        String rows = (String.join("\n", lines) + "\n").replace("\t", forTab);
         assertThat(table.toString(UTF_8)).isEqualTo("c0,c1\n" + rows);
         plain.add(delimiter + forTab);
       }
     }
-    assertThat(plain).containsExactlyInAnyOrder(",,", "\t,", ",\r");
+    assertThat(plain).containsExactlyInAnyOrder(",,", "\t,");
   }
 
   @Test

@@ -45,13 +45,9 @@ final class PlainRows {
         .anyMatch(name -> name.strip().chars().limit(1).anyMatch(PlainRows::startsFigure))) {
       return "";
     }
-    boolean tabEnded = options.getOutput().getTabEnded().contains(",");
     return switch (options.getDelimiter()) {
       case "\t" -> seen == (INNER_TAB | ENDS_OTHERWISE) ? "," : "";
-      case "," ->
-          seen == (COMMA | ENDS_OTHERWISE)
-              ? ","
-              : tabEnded && seen == (COMMA | ENDS_IN_TAB) ? "\r" : "";
+      case "," -> seen == (COMMA | ENDS_OTHERWISE) ? "," : "";
       default -> "";
     };
   }
