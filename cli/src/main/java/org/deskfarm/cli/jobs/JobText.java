@@ -113,7 +113,7 @@ public final class JobText {
     if (job.getKeptState().isEmpty()) {
       return "";
     } else if (reused == 0) {
-      return "a full run: " + job.getReuseNote();
+      return "a full run" + (job.getReuseNote().isEmpty() ? "" : ": " + job.getReuseNote());
     }
     return String.format(
         Locale.ROOT,

@@ -179,4 +179,10 @@ final class JobReportsTest {
     assertThat(JobText.stall(Stall.newBuilder().setChunks(2).addAbsentPeers("pc-1").build()))
         .isEqualTo("waiting for 2 chunks; absent PCs that hold them: pc-1");
   }
+
+  @Test
+  void aFullRunWithNoReasonPromisesNone() {
+    assertThat(JobText.reuse(JobStatus.newBuilder().setKeptState("/s").build()))
+        .isEqualTo("a full run");
+  }
 }
