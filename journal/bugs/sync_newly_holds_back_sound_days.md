@@ -6,7 +6,7 @@
 
 **Cause.** Earlier fixes took the link for an unseen folder, "not snappy" for damage, and equal bytes for a rename.
 
-**Fix.** A broken link into the source itself holds no day back, and blocks that can't be unpacked here aren't judged. The headers are still open, as `empty_days_taken_for_rename`: a lone line may be a record, and there was no time to tell them apart. An emptied folder looks just like a mount point, so it must still be removed.
+**Fix.** A broken link into the source itself holds no day back, and blocks that can't be unpacked here aren't judged. The headers have [their own page](empty_days_taken_for_rename.md). An emptied folder looks just like a mount point, so it must still be removed.
 
 **Test.** `WholeDaysIT.aLinkToADayThatHasGoneHoldsNoOtherBack` and `aWholeFileOfHadoopsLz4IsStored`.
 

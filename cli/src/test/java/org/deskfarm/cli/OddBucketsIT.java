@@ -1,5 +1,8 @@
 package org.deskfarm.cli;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Collections;
+import java.util.Queue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +25,7 @@ final class OddBucketsIT extends InOwnFolders {
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d+)-(\\d+)");
 
   private final Map<String, Listed> bucket = new ConcurrentSkipListMap<>();
+  private final Queue<Map.Entry<Integer, String>> refusals = new ConcurrentLinkedQueue<>();
   private HttpServer server;
 
   /** An object whose text is longer than its size is one that the server unpacks as it sends. */
@@ -65,6 +69,15 @@ final class OddBucketsIT extends InOwnFolders {
     assertAnswer("SELECT sum(premium) FROM '~/t'", "725");
   }
 
+  @Test
+  void aServerThatIsBusyForSomeSecondsIsWaitedFor() throws Exception {
+    bucket.put("policies/2023-03-01.csv", new Listed("policy,premium\nP1,640\n"));
+    refusals.add(Map.entry(400, "RequestTimeout"));
+    refusals.addAll(Collections.nCopies(4, Map.entry(503, "SlowDown")));
+    sync().expect(0);
+    assertAnswer("SELECT sum(premium) FROM '~/t'", "640");
+  }
+
   private Deskfarm.Result sync() throws Exception {
     var variables =
         Map.of(
@@ -87,7 +100,11 @@ final class OddBucketsIT extends InOwnFolders {
 
   private void respond(HttpExchange exchange) throws IOException {
     try (exchange) {
-      if (exchange.getRequestURI().toString().contains("list-type")) {
+      Map.Entry<Integer, String> refusal = refusals.poll();
+      if (refusal != null) {
+        send(exchange, refusal.getKey(), "<Error><Code>" + refusal.getValue() + "</Code></Error>");
+        return;
+      } else if (exchange.getRequestURI().toString().contains("list-type")) {
         send(exchange, 200, listing());
         return;
       }

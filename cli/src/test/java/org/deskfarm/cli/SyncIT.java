@@ -1,5 +1,12 @@
 package org.deskfarm.cli;
 
+import org.deskfarm.net.Transport;
+import org.deskfarm.net.EventLoop;
+import org.deskfarm.transfer.Transfers;
+import org.deskfarm.format.wire.StoreRequest;
+import org.deskfarm.core.env.Requests;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -217,6 +224,44 @@ class SyncIT {
     assertThat(farm.ok("cat", "/growing").out()).isEqualTo("old");
     sync(0, "growing", "--chunk-size", CHUNK);
     assertSame("growing");
+  }
+
+  @Test
+  void aSyncKeepsItsLeaseWhileItsFilesSettle() throws Exception {
+    write("settling/2026-05-01/a", "first");
+    var renewals = new AtomicInteger();
+    Requests counted =
+        request -> {
+          StoreRequest asked = request.getStore();
+          if (asked.hasAddChunks() && asked.getAddChunks().getChunksCount() == 0) {
+            renewals.incrementAndGet();
+          }
+          return client.requests().ask(request);
+        };
+    var source = new LocalFolder(folder.resolve("settling"), Links.REFUSE);
+    var options = Syncs.options(SyncOptions.Missing.KEEP, Duration.ofSeconds(21));
+    try (var loop = new EventLoop();
+        var transport = new Transport(client.credentials(), loop)) {
+      var transfers = new Transfers(transport.streams(), counted, "");
+      new SyncRun(counted, transfers, client.names(), source, "/settling", options)
+          .run(Progress.IGNORED, _ -> {});
+    }
+    assertThat(renewals).hasPositiveValue();
+    assertSame("settling");
+  }
+
+  @Test
+  void whatArrivedIsNotSentAgainFromAnotherMountPoint() throws Exception {
+    Samples.random(folder.resolve("mounted/2026-05-01/a"), 5 * CHUNK);
+    Path last = write("mounted/2026-05-01/b", "last");
+    SyncRun run = begin("mounted");
+    Files.delete(last);
+    assertThat(run.run(Progress.IGNORED, _ -> {}).faults).isOne();
+
+    Path moved = Files.move(folder.resolve("mounted"), folder.resolve("elsewhere"));
+    var source = new LocalFolder(moved, Links.REFUSE);
+    SyncRun again = Syncs.listed(client, source, "/mounted", SyncOptions.Missing.KEEP);
+    assertThat(again.run(Progress.IGNORED, _ -> {}).resumedBytes).isEqualTo(5 * CHUNK);
   }
 
   @Test

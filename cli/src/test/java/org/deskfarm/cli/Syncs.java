@@ -19,15 +19,10 @@ final class Syncs {
   static SyncRun listed(
       Cluster client, SyncSource source, String remote, SyncOptions.Missing missing)
       throws IOException, InterruptedException {
-    var options =
-        new SyncOptions(
-            PutOptions.forFiles(CHUNK, true),
-            missing,
-            false,
-            false,
-            SyncUnit.DAYS,
-            SyncOptions.Part.ALL,
-            Duration.ZERO);
-    return client.store().sync(source, remote, options);
+    return client.store().sync(source, remote, options(missing, Duration.ZERO));
+  }
+
+  static SyncOptions options(SyncOptions.Missing missing, Duration settle) {
+    return new SyncOptions(PutOptions.forFiles(CHUNK, true), missing, false, false, SyncUnit.DAYS, SyncOptions.Part.ALL, settle);
   }
 }

@@ -22,8 +22,6 @@ import org.deskfarm.client.sync.LocalFolder;
 import org.deskfarm.client.sync.SyncOptions;
 import org.deskfarm.client.sync.SyncRun;
 import org.deskfarm.core.env.Refused;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Each day that {@code sync} stores is one whole export of it. */
@@ -138,6 +136,34 @@ final class WholeDaysIT extends InOwnFolders {
     Files.move(draft, local("export/signed-2023-03-01.csv"));
     rightOrRefused("2023-03-01.csv", () -> sync());
     assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
+  void aFileThatIsGivenItsDateIsStoredOnce() throws Exception {
+    Path current = file("export/current.csv", ROW);
+    sync("--whole-days");
+    Files.move(current, local("export/2023-03-01.csv"));
+    assertThatThrownBy(() -> sync("--whole-days")).hasMessageContaining("has just the bytes of");
+    assertAnswer("SELECT count(*) FROM '~/t'", "1");
+    sync("--delete");
+    assertThat(run("ls", "~/t")).contains("2023-03-01.csv").doesNotContain("current");
+  }
+
+  @Test
+  void aRenameIsCaughtThoughEachFileIsAStep() throws Exception {
+    Path draft = file("export/draft-2023-03-01.csv", ROW);
+    sync("--together=none");
+    Files.move(draft, local("export/signed-2023-03-01.csv"));
+    file("export/signed-2023-03-02.csv", ROW);
+    assertThatThrownBy(() -> sync("--together=none")).hasMessageContaining("has just the bytes of");
+    assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
+  void aRowThatStopsAfterAQuotedFieldIsNotJustShort() throws Exception {
+    String rows = "policy,holder,premium\n" + "P1,\"Lee, Ann\",640\n".repeat(3);
+    file("export/2023-03-01.csv", rows + "P2,\"Roy, Bo\"");
+    assertThatThrownBy(() -> sync("--short-rows")).hasMessageContaining("may be cut short");
   }
 
   @Test
@@ -287,13 +313,6 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "empty_days_taken_for_rename",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "If two sources sync into one folder, and each has a file of only the header for one day,"
-              + " the second is held back as a rename.",
-      failsWith = "has just the bytes of")
   void twoBranchesMayBothHaveAnEmptyDay() throws Exception {
     file("bath/2023-03-01/bath.csv", "policy,premium\n");
     run("sync", local("bath"), "~/t", "--settle=0s");

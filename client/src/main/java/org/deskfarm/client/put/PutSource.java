@@ -171,7 +171,9 @@ public final class PutSource {
 
   /** For {@code PutChunk.source}. */
   long markOf(SourceFile file) {
-    return merging == null ? 0 : Digests.of(file.name() + "\0" + file.stamp());
+    return merging != null && file instanceof SourceFile.Rereadable any
+        ? Digests.of(file.name() + "\0" + any.version())
+        : 0;
   }
 
   long bytes() {

@@ -75,6 +75,7 @@ public final class Upload {
   private final AtomicLong doneBytes = new AtomicLong();
   private final AtomicLong resumedBytes = new AtomicLong();
   private final UploadBuffers spare;
+  private final CommitPut.Builder commit = CommitPut.newBuilder();
 
   private Upload(
       Transfers transfers,
@@ -141,13 +142,10 @@ public final class Upload {
   }
 
   private PutResult sendAndCommit() throws IOException, InterruptedException {
-    Crew.together(List.of(lease::recordChunks, this::sendAll));
-    judges.finish();
+    Crew.together(List.of(lease::recordChunks, this::prepareCommit));
     if (source.merging == null) {
       lease.commit(
-          CommitPut.newBuilder()
-              .addAllFiles(judges.withSchemas(files))
-              .addAllEmptyFolders(source.emptyFolders));
+          commit.addAllFiles(judges.withSchemas(files)).addAllEmptyFolders(source.emptyFolders));
     } else {
       commitMerge(source.merging);
     }
@@ -155,9 +153,18 @@ public final class Upload {
         files.length, doneBytes.get(), resumedBytes.get(), false, judges.emptyRows(files));
   }
 
+  /** The lease is renewed throughout, since judging and settling may outlast the sending. */
+  private void prepareCommit() throws IOException, InterruptedException {
+    sendAll();
+    judges.finish();
+    if (source.merging != null) {
+      commit.mergeFrom(source.merging.settle().build());
+    }
+    lease.endOfChunks();
+  }
+
   /** With nothing left to commit, what has arrived waits for the merge to be resumed. */
   private void commitMerge(Merging merging) throws IOException, InterruptedException {
-    CommitPut.Builder commit = merging.settle();
     boolean changes = commit.getRemovedCount() + commit.getKeptCount() > 0;
     for (int number = 0; number < files.length; number++) {
       OptionalLong stamp = merging.stampOf(source.files.get(number));
@@ -187,7 +194,6 @@ public final class Upload {
       Crew.together(Collections.nCopies(readers, () -> readFiles(senders)));
       senders.finish();
     }
-    lease.endOfChunks();
   }
 
   private void readFiles(Crew senders) throws IOException, InterruptedException {

@@ -23,6 +23,10 @@ import org.apache.commons.io.function.IOSupplier;
 final class S3Bucket {
   private static final int TIMEOUT_MILLIS = 60_000;
   private static final int MOST_TRIES = 5;
+
+  /** About 50 s. A server that asks to be spared takes longer to recover than a connection. */
+  private static final int MOST_TRIES_IF_BUSY = 9;
+
   private static final long FIRST_PAUSE_MILLIS = 200;
   private static final int ERROR_BYTES = 4_000;
   private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([^<]*)");
@@ -32,6 +36,14 @@ final class S3Bucket {
     private static final long serialVersionUID = 1;
 
     Denial(String message) {
+      super(message);
+    }
+  }
+
+  private static final class Busy extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Busy(String message) {
       super(message);
     }
   }
@@ -80,7 +92,7 @@ final class S3Bucket {
       try {
         return call.get();
       } catch (IOException e) {
-        if (e instanceof Denial || tries == MOST_TRIES) {
+        if (e instanceof Denial || tries >= (e instanceof Busy ? MOST_TRIES_IF_BUSY : MOST_TRIES)) {
           throw e;
         }
       }
@@ -115,11 +127,17 @@ final class S3Bucket {
     } else if (status == HttpURLConnection.HTTP_PRECON_FAILED) {
       throw new Denial(origin(key) + " changed while it was being read");
     }
+    String error = errorOf(connection);
     String message =
         "%s: the server answered %d. %s"
-            .formatted(origin(key), status, explanation(connection))
+            .formatted(origin(key), status, explanation(connection, error))
             .strip();
-    boolean passing = status >= HttpURLConnection.HTTP_INTERNAL_ERROR || status == 429;
+    if (status == HttpURLConnection.HTTP_UNAVAILABLE || status == 429) {
+      throw new Busy(message);
+    }
+    boolean passing =
+        status >= HttpURLConnection.HTTP_INTERNAL_ERROR
+            || error.contains("<Code>RequestTimeout</Code>");
     throw passing ? new IOException(message) : new Denial(message);
   }
 
@@ -162,16 +180,18 @@ final class S3Bucket {
     return connection;
   }
 
-  private String explanation(HttpURLConnection failed) throws IOException {
+  private String explanation(HttpURLConnection failed, String error) {
     String home = failed.getHeaderField("x-amz-bucket-region");
     if (home != null && !home.equals(region)) {
       return "Set AWS_REGION=" + home;
     }
+    Matcher message = ERROR_MESSAGE.matcher(error);
+    return message.find() ? message.group(1) : "";
+  }
+
+  private static String errorOf(HttpURLConnection failed) throws IOException {
     try (InputStream body = failed.getErrorStream()) {
-      Matcher message =
-          ERROR_MESSAGE.matcher(
-              body == null ? "" : new String(body.readNBytes(ERROR_BYTES), UTF_8));
-      return message.find() ? message.group(1) : "";
+      return body == null ? "" : new String(body.readNBytes(ERROR_BYTES), UTF_8);
     }
   }
 

@@ -1,6 +1,8 @@
 package org.deskfarm.client.sync;
 
-import static java.util.stream.Collectors.groupingBy;
+import org.deskfarm.format.wire.FileVerdict;
+import org.deskfarm.format.wire.Manifest;
+import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -10,7 +12,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.client.Names;
@@ -61,22 +62,18 @@ final class StoredTwins {
   }
 
   /** A day would have such a file's rows twice, since its old name stays in the store. */
-  void holdBackIfRenamed(SyncStep day) throws IOException, InterruptedException {
-    Map<Long, List<StampedFile>> bySize = leftBehind(day).collect(groupingBy(StampedFile::getSize));
-    for (SourceFile.Rereadable file : day.due) {
-      List<StampedFile> likely = bySize.get(file.size());
-      if (likely == null || !SyncPlan.isData(file.name())) {
-        continue;
+  void holdBackIfRenamed(SyncStep step) throws IOException, InterruptedException {
+    for (SourceFile.Rereadable file : step.due) {
+      List<NamedFile> stored = new ArrayList<>();
+      for (StampedFile likely : plan.possibleOriginals(file).toList()) {
+        NamedFile now = opened().get(likely.getName());
+        if (now != null && !isOnlyAHeader(now.getManifest())) {
+          stored.add(now);
+        }
       }
-      List<NamedFile> stored =
-          likely.stream()
-              .map(StampedFile::getName)
-              .map(opened()::get)
-              .filter(Objects::nonNull)
-              .toList();
       NamedFile old = Comparison.twinAmong(file, stored, transfers);
       if (old != null && sameAsStored(List.of(file)).isEmpty()) {
-        day.faults.put(
+        step.faults.put(
             file.name(),
             new IOException(
                 "%s has just the bytes of %s, which the source now lacks. If it was renamed, remove that with `deskfarm rm`; if both count, store this one with `put`"
@@ -85,11 +82,12 @@ final class StoredTwins {
     }
   }
 
-  private static Stream<StampedFile> leftBehind(SyncStep step) {
-    return step.isDay() && !step.due.isEmpty()
-        ? step.onlyStored.stream()
-            .filter(file -> file.getSize() > 0 && SyncPlan.isData(file.getName()))
-        : Stream.empty();
+  /** Any two exports of a day without business are alike, and no row can count twice. */
+  private static boolean isOnlyAHeader(Manifest file) {
+    FileVerdict verdict = file.getSummary().getVerdict();
+    return file.getSummary().getRows() == 0
+        && verdict.getDelimiter() != 0
+        && !verdict.getHeaderUnproven();
   }
 
   private Map<String, NamedFile> opened() throws IOException, InterruptedException {
@@ -136,6 +134,6 @@ final class StoredTwins {
   private Stream<String> toCompare(SyncStep step) {
     return Stream.concat(
         step.due.stream().filter(file -> plan.possibleTwin(file) != null).map(SourceFile::name),
-        leftBehind(step).map(StampedFile::getName));
+        step.due.stream().flatMap(plan::possibleOriginals).distinct().map(StampedFile::getName));
   }
 }

@@ -1,5 +1,7 @@
 package org.deskfarm.client.sync;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,11 @@ final class SyncPlan {
 
   /** By name: the folders that weren't seen whole, and that may have files of any day. */
   final Map<String, IOException> faultsOfEveryDay = new TreeMap<>();
+
+  private record Likeness(int day, long size) {}
+
+  /** Of all parts: the data that stays in the store, though the source lacks it. */
+  private final Map<Likeness, List<StampedFile>> leftBehind = new HashMap<>();
 
   private final StoredFolder stored;
   private final SyncOptions options;
@@ -142,7 +149,20 @@ final class SyncPlan {
                   + " with `deskfarm rm`"));
     } else {
       step.onlyStored.add(file);
+      if (file.getSize() > 0 && isData(file.getName())) {
+        leftBehind.computeIfAbsent(new Likeness(stepDayOf(file.getName()), file.getSize()), _ -> new ArrayList<>()).add(file);
+      }
     }
+  }
+
+  /** The stored files that this may be, renamed. Two days may well have equal bytes. */
+  Stream<StampedFile> possibleOriginals(SourceFile file) {
+    int day = stepDayOf(file.name());
+    return !isData(file.name())
+        ? Stream.empty()
+        : Stream.of(day, Days.UNDATED)
+            .distinct()
+            .flatMap(each -> leftBehind.getOrDefault(new Likeness(each, file.size()), List.of()).stream());
   }
 
   /** The stored file of the same name, unless it must be replaced whatever bytes it has. */
@@ -228,15 +248,20 @@ final class SyncPlan {
   }
 
   private long days(List<String> files) {
-    return files.stream()
-        .filter(this::isDated)
-        .map(name -> Days.of(Paths.join(stored.path, name)))
-        .distinct()
-        .count();
+    return files.stream().filter(this::isDated).map(this::dayOf).distinct().count();
   }
 
   private boolean isDated(String name) {
-    return Days.of(Paths.join(stored.path, name)) != Days.UNDATED;
+    return dayOf(name) != Days.UNDATED;
+  }
+
+  /** With {@code --together all}, the source is one day. */
+  private int stepDayOf(String name) {
+    return options.together() == SyncUnit.ALL ? Days.ALL : dayOf(name);
+  }
+
+  private int dayOf(String name) {
+    return Days.of(Paths.join(stored.path, name));
   }
 
   private SyncStep stepOf(String name) {

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import org.deskfarm.engine.TaskException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.EOFException;
@@ -66,12 +67,12 @@ public record Ending(String flaw, boolean certain) {
   public static Ending of(File file, TextEdges seen, @Nullable String problem) throws IOException {
     long size = file.bytes.size();
     if (seen.ended && size >= LONGEST_SIGNATURE) {
-      return ofText(file.name, seen, problem);
+      return ofText(file, seen, problem);
     }
     byte[] start = file.bytes.read(0, (int) Math.min(size, FileKind.LOOKAHEAD));
     FileKind kind = FileKind.of(start, start.length);
     if (kind == FileKind.PARQUET) {
-      return last(file, PARQUET_MARK.length()).equals(PARQUET_MARK) ? WHOLE : cut("Parquet file");
+      return last(file, PARQUET_MARK.length()).equals(PARQUET_MARK) ? ofParquet(file) : cut("Parquet file");
     } else if (kind == FileKind.ZIP && !ZIP_END.matcher(last(file, ZIP_END_BYTES)).find()) {
       return cut("zip file");
     }
@@ -83,7 +84,7 @@ public record Ending(String flaw, boolean certain) {
       return cut("file");
     } else if (kind == FileKind.TEXT
         && TextOptionsCheck.keepsAscii(TextOptionsCheck.charset(file.options))) {
-      return ofText(file.name, TextEdges.of(file.bytes), problem);
+      return ofText(file, TextEdges.of(file.bytes), problem);
     }
     return readAgain(file, kind, problem);
   }
@@ -103,6 +104,16 @@ public record Ending(String flaw, boolean certain) {
     return hasPackedName(name) || LastRow.isNameOfRows(name);
   }
 
+  /** A footer of a later version of the format looks damaged too, so this is never certain. */
+  private static Ending ofParquet(File file) {
+    try (var parquet = new ParquetFile(file.name, file.bytes)) {
+      parquet.verifyPages();
+      return WHOLE;
+    } catch (TaskException refused) {
+      return new Ending(String.valueOf(refused.getMessage()), false);
+    }
+  }
+
   private static Ending readAgain(File file, FileKind kind, @Nullable String problem)
       throws IOException {
     var edges = new TextEdges();
@@ -111,7 +122,7 @@ public record Ending(String flaw, boolean certain) {
             Content.of(stored, Source.Span.ofWholeFile(stored), file.options, file.memoryBytes)
                 .bytes()) {
       edges.watching(text).transferTo(OutputStream.nullOutputStream());
-      return ofText(file.name, edges, problem);
+      return ofText(file, edges, problem);
     } catch (BadRecordException refused) {
       if (refused.getCause() instanceof Utf8Converter.HalfACharacter) {
         return new Ending("it ends within a character", false);
@@ -142,7 +153,8 @@ public record Ending(String flaw, boolean certain) {
     return WHOLE;
   }
 
-  private static Ending ofText(String name, TextEdges text, @Nullable String problem) {
+  private static Ending ofText(File file, TextEdges text, @Nullable String problem) {
+    String name = file.name;
     if (text.tail.endsWith("\0")) {
       boolean binary = INNER_ZERO.matcher(text.head).find() || INNER_ZERO.matcher(text.tail).find();
       return binary && !isNameOfTable(name) ? WHOLE : IN_ZEROS;
@@ -151,7 +163,9 @@ public record Ending(String flaw, boolean certain) {
     }
     String unpacked = PACKED_NAME.matcher(name).replaceFirst("");
     boolean fromStart = text.tail.length() < TextEdges.BYTES;
-    return LastRow.mayBeCut(unpacked, text.tail, fromStart, problem == null) ? UNENDED : WHOLE;
+    // Where fields may be missing, a closing quote doesn't show that the row has ended.
+    boolean isTable = problem == null && !file.options.getShortRows();
+    return LastRow.mayBeCut(unpacked, text.tail, fromStart, isTable) ? UNENDED : WHOLE;
   }
 
   private static boolean hasPackedName(String name) {

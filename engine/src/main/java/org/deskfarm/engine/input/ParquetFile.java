@@ -35,6 +35,7 @@ final class ParquetFile implements Closeable {
 
   private static final String JOINT = "PAR1PAR1";
   private static final int SEARCH_BYTES = 1 << 20;
+  private static final int VERIFIED_BYTES = 4 << 20;
 
   /**
    * It would tell users which instructions it uses. Held, since an unused logger forgets its level.
@@ -194,6 +195,19 @@ final class ParquetFile implements Closeable {
 
   ParquetPages pages(ColumnSchema column, RowGroup group, ParquetBudget budget) throws IOException {
     return new ParquetPages(new Input(), context, column, group, budget.readAhead(length(group)));
+  }
+
+  /** Fails if a page is damaged. Without checksums that can't be told, and it reads no further. */
+  void verifyPages() {
+    for (RowGroup group : groups) {
+      for (int leaf = 0; leaf < leaves.size(); leaf++) {
+        ColumnSchema column = reader.getFileSchema().getColumn(leaf);
+        double readAhead = Math.min(1, (double) VERIFIED_BYTES / group.columns().get(leaf).metaData().totalCompressedSize());
+        if (!call(() -> new ParquetPages(new Input(), context, column, group, readAhead).verify())) {
+          return;
+        }
+      }
+    }
   }
 
   /** Has the columns that are opened from now on read the file's bytes afresh. */

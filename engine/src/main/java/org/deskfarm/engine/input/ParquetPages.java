@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import java.util.zip.CRC32;
 import static java.util.Objects.requireNonNull;
 
 import dev.hardwood.HardwoodContext;
@@ -75,7 +76,7 @@ final class ParquetPages {
     end = windowStart + chunk.totalCompressedSize();
     readAheadBytes = (int) (readAhead * chunk.totalCompressedSize());
     valuesLeft = chunk.numValues();
-    if (valuesLeft != group.numRows()) {
+    if (column.maxRepetitionLevel() == 0 && valuesLeft != group.numRows()) {
       throw new IOException("a column has more or fewer values than its row group has rows");
     }
   }
@@ -97,6 +98,28 @@ final class ParquetPages {
       }
     }
     return false;
+  }
+
+  /**
+   * Reads the pages, and fails unless each matches its checksum.
+   *
+   * @return false at a page that has none
+   */
+  boolean verify() throws IOException {
+    for (long position = windowStart; valuesLeft > 0; position = current.end()) {
+      current = locate(position);
+      Integer stated = current.header.crc();
+      if (stated == null) {
+        return false;
+      }
+      var checksum = new CRC32();
+      checksum.update(read(current.body, current.header.compressedPageSize()));
+      if ((int) checksum.getValue() != stated) {
+        throw new IOException("a page fails its checksum");
+      }
+      valuesLeft -= values();
+    }
+    return true;
   }
 
   int values() {

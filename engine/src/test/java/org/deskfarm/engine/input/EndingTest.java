@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import org.apache.commons.io.IOUtils;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,7 +82,26 @@ final class EndingTest {
   @Test
   void soAreZipAndParquet() throws IOException {
     assertEveryCutShows("a.zip", PackedFilesTest.zip("a.csv", "b.csv"));
-    assertEveryCutShows("a.parquet", "PAR1\u0015 pages and a footer PAR1".getBytes(UTF_8));
+    assertEveryCutShows("a.parquet", parquet("one-column"));
+  }
+
+  @Test
+  void parquetThatHasItsEndMayStillBeDamaged() throws IOException {
+    for (String sound : List.of("spark", "pyarrow", "duckdb", "odd", "empty-group-nested", "wide")) {
+      assertThat(isWhole("a.parquet", parquet(sound))).as(sound).isTrue();
+    }
+    byte[] inFooter = parquet("pyarrow");
+    Arrays.fill(inFooter, inFooter.length - 2_000, inFooter.length - 8, (byte) 0);
+    assertThat(isWhole("a.parquet", inFooter)).isFalse();
+
+    // Spark gives each page a checksum.
+    byte[] inPage = parquet("spark");
+    inPage[40] ^= 1;
+    assertThat(isWhole("a.parquet", inPage)).isFalse();
+  }
+
+  private static byte[] parquet(String name) throws IOException {
+    return IOUtils.resourceToByteArray("/parquet/" + name + ".parquet");
   }
 
   @Test
