@@ -13,14 +13,11 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 ## Scripts and clients
 
-- One task's `chmod` of a linked shipped file may reach the next task.
 - Naps were tried with SIGSTOP only.
-- Ties with negative sums may not come in value order. A `Row` that a helper class keeps escapes the check.
 
 ## Tables and SQL
 
 - No tester has yet tried the changes to types, judgements, `sync` and SQL.
-- `sync` doesn't find zeros in mid-file, a cut bare tar, or cut UTF-16 with no mark.
 - An open `PIVOT` over ties can still show an empty column. Joins on ranges alone compare every pair.
 - Statements on judged decimals are planned up to four times. TPC-H on CSV has not been timed since.
 

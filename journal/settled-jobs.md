@@ -1,4 +1,4 @@
-# Scripts, Java jobs and clients: what became of each lead
+# Scripts, Java jobs, sync, the gateway and clients: what became of each lead
 
 A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 
@@ -18,17 +18,57 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | The tracer cuts `writev` short | fixed | Read. Earlier: `DivertedSharedMemoryTest.norAnyKindOfWriteInAnyThread` |
 | A field's own U+240A | fixed | Read. Earlier: `TablesIT.aFieldsOwnSignIsKeptOrRefused` |
 | An impure map slips past the sample | open | Read. `IncrementalTest.aChangeInOneOfManySlowSplitsIsNoticed`; [the argument](bugs/impure_map_missed_by_sample.md) |
-| Background failures, Bash's `read`, exceptions that a pool takes | no bug | Read. They are [as on one PC](one-pc.md). The manual lacks the limit of Bash's `read` |
+| Background failures, Bash's `read`, exceptions that a pool takes | no bug | Read. They are [as on one PC](one-pc.md). [The manual](../docs/streaming.md#failures-and-limits) has the first two |
 | `read_sql` makes floats | no bug | Read. pandas converts the exact rows that it is given; [the manual](../docs/python.md) |
-| Ties with negative sums | not tried | Read: real, since a sum sorts as the bytes of a double. It needs an ordered prefix |
-| A `Row` that a helper class keeps | not tried | Read: real, since `KeptRecords` looks only at the job's own fields |
-| `chmod` of a linked shipped file | not tried | Read: real, since `Inventory` keeps no modes |
-| Naps other than SIGSTOP | not tried | |
-| A header dropped from each split; a stale field within one `map`; a repeated accident to a shipped copy; counters behind a late `tee`; tabs left by a line with none; flipped bits | not tried | |
-| A put from a dead pipe; the gateway's first row; an orphan under `env -i`; litter | not tried | |
-| A combiner drops the tab before an empty value; rows that all end in a tab are split at commas; shipped folders lose their times | not tried | |
-| An empty reason for a full run; a needless preemption | not tried | |
-| `sync`: renames, cut short rows, damaged footers, retries of S3 | not tried | |
-| The gateway: CRLF in `.tables`, hidden folders, composed accents | not tried | |
-| A backup's message if a folder can't be synced; `list_zip` with NULL; two alert rules | not tried | |
+| Ties with negative sums | fixed | Run. [The page](bugs/negative_sums_tie_out_of_order.md) |
+| A `Row` that a helper class keeps | fixed | Run. [The page](bugs/row_kept_by_helper_changes.md) |
+| `chmod` of a linked shipped file | fixed | Run. [The page](bugs/chmod_of_shipped_file_reaches_next_task.md) |
+| A combiner drops the tab before an empty value | fixed | Run. [The page](bugs/combiner_drops_tab_before_empty_value.md) |
+| `--csv-columns` splits at a quoted comma | fixed | Run. [The page](bugs/column_with_comma_cannot_be_named.md) |
+| An empty reason for a full run | fixed | Run. [The page](bugs/full_run_has_empty_reason.md) |
+| `sync`: a rename from no date, or under `--together none` | fixed | Run. [The page](bugs/sync_counts_newly_dated_file_twice.md) |
+| `sync`: empty days taken for a rename | fixed | Run. [The page](bugs/empty_days_taken_for_rename.md) |
+| `sync`: a short row that was cut after quotes | fixed | Run. [The page](bugs/sync_stores_short_row_cut_after_quotes.md) |
+| `sync`: damaged footers and pages of Parquet | fixed | Run. [The page](bugs/sync_stores_damaged_parquet.md) |
+| `sync`: retries of S3 | fixed | Run. [The page](bugs/sync_gives_up_on_busy_s3.md) |
+| `sync`: another mount point resends | fixed | Run. [The page](bugs/sync_resends_from_another_mount_point.md) |
+| `sync`: no renewal during `--settle` | fixed | Run. [The page](bugs/sync_falls_silent_while_settling.md) |
+| The gateway: CRLF in `.tables` | fixed | Run. [The page](bugs/gateway_table_has_other_line_ends.md) |
+| The gateway: hidden folders | fixed | Run. [The page](bugs/gateway_table_hides_what_it_leaves_out.md) |
+| The gateway: composed accents | fixed | Run. [The page](bugs/gateway_lists_nothing_for_other_accents.md) |
+| Tabs left by a line with none | fixed | Earlier. Run: `NamedOutputTest.aLineWithoutATabLeavesNoneOnTheOthers` |
+| An orphan under `env -i` | fixed | Earlier. Read: `ScriptAftermathTest.aLeftoverWithNoEnvironmentIsNotWaitedFor` |
+| The gateway's first row | fixed | Earlier. Run: `GatewayReadersIT.noLibraryTakesAFirstRowForTheHeader`. A client that asks for bytes gets them, as [the manual](../docs/gateway.md#tables) says |
+| `sync`: a rename while the holders are away | fixed | Earlier. Read: [the page](bugs/rename_unseen_while_holders_away.md) |
+| `sync`: an edit on sshfs | fixed | Earlier. Read: [the page](bugs/sync_misses_edit_on_sshfs.md) |
+| The Java client calls a passing shortage final | fixed | Earlier. Read: [the page](bugs/java_passing_shortage_is_final_refusal.md) |
+| A killed child of a Python function; a PC that lacks the locale or zone | fixed | Earlier. Read: [children](bugs/map_killed_child_returns_short.md), [locales](bugs/missing_locale_garbles_arguments.md), [zones](bugs/missing_time_zone_shifts_days.md) |
+| `sync`: text cut between rows | open | Run. `LastRowTest`; [the page](bugs/text_cut_between_rows_is_stored.md). No new idea |
+| A header dropped from each split | no fix possible | Read. It looks [like a filter](two-readings.md); [the manual](../docs/streaming.md#mappers-and-reducers) |
+| A stale field within one `map` | no fix possible | Read. The calls are [those of a default that is overridden](two-readings.md); [the manual](../docs/java-jobs.md#failures) |
+| A put from a dead pipe | no fix possible | Read. The pipe [closes as a finished one does](two-readings.md); [the manual](../docs/commands.md) |
+| A flipped bit in a job's own variable | no fix possible | Read. Only [doing all work twice](two-readings.md) could tell; [the manual](../docs/bad-memory.md) |
+| A repeated accident to a shipped copy | no fix possible | Read. It looks like [a script that edits its copy](bugs/emptied_own_copy_of_shipped_file.md), which 0.4.0 allows; [the manual](../docs/streaming.md#commands-and-files) |
+| Counters behind a late `tee` | no fix possible | Read. A late filter looks like [a heartbeat that never ends](bugs/counters_lost_behind_tee.md), so any wait has an end; [the manual](../docs/streaming.md#environment-and-standard-error) |
+| `sync`: a backdated edit on Windows | no fix possible | Read. Size and times are the same, and only reading tells, which `--verify` does; [the manual](../docs/sync.md) |
+| `sync`: a share's cache hides another PC's writer | no fix possible | Read. The writer's PC may hold its bytes back until it closes the file, so no look from here is sure; [the manual](../docs/sync.md#bad-files) |
+| `Batch.row` gives one moving row | no bug | Read. Its Javadoc says so, and has since batches came |
+| Shipped folders lose their times | no bug | Read. With times, a fresh checkout would change a job's digest, and so end its token and kept state; [the manual](../docs/streaming.md#commands-and-files) |
+| `sync --together folders` stores a part of a folder with a bad file | no bug | Run. It exits 1 and names the file, and `SyncIT.aBadFileHoldsBackOnlyItsDay` asks for just that; [the manual](../docs/sync.md#a-day-is-whole) |
+| `sync`: two sources send one day at once | no bug | Read. One exits 1 and can be repeated. It would anyway, since the other changes its day; [the manual](../docs/sync.md#a-day-is-whole) |
+| `sync`: a job starts before all parts end | no bug | Read. Each day is whole, and [the manual](../docs/sync.md) says to wait |
+| `sync`: a cut bare tar, or cut UTF-16 with no mark | no bug | Read. Unless `--encoding` is given, neither is text, and jobs refuse both whole or cut. With it, the text is judged as any other. [The manual](../docs/sync.md#bad-files) lists what is checked |
+| `sync`: S3's redirections, China and virtual hosts | no bug | Read. Each fails loudly, and `AWS_ENDPOINT_URL` reaches any server that takes paths; [the manual](../docs/sync.md#s3) |
+| The nightly script, run for a day before the latest seven, removes that result | no bug | Read. It fetches the CSV first, and keeps seven dates, as [it says](../docs/nightly.md) |
+| `NoQuorum` is silent if a leader answers one minute in five | no bug | Read. It is for five minutes with no answer; [the manual](../docs/alerts.md) |
+| `ChunksOutOfReach` fires across a gap in the samples | no bug | Read. Every sample of those 14 hours showed unreadable files, and other rules fire for the gap |
+| Litter: `/.schemas-…` after a killed client | no bug | Read. It holds no rows and is hidden from jobs; [the manual](../docs/types.md#files-that-have-no-schema-yet) |
+| Litter: a killed container's shared memory | no fix possible | Read. From another namespace, [a dead owner looks like a live one](bugs/removed_pieces_fail_every_attempt.md). A restart frees it |
+| A needless preemption | only slow | Read. The wait that led to it [now lasts two minutes at most](bugs/reduce_awaits_busy_pc_after_lost_base.md) |
+| Naps other than SIGSTOP | not tried | Read: `FreezeWatch` waits in a call that the kernel's freezer cuts short as it does a write. No PC was suspended |
+| A query runs again without end if its answer is out of reach | not tried | Read: still so, in `Queries.ask` |
+| `POST /sql` gives 400 for an answer that a recovery lost | not tried | Read: still so, in `SqlEndpoint.fail` |
+| A backup's message if a folder can't be synced | not tried | |
+| `list_zip` with NULL | not tried | |
+| `DivisibleGroups` with a random map that runs again; two jobs in `LastingMemory.free` | not tried | |
 | The unsteady `PolicyIT`, `WorkersTest`, `ControlTest` and `IncrementalTest` | not tried | |

@@ -144,7 +144,7 @@ public final class DoubleSum {
   }
 
   private static Text text(ByteBuffer full) {
-    return new Text().wrap(full.array(), 0, full.capacity());
+    return new Text().wrap(full.array(), full.arrayOffset(), full.capacity());
   }
 
   /** Each subtraction is exact, since it leaves a smaller multiple of the value's last bit. */

@@ -113,7 +113,9 @@ final class GatewayReadersIT extends OnOneFarm {
         "--output-columns=id,paid");
     String key = "/deskfarm/.tables/plain.out.csv";
     String table = reader.read(key);
-    assertThat(table).startsWith("id,paid\n").isEqualTo(farm.ok("cat", "/plain.out", "--table").out());
+    assertThat(table)
+        .startsWith("id,paid\n")
+        .isEqualTo(farm.ok("cat", "/plain.out", "--table").out());
     assertThat(table.lines().skip(1)).containsExactlyInAnyOrder("A,1", "B,2", "C,3", "D,4");
     for (int from = 0; from < table.length(); from++) {
       int to = Math.min(table.length(), from + 7);

@@ -23,6 +23,13 @@ final class Syncs {
   }
 
   static SyncOptions options(SyncOptions.Missing missing, Duration settle) {
-    return new SyncOptions(PutOptions.forFiles(CHUNK, true), missing, false, false, SyncUnit.DAYS, SyncOptions.Part.ALL, settle);
+    return new SyncOptions(
+        PutOptions.forFiles(CHUNK, true),
+        missing,
+        false,
+        false,
+        SyncUnit.DAYS,
+        SyncOptions.Part.ALL,
+        settle);
   }
 }

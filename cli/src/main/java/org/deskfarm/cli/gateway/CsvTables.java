@@ -1,8 +1,5 @@
 package org.deskfarm.cli.gateway;
 
-import org.deskfarm.client.get.InputFiles;
-import org.deskfarm.cli.files.GetCommand;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,10 +11,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.deskfarm.cli.files.GetCommand;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
+import org.deskfarm.client.get.InputFiles;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.store.state.OpenedVersion;
 import org.deskfarm.core.store.state.Paths;

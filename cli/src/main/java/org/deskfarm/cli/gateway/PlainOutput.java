@@ -26,7 +26,7 @@ final class PlainOutput {
     var export = new CsvExport(TextOptions.getDefaultInstance(), names);
     export.add(List.<List<String>>of(reading.getColumnsList()));
     export.finish();
-      header = names.toByteArray();
+    header = names.toByteArray();
   }
 
   /** Null if the files have to be read to make a table. */
@@ -67,7 +67,7 @@ final class PlainOutput {
     }
   }
 
-  private final class WithoutTabs extends FilterOutputStream {
+  private static final class WithoutTabs extends FilterOutputStream {
     WithoutTabs(OutputStream out) {
       super(out);
     }

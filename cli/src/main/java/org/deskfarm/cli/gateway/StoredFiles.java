@@ -1,8 +1,7 @@
 package org.deskfarm.cli.gateway;
 
-import org.deskfarm.core.store.state.Spellings;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +13,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.NamePattern;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.text.OptionWords;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Entry;

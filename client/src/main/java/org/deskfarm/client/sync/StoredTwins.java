@@ -1,8 +1,5 @@
 package org.deskfarm.client.sync;
 
-import org.deskfarm.format.wire.FileVerdict;
-import org.deskfarm.format.wire.Manifest;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -20,6 +17,8 @@ import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.format.wire.FileVerdict;
+import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.StampedFile;

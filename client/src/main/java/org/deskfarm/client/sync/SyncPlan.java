@@ -1,8 +1,8 @@
 package org.deskfarm.client.sync;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -150,7 +150,10 @@ final class SyncPlan {
     } else {
       step.onlyStored.add(file);
       if (file.getSize() > 0 && isData(file.getName())) {
-        leftBehind.computeIfAbsent(new Likeness(stepDayOf(file.getName()), file.getSize()), _ -> new ArrayList<>()).add(file);
+        leftBehind
+            .computeIfAbsent(
+                new Likeness(stepDayOf(file.getName()), file.getSize()), _ -> new ArrayList<>())
+            .add(file);
       }
     }
   }
@@ -162,7 +165,9 @@ final class SyncPlan {
         ? Stream.empty()
         : Stream.of(day, Days.UNDATED)
             .distinct()
-            .flatMap(each -> leftBehind.getOrDefault(new Likeness(each, file.size()), List.of()).stream());
+            .flatMap(
+                each ->
+                    leftBehind.getOrDefault(new Likeness(each, file.size()), List.of()).stream());
   }
 
   /** The stored file of the same name, unless it must be replaced whatever bytes it has. */

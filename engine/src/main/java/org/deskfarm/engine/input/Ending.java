@@ -1,6 +1,5 @@
 package org.deskfarm.engine.input;
 
-import org.deskfarm.engine.TaskException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.EOFException;
@@ -12,6 +11,7 @@ import java.util.regex.Pattern;
 import org.apache.commons.compress.archivers.zip.UnsupportedZipFeatureException;
 import org.apache.commons.io.function.IOSupplier;
 import org.deskfarm.api.BadRecordException;
+import org.deskfarm.engine.TaskException;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.TextOptionsCheck;
 import org.deskfarm.format.wire.TextOptions;
@@ -72,7 +72,9 @@ public record Ending(String flaw, boolean certain) {
     byte[] start = file.bytes.read(0, (int) Math.min(size, FileKind.LOOKAHEAD));
     FileKind kind = FileKind.of(start, start.length);
     if (kind == FileKind.PARQUET) {
-      return last(file, PARQUET_MARK.length()).equals(PARQUET_MARK) ? ofParquet(file) : cut("Parquet file");
+      return last(file, PARQUET_MARK.length()).equals(PARQUET_MARK)
+          ? ofParquet(file)
+          : cut("Parquet file");
     } else if (kind == FileKind.ZIP && !ZIP_END.matcher(last(file, ZIP_END_BYTES)).find()) {
       return cut("zip file");
     }

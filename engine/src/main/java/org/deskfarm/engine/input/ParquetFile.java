@@ -202,8 +202,13 @@ final class ParquetFile implements Closeable {
     for (RowGroup group : groups) {
       for (int leaf = 0; leaf < leaves.size(); leaf++) {
         ColumnSchema column = reader.getFileSchema().getColumn(leaf);
-        double readAhead = Math.min(1, (double) VERIFIED_BYTES / group.columns().get(leaf).metaData().totalCompressedSize());
-        if (!call(() -> new ParquetPages(new Input(), context, column, group, readAhead).verify())) {
+        double readAhead =
+            Math.min(
+                1,
+                (double) VERIFIED_BYTES
+                    / group.columns().get(leaf).metaData().totalCompressedSize());
+        if (!call(
+            () -> new ParquetPages(new Input(), context, column, group, readAhead).verify())) {
           return;
         }
       }

@@ -1,6 +1,5 @@
 package org.deskfarm.engine.input;
 
-import java.util.zip.CRC32;
 import static java.util.Objects.requireNonNull;
 
 import dev.hardwood.HardwoodContext;
@@ -24,6 +23,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**

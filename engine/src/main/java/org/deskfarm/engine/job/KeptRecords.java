@@ -1,12 +1,12 @@
 package org.deskfarm.engine.job;
 
-import org.deskfarm.api.Serial;
-import org.deskfarm.api.Column;
-import java.time.LocalDate;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.List;
+import org.deskfarm.api.Column;
 import org.deskfarm.api.Line;
 import org.deskfarm.api.Row;
+import org.deskfarm.api.Serial;
 import org.deskfarm.api.Text;
 
 /** Readers reuse one object for all records. These stand in for it where a job might keep it. */

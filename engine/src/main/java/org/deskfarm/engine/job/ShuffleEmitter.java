@@ -1,9 +1,9 @@
 package org.deskfarm.engine.job;
 
-import org.deskfarm.api.SumField;
 import java.util.stream.IntStream;
 import org.deskfarm.api.Output;
 import org.deskfarm.api.Schema;
+import org.deskfarm.api.SumField;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;

@@ -21,6 +21,7 @@ public final class StreamingSettings {
   /** One of the names between commas, which may be quoted as in CSV. */
   private static final Pattern LISTED_NAME =
       Pattern.compile(" *\"((?:[^\"]|\"\")*+)\" *(?=,|$)|[^,]+");
+
   static final String UNREAD_INPUT_FAILS = "stream.unread.input.is.failure";
 
   private static final Pattern IDENTITY =
@@ -155,7 +156,11 @@ public final class StreamingSettings {
         LISTED_NAME
             .matcher(given.text(CSV_COLUMNS, ""))
             .results()
-            .map(name -> name.group(1) != null ? name.group(1).replace("\"\"", "\"") : name.group().strip())
+            .map(
+                name ->
+                    name.group(1) != null
+                        ? name.group(1).replace("\"\"", "\"")
+                        : name.group().strip())
             .filter(name -> !name.isEmpty())
             .toList();
     csvReturns = given.flag(CSV_RETURNS, false);

@@ -1,18 +1,20 @@
 package org.deskfarm.engine.input;
 
-import org.apache.commons.io.IOUtils;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.apache.commons.io.IOUtils;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,11 +89,14 @@ final class EndingTest {
 
   @Test
   void parquetThatHasItsEndMayStillBeDamaged() throws IOException {
-    for (String sound : List.of("spark", "pyarrow", "duckdb", "odd", "empty-group-nested", "wide")) {
+    for (String sound :
+        List.of("spark", "pyarrow", "duckdb", "odd", "empty-group-nested", "wide")) {
       assertThat(isWhole("a.parquet", parquet(sound))).as(sound).isTrue();
     }
     byte[] inFooter = parquet("pyarrow");
-    Arrays.fill(inFooter, inFooter.length - 2_000, inFooter.length - 8, (byte) 0);
+    int end = inFooter.length - 8;
+    int start = end - ByteBuffer.wrap(inFooter).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+    Arrays.fill(inFooter, start + 20, start + 200, (byte) 0);
     assertThat(isWhole("a.parquet", inFooter)).isFalse();
 
     // Spark gives each page a checksum.

@@ -1,6 +1,5 @@
 package org.deskfarm.engine.job;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +34,7 @@ import org.deskfarm.api.Text;
 import org.deskfarm.api.TextField;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.process.ClassPath;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -48,7 +48,8 @@ class ShippedFilesTest {
   @Test
   void aTasksChangeOfALinkedFilesModeDoesNotReachTheNext() throws IOException {
     Path installed = Files.createDirectory(folder.resolve("installed"));
-    Path shared = Files.write(installed.resolve("big"), new byte[(int) ShippedFiles.COPY_LIMIT + 1]);
+    Path shared =
+        Files.write(installed.resolve("big"), new byte[(int) ShippedFiles.COPY_LIMIT + 1]);
     var mode = Files.getPosixFilePermissions(shared);
     var inventory = new Inventory(installed);
     for (String task : List.of("first", "second")) {
