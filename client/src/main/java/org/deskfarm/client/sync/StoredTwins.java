@@ -1,5 +1,6 @@
 package org.deskfarm.client.sync;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
