@@ -19,7 +19,7 @@ Nor does it see a name open as one file follows another, or an administrator's c
 | `Arrival` | `mv` and `trash restore`: carries limits and closures, compares readers, and gives a writer's files to the folder's owner |
 | `Withdrawal` | `unshare` and a group's end, over the tree, the trash, snapshots and reservations |
 | `OwnerChange` | `chown`, with the trash and the snapshots |
-| `MissingParts` | Closed parts that a replacement or a sync lacks for a while |
+| `MissingParts` | The owner and rights of parts that a replacement or a sync lacks for a while |
 | `Audience.isGuest` | An output in another's folder |
 
 ## An output in another's folder
@@ -49,4 +49,4 @@ The trash goes by path, and a path may have had several folders.
 
 - A part is closed to a name and not to a person. Sharing its folder with that person's group opens it.
 - `rm` ends a name's rights, so what is put there next has its folder's.
-- A given part that one replacement lacks is the folder owner's when it comes back.
+- `unshare` under a part's new name misses that part inside a trashed version of a whole folder above it.

@@ -57,7 +57,8 @@ final class Arrival {
     Spot before = clearance.wayTo(from).getLast();
     boolean changesHands =
         !clearance.ownersOnWayTo(from).containsAll(clearance.ownersOnWayTo(to))
-            || (there.isCommon() && isAnothers(before.audience()));
+            || (there.isCommon() && isAnothers(before.audience()))
+            || names.missingParts.opensAt(to);
     checkNoWider(before, there.below(node), changesHands);
   }
 
@@ -128,6 +129,7 @@ final class Arrival {
           each -> {
             if (each.owner.equals(writer)) {
               each.setSharing(each.sharing().toBuilder().clearGrants().clearGivenIn());
+              MissingParts.rewrite(each, part -> part.clearGrants().clearGivenIn());
             }
           });
       node.changeOwner(writer, there.owner(), staysHis);

@@ -127,6 +127,7 @@ final class Outputs {
         .sharedLike(names.find(path))
         .rewriteRights(node -> inheritGrants(node, !readers.isEmpty(), owner.equals(submitter)));
     folder.setSharing(Sharings.withLimits(folder.sharing(), readers));
+    folder.setSharing(Sharings.withholding(folder.sharing(), reservation.getWithheldList()));
     return new CommitDraft(path, folder);
   }
 

@@ -6,6 +6,7 @@ import static org.deskfarm.format.wire.Refusal.Reason.EXISTS;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.wire.Reservation;
@@ -48,6 +49,16 @@ final class Reservations {
       if (byPath.containsKey(at)) {
         throw taken(at);
       }
+    }
+  }
+
+  /** For a folder that is about to go. A commit would make it again, without its rights. */
+  void keepClosed(String folder, Function<String, List<String>> withheldAt) {
+    for (Reservation each :
+        Stream.concat(Stream.ofNullable(byPath.get(folder)), below(folder)).toList()) {
+      List<String> more =
+          Sharings.without(withheldAt.apply(each.getPath()), each.getWithheldList());
+      add(each.toBuilder().addAllWithheld(more).build());
     }
   }
 

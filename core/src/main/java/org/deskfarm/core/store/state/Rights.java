@@ -43,6 +43,11 @@ public final class Rights {
     }
     clearance.requireSight(path);
     names.snapshots.requireOutside(path);
+    if (change.getKind() == RightsChange.Kind.UNSHARE
+        && names.find(path) == null
+        && new Withdrawal(names, change.getName()).unshareMissing(path, clearance)) {
+      return path + " is missing now, and will be closed when it comes back.";
+    }
     Inode node = names.get(path);
     String owner = clearance.audienceAt(path).owner();
     requireOwner(path, owner, clearance);
@@ -177,13 +182,11 @@ public final class Rights {
     }
     String principal = grant.getPrincipal();
     Inode shared = names.get(path);
-    Sharing.Builder sharing = Sharings.withoutGrant(shared.sharing(), principal);
-    requireRoom(path, sharing.getGrantsCount());
-    long before =
-        sharing.getGrantsList().stream()
-            .filter(other -> other.getPrincipal().compareTo(principal) < 0)
-            .count();
-    names.edit(path, node -> node.setSharing(sharing.addGrants((int) before, grant)));
+    requireRoom(path, Sharings.grantsBut(shared.sharing().getGrantsList(), principal).size());
+    names.edit(path, node -> node.setSharing(Sharings.withGrant(node.sharing(), grant)));
+    if (!grant.getWrite()) {
+      new Withdrawal(names, principal).writingInTrash(path, clearance);
+    }
     Predicate<Inode> closed =
         node ->
             node.sharing().getWithheldList().contains(principal)

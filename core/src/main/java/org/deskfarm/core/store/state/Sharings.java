@@ -27,11 +27,23 @@ final class Sharings {
   }
 
   static Sharing.Builder withoutGrant(Sharing sharing, String principal) {
-    List<Grant> others =
-        sharing.getGrantsList().stream()
-            .filter(grant -> !grant.getPrincipal().equals(principal))
-            .toList();
-    return sharing.toBuilder().clearGrants().addAllGrants(others);
+    return sharing.toBuilder()
+        .clearGrants()
+        .addAllGrants(grantsBut(sharing.getGrantsList(), principal));
+  }
+
+  static List<Grant> grantsBut(List<Grant> grants, String principal) {
+    return grants.stream().filter(grant -> !grant.getPrincipal().equals(principal)).toList();
+  }
+
+  /** In place of any that its principal has. */
+  static Sharing.Builder withGrant(Sharing sharing, Grant grant) {
+    Sharing.Builder others = withoutGrant(sharing, grant.getPrincipal());
+    long before =
+        others.getGrantsList().stream()
+            .filter(other -> other.getPrincipal().compareTo(grant.getPrincipal()) < 0)
+            .count();
+    return others.addGrants((int) before, grant);
   }
 
   /** Nobody gave these. They stood for the top of the store, which was open before 0.4.0. */

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,16 +35,19 @@ public final class Trash {
   /** See {@code TrashFact}. */
   public record Item(
       String path, Inode node, long expires, boolean replaced, Sharing closures, long leftAt) {
-    /** Changes as much of it as was at or below a path. For {@link #rewrite}. */
-    void editPartAt(String other, Consumer<Inode> change) {
-      if (Spellings.within(path, other)) {
-        change.accept(node);
-      } else if (Spellings.within(other, path)) {
-        List<String> way = Spellings.wayIn(node, path, other);
-        if (way != null) {
-          node.edit(way, change);
-        }
+    /**
+     * Changes as much of it as would be at or below a path if it had this name, and says whether
+     * any is. For {@link #rewrite}.
+     */
+    boolean editPartAt(String name, String other, Consumer<Inode> change) {
+      List<String> way =
+          Spellings.within(name, other)
+              ? List.of()
+              : Spellings.within(other, name) ? Spellings.wayIn(node, name, other) : null;
+      if (way != null) {
+        node.edit(way, change);
       }
+      return way != null;
     }
   }
 
@@ -60,6 +65,9 @@ public final class Trash {
 
   /** Oldest first. */
   private final Set<Item> items = new LinkedHashSet<>();
+
+  /** By an item's node: see {@code TrashFact.moved_to}. */
+  private final Map<Inode, String> moved = new HashMap<>();
 
   private long footprint;
   private long changes;
@@ -99,9 +107,33 @@ public final class Trash {
   /** Takes an item out with its holds. */
   void take(Item item) {
     items.remove(item);
+    setPathNow(item, item.path);
     usage.remove(item.node);
     changes++;
     footprint -= Footprint.ofName(item.path.length()) + item.node.footprint();
+  }
+
+  /** So that what is done to the rights under the new name reaches what left under the old. */
+  void follow(String from, String to) {
+    for (Item item : items) {
+      String now = pathNow(item);
+      if (Paths.within(now, from)) {
+        setPathNow(item, to + now.substring(from.length()));
+      }
+    }
+  }
+
+  String pathNow(Item item) {
+    return moved.getOrDefault(item.node, item.path);
+  }
+
+  private void setPathNow(Item item, String path) {
+    String old = moved.remove(item.node);
+    footprint -= old == null ? 0 : Footprint.ofName(old.length());
+    if (!path.equals(item.path)) {
+      moved.put(item.node, path);
+      footprint += Footprint.ofName(path.length());
+    }
   }
 
   public Set<Item> items() {
@@ -239,6 +271,7 @@ public final class Trash {
   void save(Snapshot.Writer out) {
     for (Item item : items) {
       var fact = TrashFact.newBuilder().setPath(item.path).setExpires(item.expires);
+      fact.setMovedTo(moved.getOrDefault(item.node, ""));
       if (item.closures.getSerializedSize() > 0) {
         fact.setClosures(item.closures);
       }
@@ -251,21 +284,25 @@ public final class Trash {
   void load(Snapshot.Reader in) {
     while (in.at(StoreFact.KindCase.TRASH)) {
       TrashFact fact = in.next().getTrash();
-      enter(
+      var item =
           new Item(
               fact.getPath(),
               Inode.load(in),
               fact.getExpires(),
               fact.getReplaced(),
               fact.getClosures(),
-              fact.getLeftAt()));
+              fact.getLeftAt());
+      enter(item);
+      setPathNow(item, fact.getMovedTo().isEmpty() ? item.path : fact.getMovedTo());
     }
   }
 
   private void renew(UnaryOperator<Item> change) {
     for (Item item : List.copyOf(items)) {
+      String now = pathNow(item);
       take(item);
       enter(change.apply(item));
+      setPathNow(item, now);
     }
   }
 

@@ -47,6 +47,7 @@ final class TreeChanges {
     }
     RecoveredFolders.handBack(from, renamed(names.detach(from)));
     arrival.attach(closures.build(), parentOwner);
+    names.trash.follow(from, to);
   }
 
   /** Removes all that was matched, or nothing. Returns a notice, which may be empty. */

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
+import org.deskfarm.format.wire.Grant;
 import org.deskfarm.format.wire.Sharing;
 
 /** Takes a principal's rights away, in the tree, the trash and the snapshots. */
@@ -24,7 +26,11 @@ final class Withdrawal {
   }
 
   void fromAllGrants() {
-    everywhere(node -> node.setSharing(Sharings.withoutGrant(node.sharing(), principal)));
+    everywhere(
+        node -> {
+          node.setSharing(Sharings.withoutGrant(node.sharing(), principal));
+          MissingParts.rewrite(node, part -> MissingParts.revoke(part, principal));
+        });
     ofSnapshots.revoke(names.snapshots.overlapping(Paths.ROOT), principal);
   }
 
@@ -75,6 +81,34 @@ final class Withdrawal {
         .strip();
   }
 
+  /** Returns false unless this is the path of one of the user's {@link MissingParts}. */
+  boolean unshareMissing(String path, Clearance clearance) {
+    boolean missing = names.missingParts.unshare(path, principal, clearance);
+    if (missing) {
+      inTrash(path, clearance.user.name(), true, clearance);
+    }
+    return missing;
+  }
+
+  /** For a right that is lowered to reading. */
+  void writingInTrash(String path, Clearance clearance) {
+    Consumer<Inode> lower =
+        part -> {
+          if (clearance.governs(part.owner)) {
+            Sharing.Builder sharing = part.sharing().toBuilder();
+            sharing.getGrantsBuilderList().stream()
+                .filter(grant -> grant.getPrincipal().equals(principal))
+                .forEach(Grant.Builder::clearWrite);
+            part.setSharing(sharing);
+          }
+        };
+    names.trash.rewrite(
+        item ->
+            Stream.of(item.path(), names.trash.pathNow(item))
+                .filter(name -> Spellings.within(path, name))
+                .forEach(name -> item.editPartAt(name, path, lower)));
+  }
+
   private void withdraw(Inode top, String owner, boolean closes, Clearance clearance) {
     // A share widens the limits of its own owner's outputs, and of no others.
     Set<String> sharers = new HashSet<>(Set.of(owner));
@@ -85,6 +119,13 @@ final class Withdrawal {
             sharers.add(node.owner);
             node.setSharing(Sharings.withoutGrant(node.sharing(), principal));
           }
+          MissingParts.rewrite(
+              node,
+              part -> {
+                if (clearance.governs(part.getOwner())) {
+                  MissingParts.revoke(part, principal);
+                }
+              });
           if (sharers.contains(node.owner)) {
             node.setSharing(Sharings.narrowed(node.sharing(), principal));
           }
@@ -97,14 +138,23 @@ final class Withdrawal {
   /** Or a restore would bring the right back. */
   private void inTrash(String path, String owner, boolean closes, Clearance clearance) {
     names.trash.rewrite(
-        item ->
+        item -> {
+          boolean found =
+              item.editPartAt(
+                  item.path(),
+                  path,
+                  part -> withdraw(part, owner, closes || !part.equals(item.node()), clearance));
+          if (!found) {
+            // It would come back to its old place, which may be more open.
             item.editPartAt(
-                path,
-                part -> withdraw(part, owner, closes || !part.equals(item.node()), clearance)));
+                names.trash.pathNow(item), path, part -> withdraw(part, owner, true, clearance));
+          }
+        });
     names.trash.rewriteClosures(
         item ->
             item.closures().getInputReadersCount() > 0
-                    && Spellings.within(item.path(), path)
+                    && (Spellings.within(item.path(), path)
+                        || Spellings.within(names.trash.pathNow(item), path))
                     && clearance.governs(item.node().owner)
                 ? Sharings.narrowed(item.closures(), principal).build()
                 : item.closures());

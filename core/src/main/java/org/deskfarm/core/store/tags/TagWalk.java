@@ -152,7 +152,11 @@ final class TagWalk {
         return;
       }
       Stream.concat(
-              sharing.getGrantsList().stream().map(Grant::getPrincipal),
+              Stream.concat(
+                      sharing.getGrantsList().stream(),
+                      sharing.getMissingList().stream()
+                          .flatMap(part -> part.getGrantsList().stream()))
+                  .map(Grant::getPrincipal),
               sharing.getInputReadersList().stream()
                   .flatMap(set -> set.getPrincipalsList().stream()))
           .filter(Principals::isGroup)

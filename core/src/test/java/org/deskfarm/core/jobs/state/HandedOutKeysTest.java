@@ -26,6 +26,8 @@ import org.deskfarm.format.wire.SealCheck;
 import org.deskfarm.format.wire.Split;
 import org.deskfarm.format.wire.StoreRecord;
 import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,9 +37,13 @@ final class HandedOutKeysTest extends OnAJobLog {
 
   private static final int SECOND_START = 100;
 
-  /** One put. Its last two files share an object. */
   @BeforeEach
   void putClaims() {
+    putClaims(true);
+  }
+
+  /** One put. Its last two files share an object. */
+  private void putClaims(boolean enclosed) {
     var add = AddChunks.newBuilder().setLease(begin(ANN, "/claims"));
     var commit = StoreRecord.newBuilder();
     for (int file = 0; file < FILES.size(); file++) {
@@ -45,7 +51,7 @@ final class HandedOutKeysTest extends OnAJobLog {
           addChunk(add, Math.min(file, 2))
               .setOffset(0)
               .setLength(1)
-              .setEnclosed(file >= 2)
+              .setEnclosed(enclosed && file >= 2)
               .setBodyStart(file / 3 * SECOND_START);
       add.getChunksBuilder(file).setFile(file);
       commit
@@ -91,6 +97,20 @@ final class HandedOutKeysTest extends OnAJobLog {
   void aSmallFilesKeyOpensNoNeighbour() throws IOException {
     assertThat(openedByReaderOf("small")).containsExactly("small");
     assertThat(openedByReaderOf("neighbour")).containsExactly("neighbour");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "old_small_files_share_a_key",
+      rank = Rank.SECURITY,
+      summary =
+          "Whoever may read a small file that was stored before 0.5.0 could, with a client of their"
+              + " own, read its closed neighbours, until `put --replace` stores them again.",
+      failsWith = "not expected.*neighbour")
+  void norDoesThatOfOneThatAnEarlierReleaseStored() throws IOException {
+    remove("/claims");
+    putClaims(false);
+    assertThat(openedByReaderOf("small")).containsExactly("small");
   }
 
   private List<String> openedByReaderOf(String name) throws IOException {

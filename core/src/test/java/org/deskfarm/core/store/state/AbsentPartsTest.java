@@ -1,0 +1,118 @@
+package org.deskfarm.core.store.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rights to a part of a folder, while the part is missing, in the trash or moved. */
+final class AbsentPartsTest {
+  private static final String WITHOUT = "it put /c o/a";
+  private static final String WITH = "it put /c m/a o/a";
+
+  private final TypedStore store = new TypedStore();
+
+  @BeforeEach
+  void load() {
+    store.run("ann put /c m/a m/b o/a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {WITH, "ann sync /c m/a", "ann put /c/m/a"})
+  void aSharedPartComesBackShared(String load) {
+    store.run("ann share /c/m nurse", WITHOUT, WITHOUT);
+    store.restart();
+    store.run(load);
+    assertThat(readers("/c/m/a")).containsExactly("ann", "nurse");
+  }
+
+  @Test
+  void aGivenPartComesBackAsItsOwners() {
+    store.run("it chown /c/m bob", "bob unshare /c/m ann", "bob share /c/m nurse", WITHOUT, WITH);
+    assertThat(readers("/c/m/a")).containsExactly("bob", "nurse");
+  }
+
+  @Test
+  void aMissingPartsGrantGoesWithTheFolderToItsNewOwner() {
+    store.run("ann share /c/m nurse", WITHOUT, "ann chown /c bob", WITH);
+    assertThat(readers("/c/m/a")).containsExactly("bob", "nurse");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ann unshare /c @ward", "ann unshare /c/m @ward", "it ungroup ward"})
+  void aRightThatIsTakenAwayMeanwhileStaysAway(String withdrawal) {
+    String ward = Principals.ofGroup("ward");
+    store.run("it group ward nurse", "ann share /c/m " + ward, WITHOUT);
+    store.run(withdrawal.replace("@ward", ward), "it group ward nurse", WITH);
+    assertThat(readers("/c/m/a")).containsExactly("ann");
+  }
+
+  @Test
+  void aWriterCannotOpenAFileByMovingItToAMissingPart() {
+    store.run("ann share-write /c bob", "ann share /c/m nurse", WITHOUT);
+    assertThat(store.refusal("bob mv /c/o /c/m")).contains("alone may move it");
+    assertThat(store.refusal("bob mv /c/o/a /c/m/a")).contains("alone may move it");
+    store.run("bob mv /c/o /c/p");
+  }
+
+  @Test
+  void norByMovingInAFolderThatLacksAPart() {
+    store.run("ann share-write /c bob", "bob put /his x/a y/a", "bob share /his/x nurse");
+    store.run("bob put /his y/a", "bob mv /his /c/his", "ann put /c/his/x/a");
+    assertThat(readers("/c/his/x/a")).containsExactly("ann", "bob");
+  }
+
+  @Test
+  void anOutputInAMissingPartsPlaceKeepsItsLimits() {
+    store.run("ann share /c/m nurse", WITHOUT, "ann put /private a", "ann job /c/m /private");
+    assertThat(readers("/c/m/a")).containsExactly("ann");
+  }
+
+  @Test
+  void sharedPartsPushNoClosedOneOutOfTheFoldersMemory() {
+    store.run("ann share /c bob", "ann unshare /c/m bob");
+    IntStream.range(0, 120)
+        .forEach(i -> store.run("ann put /c/z" + i, "ann share /c/z" + i + " nurse"));
+    store.run(WITHOUT, WITH);
+    assertThat(readers("/c/m/a")).containsExactly("ann");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/c", "/c/m"})
+  void aRightThatWasLoweredComesBackLowered(String replaced) {
+    store.run("ann share-write /c/m bob", "ann put " + replaced + " m/a", "ann share /c/m bob");
+    store.run("ann purge " + replaced, "ann restore " + replaced);
+    assertThat(store.refusal("bob put /c/m/new")).contains("may not write");
+    assertThat(readers("/c/m/a")).containsExactly("ann", "bob");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/c/health", "/health"})
+  void unshareReachesWhatLeftTheFolderUnderItsOldName(String renamed) {
+    store.run("ann share /c bob", "ann rm /c/m/a", "ann rm /c/o/a");
+    store.run("ann mv /c/m /c/n", "ann mv /c/n " + renamed);
+    store.restart();
+    store.run("ann unshare " + renamed + " bob", "ann restore /c/m/a", "ann restore /c/o/a");
+    assertThat(readers("/c/m/a")).containsExactly("ann");
+    assertThat(readers("/c/o/a")).containsExactly("ann", "bob");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"writer mv /c/m /c/n", "writer rm /c/m"})
+  void anOutputStaysClosedIfItsFolderGoesWhileTheJobRuns(String change) {
+    store.run("ann share /c bob", "ann share-write /c writer", "ann unshare /c/m bob");
+    store.run("ann start /c/m/out /c/o", change);
+    store.restart();
+    store.run("ann commit /c/m/out");
+    assertThat(readers("/c/m/out")).containsExactly("ann");
+  }
+
+  private List<String> readers(String path) {
+    return Stream.of("ann", "bob", "nurse").filter(user -> store.reads(user, path)).toList();
+  }
+}
