@@ -10,6 +10,6 @@
 
 **Test.** `QueryPlannerTest.aPivotFailsOnAValueThatWasNotFound`, `RewrittenStatementsIT.aPivotHasAColumnForEveryRowOfItsSource`, and a line in traps.sql that the check meets no row that the source leaves out.
 
-**Cost.** Such a query fails in some runs and not in others. A value that only the first run met still gives an empty column.
+**Cost.** Such a query fails in some runs and not in others.
 
 **What failed, or was passed over.** A check in the `ON` expression would be copied into each column's filter, so the plan would grow with the square of the values. Refusing every source with a `LIMIT` would refuse those with no ties. Running the source once is the whole cure, but needs an intermediate that two queries share.

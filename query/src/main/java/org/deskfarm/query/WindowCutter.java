@@ -65,7 +65,9 @@ final class WindowCutter {
     boolean toTheEnd =
         over.getEnd().getSide() == FrameEdge.Side.FOLLOWING
             || (over.getOrderCount() == 0 && over.getUnit() != Over.Unit.ROWS);
+    boolean takesFirst = over.getOrderCount() > 0 && call.getFunction().equals("any_value");
     return toTheEnd
+        && !takesFirst
         && LaneWindows.startsAtFirstRow(over)
         && (PartialTotal.of(call, PlanColumn.getDefaultInstance()).isPresent()
             || Percentiles.canShare(call));

@@ -2,6 +2,7 @@ package org.deskfarm.engine.input;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.HexFormat;
@@ -13,6 +14,7 @@ import java.util.regex.Pattern;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
 import org.deskfarm.format.scan.Digits;
+import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.schema.ValueRange;
 import org.deskfarm.format.wire.ColumnType;
 
@@ -34,6 +36,13 @@ final class QuerySpellings {
         case BLOB -> addBlob(field.toString(), into);
         case FLOAT -> into.addReal(Float.parseFloat(asInJava(field)));
         case DOUBLE -> into.addReal(JavaDoubleParser.parseDouble(asInJava(field)));
+        case DECIMAL -> {
+          // A HUGEINT is stored as a DECIMAL(38,0), and may have one digit more.
+          if (into.type.getScale() > 0 || field.length() <= ColumnTypes.LONG_PRECISION) {
+            return false;
+          }
+          into.add(new BigInteger(field.toString()));
+        }
         case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> {
           if (isOfOurTime(field)) {
             return false;
@@ -45,7 +54,10 @@ final class QuerySpellings {
         }
       }
       return true;
-    } catch (IllegalArgumentException | DateTimeException | IndexOutOfBoundsException e) {
+    } catch (IllegalArgumentException
+        | DateTimeException
+        | ArithmeticException
+        | IndexOutOfBoundsException e) {
       throw new BadRecordException(BadRecordException.quote(field.toString()) + " is no " + type);
     }
   }
@@ -83,11 +95,12 @@ final class QuerySpellings {
                   part.applyAsInt("day"))
               .toEpochDay();
     }
-    return inDays
-        ? day
-        : day * ValueRange.MICROS_PER_DAY
-            + TimeUnit.MINUTES.toMicros(60L * part.applyAsInt("hour") + part.applyAsInt("minute"))
-            + new BigDecimal(parts.group("second")).movePointRight(6).longValue();
+    if (inDays || parts.group("hour") == null) {
+      return inDays ? day : Math.multiplyExact(day, ValueRange.MICROS_PER_DAY);
+    }
+    return day * ValueRange.MICROS_PER_DAY
+        + TimeUnit.MINUTES.toMicros(60L * part.applyAsInt("hour") + part.applyAsInt("minute"))
+        + new BigDecimal(parts.group("second")).movePointRight(6).longValue();
   }
 
   /** A byte that isn't printable is written as \xAB. */

@@ -1,11 +1,15 @@
 package org.deskfarm.sql.plan;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import org.deskfarm.format.wire.ColumnDoubt;
 import org.deskfarm.format.wire.ColumnDoubt.Allowed;
@@ -16,8 +20,10 @@ import org.deskfarm.format.wire.PlanNode;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SortKey;
+import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.PlanExpressions;
+import org.deskfarm.sql.plan.OperatorReader.ReadPlan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +34,14 @@ public final class DoubtfulColumns {
   /** With these a statement says how the text is to be read. */
   private static final Set<String> READINGS =
       Set.of("replace", "strptime", "try_strptime", "concat");
+
+  /** Their text is the same numbers or dates, mended, and has no better order. */
+  private static final Set<String> MENDERS = Set.of("replace", "regexp_replace", "translate");
+
+  private static final String STILL_TEXT =
+      "\n"
+          + "Text in which something is replaced is still text. Cast it, or put it in concat() if"
+          + " it is meant as text.";
 
   /** These give their first argument's values, or nearly, without comparing them. */
   private static final Set<String> CARRIERS =
@@ -62,12 +76,31 @@ public final class DoubtfulColumns {
   private static final Set<String> EQUALITIES =
       Set.of("=", "<>", "!=", "IS DISTINCT FROM", PlanExpressions.NOT_DISTINCT);
 
+  /** No number or date is spelled as NA and #DIV/0! are. */
+  private static final Pattern WORD = Pattern.compile("\\P{Nd}*|#.*");
+
   private record Doubted(Allowed allowed, String refusal) {}
 
   /** By the ids of the plan's columns. */
   private final Map<Integer, Doubted> doubted = new HashMap<>();
 
-  private DoubtfulColumns(QueryPlan plan, String statement) {
+  /**
+   * DuckDB runs a subquery once for each value of these, by grouping and joining on them. Two
+   * spellings of one number only make it run twice.
+   */
+  private final Set<Integer> correlated = new HashSet<>();
+
+  private final Set<Integer> firstCorrelated;
+
+  /** The first that was met. */
+  private @Nullable Doubted misused;
+
+  /** It is cast and then compared, which is a misuse if the cast is DuckDB's own. */
+  private @Nullable Doubted castAndCompared;
+
+  private DoubtfulColumns(ReadPlan read, String statement) {
+    QueryPlan plan = read.plan();
+    firstCorrelated = read.correlated();
     for (PlanNode node : plan.getNodesList()) {
       if (node.hasScan()) {
         scan(node, plan.getTables(node.getScan().getTable()), statement);
@@ -79,14 +112,45 @@ public final class DoubtfulColumns {
     plan.getResultsList().forEach(column -> require(Allowed.PRINTING, of(column)));
   }
 
-  static void refuseMisuse(QueryPlan plan, String statement) {
-    var _ = new DoubtfulColumns(plan, statement);
+  /**
+   * @param trial plans the {@link LabelledStatement}, in which no written cast is compared
+   */
+  static void refuseMisuse(ReadPlan plan, String statement, Supplier<ReadPlan> trial) {
+    var columns = new DoubtfulColumns(plan, statement);
+    throwFor(columns.misused);
+    if (columns.castAndCompared != null && !isSound(trial, statement)) {
+      throwFor(columns.castAndCompared);
+    }
+  }
+
+  private static boolean isSound(Supplier<ReadPlan> trial, String statement) {
+    try {
+      var columns = new DoubtfulColumns(trial.get(), statement);
+      return columns.misused == null && columns.castAndCompared == null;
+    } catch (RefusedStatementException _) {
+      return false;
+    }
+  }
+
+  /** Names that differ only in case are no trouble if the statement gives each its own. */
+  static void liftWhereRenamed(QueryPlan.Builder plan, ToIntFunction<String> renamedByPath) {
+    for (QueryTable.Builder table : plan.getTablesBuilderList()) {
+      List<ColumnDoubt> doubts = new ArrayList<>(table.getDoubtsList());
+      doubts.removeIf(
+          doubt ->
+              doubt.getAllowed() == Allowed.UNNAMED
+                  && table.getColumnsList().stream()
+                      .skip(renamedByPath.applyAsInt(table.getPath()))
+                      .map(SqlColumn::getName)
+                      .noneMatch(table.getColumns(doubt.getColumn()).getName()::equalsIgnoreCase));
+      table.clearDoubts().addAllDoubts(doubts);
+    }
   }
 
   /** Refuses an answer that has a doubtful column, since stored it would be text like any other. */
   public static void refuseStoring(QueryPlan plan) {
-    var columns = new DoubtfulColumns(plan, "");
-    plan.getResultsList().forEach(column -> refuse(columns.of(column)));
+    var columns = new DoubtfulColumns(new ReadPlan(plan, Set.of()), "");
+    plan.getResultsList().forEach(column -> throwFor(columns.of(column)));
   }
 
   /** DuckDB says that there is no sum(VARCHAR), but not why a column is one. */
@@ -125,7 +189,11 @@ public final class DoubtfulColumns {
       case FILTER -> node.getFilter().getItemsList().forEach(this::of);
       case AGGREGATE -> {
         List<PlanColumn> keys = node.getAggregate().getKeysList();
-        match(keys);
+        if (node.getMadeList().stream().anyMatch(each -> firstCorrelated.contains(each.getId()))) {
+          node.getMadeList().forEach(each -> correlated.add(each.getId()));
+        } else {
+          match(keys);
+        }
         make(node, 0, keys.stream().map(PlanExpressions::of).toList(), this::of);
         make(node, keys.size(), node.getAggregate().getCallsList(), this::ofManyRows);
       }
@@ -134,17 +202,19 @@ public final class DoubtfulColumns {
         sort(node.getDistinct().getOrderList());
       }
       case JOIN -> {
-        for (PlanNode.Comparison each : node.getJoin().getComparisonsList()) {
-          compare(
-              each.getOperator(),
-              List.of(PlanExpressions.of(each.getLeft()), PlanExpressions.of(each.getRight())));
-        }
+        join(node.getJoin().getComparisonsList());
         node.getJoin().getConditionsList().forEach(this::of);
       }
       case SET_OPERATION -> {
-        node.getSetOperation()
-            .getOperandsList()
-            .forEach(each -> make(node, 0, each.getItemsList(), this::of));
+        List<PlanNode.Expressions> operands = node.getSetOperation().getOperandsList();
+        operands.forEach(each -> make(node, 0, each.getItemsList(), this::of));
+        for (PlanNode.Expressions each : operands) {
+          for (int at = 0; at < each.getItemsCount(); at++) {
+            if (!correlated.contains(each.getItems(at).getColumn())) {
+              correlated.remove(node.getMade(at).getId());
+            }
+          }
+        }
         if (node.getSetOperation().getType() != PlanNode.SetOperation.Type.UNION) {
           match(node.getMadeList());
         }
@@ -156,6 +226,24 @@ public final class DoubtfulColumns {
     }
   }
 
+  private void join(List<PlanNode.Comparison> comparisons) {
+    boolean endsSubquery = false;
+    for (PlanNode.Comparison each : comparisons) {
+      boolean left = correlated.contains(each.getLeft().getId());
+      boolean right = correlated.contains(each.getRight().getId());
+      if ((left || right) && each.getOperator().equals(PlanExpressions.NOT_DISTINCT)) {
+        endsSubquery |= left != right;
+      } else {
+        compare(
+            each.getOperator(),
+            List.of(PlanExpressions.of(each.getLeft()), PlanExpressions.of(each.getRight())));
+      }
+    }
+    if (endsSubquery) {
+      correlated.clear();
+    }
+  }
+
   private void make(
       PlanNode node,
       int first,
@@ -163,6 +251,9 @@ public final class DoubtfulColumns {
       Function<PlanExpression, @Nullable Doubted> follower) {
     for (int at = 0; at < values.size(); at++) {
       mark(node.getMade(first + at), follower.apply(values.get(at)));
+      if (values.get(at).hasColumn() && correlated.contains(values.get(at).getColumn())) {
+        correlated.add(node.getMade(first + at).getId());
+      }
     }
   }
 
@@ -219,7 +310,10 @@ public final class DoubtfulColumns {
       // The rest take text alone, so the statement means it as text.
       require(Allowed.CASTING, doubt);
     }
-    return null;
+    if (doubt == null || !MENDERS.contains(name)) {
+      return null;
+    }
+    return new Doubted(Allowed.MATCHING, doubt.refusal.replace(STILL_TEXT, "") + STILL_TEXT);
   }
 
   /** Of an aggregate or a window function. */
@@ -258,36 +352,47 @@ public final class DoubtfulColumns {
     // No number or date is spelled as 'NA' is.
     long words =
         sides.stream()
-            .filter(
-                side ->
-                    side.hasConstant() && side.getConstant().chars().noneMatch(Character::isDigit))
+            .filter(side -> side.hasConstant() && WORD.matcher(side.getConstant()).matches())
             .count();
     require(words == sides.size() - 1 ? Allowed.PRINTING : Allowed.MATCHING, doubt);
     for (PlanExpression side : sides) {
       // For paid = 13 DuckDB casts the text itself, and so rounds 12.6.
       if (side.getForm() == Form.CAST
           && side.getType().getKind() != Kind.DOUBLE
-          && side.getArguments(0).hasColumn()) {
-        require(Allowed.MATCHING, of(side.getArguments(0)));
+          && side.getArguments(0).hasColumn()
+          && forbids(of(side.getArguments(0)), Allowed.MATCHING)) {
+        castAndCompared = of(side.getArguments(0));
       }
     }
   }
 
   private void match(List<PlanColumn> keys) {
-    keys.forEach(key -> require(Allowed.MATCHING, of(key)));
+    keys.stream()
+        .filter(key -> !correlated.contains(key.getId()))
+        .forEach(key -> require(Allowed.MATCHING, of(key)));
   }
 
   private void sort(List<SortKey> keys) {
     keys.forEach(key -> refuse(of(key.getValue())));
   }
 
-  private static void require(Allowed use, @Nullable Doubted doubt) {
-    if (doubt != null && doubt.allowed.getNumber() > use.getNumber()) {
+  private void require(Allowed use, @Nullable Doubted doubt) {
+    if (forbids(doubt, use)) {
       refuse(doubt);
     }
   }
 
-  private static void refuse(@Nullable Doubted doubt) {
+  private static boolean forbids(@Nullable Doubted doubt, Allowed use) {
+    return doubt != null && doubt.allowed.getNumber() > use.getNumber();
+  }
+
+  private void refuse(@Nullable Doubted doubt) {
+    if (misused == null) {
+      misused = doubt;
+    }
+  }
+
+  private static void throwFor(@Nullable Doubted doubt) {
     if (doubt != null) {
       throw new RefusedStatementException(doubt.refusal);
     }

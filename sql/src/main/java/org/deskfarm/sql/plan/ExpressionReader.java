@@ -230,6 +230,16 @@ final class ExpressionReader {
     if (name.endsWith("_slice")) {
       closeEnds(call);
     }
+    if (name.equals("list_zip")) {
+      // It takes a bare NULL for a list, but not the INTEGER that a plan makes of that.
+      call.getArgumentsBuilderList().stream()
+          .filter(each -> each.getType().getKind() == Kind.INTEGER)
+          .forEach(
+              each ->
+                  each.clearArguments()
+                      .setForm(Form.NULL)
+                      .setType(SqlTypes.listOf(each.getType())));
+    }
     // The others work theirs out again from their arguments.
     json.ignore("function_data");
     return call;

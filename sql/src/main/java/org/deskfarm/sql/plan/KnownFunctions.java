@@ -121,6 +121,13 @@ final class KnownFunctions {
     return name;
   }
 
+  /** Whether its value may depend on which of several equal rows comes first. */
+  static boolean breaksTies(String name) {
+    return ORDERED.contains(name)
+        || POSITIONAL.contains(name)
+        || name.matches("any_value|mode|arg_?(min|max)\\w*|(min|max)_by");
+  }
+
   private static Set<String> names(String list) {
     return Set.of(list.strip().split("\\s+"));
   }

@@ -55,9 +55,12 @@ final class LimitReader {
   /** NULL is no limit, and a negative one is an error. */
   private static PlanExpression asked(PlanJson count, Output rows) {
     SqlType unsigned = SqlTypes.of(Kind.UBIGINT);
-    PlanExpression given =
-        PlanExpressions.form(
-            unsigned, Form.CAST, List.of(rows.expressions().read(count.object("expression"))));
+    PlanExpression number = rows.expressions().read(count.object("expression"));
+    if (number.getType().getScale() > 0) {
+      // DuckDB rounds such a limit as it does a double, with halves to the even number.
+      number = PlanExpressions.form(REAL, Form.CAST, List.of(number));
+    }
+    PlanExpression given = PlanExpressions.form(unsigned, Form.CAST, List.of(number));
     return PlanExpressions.form(
         unsigned,
         Form.COALESCE,

@@ -53,13 +53,26 @@ public record OpenPivot(
             .distinct()
             .map(SqlText::literal)
             .collect(joining(", ", value + " IN (", ")"));
-    // The source runs a second time, and a row with another value would fall in no column.
-    String rows =
-        complete
-            ? " (FROM (FROM %s) WHERE CASE WHEN NOT (%s) THEN error(%s) ELSE true END) "
-                .formatted(source, listed, SqlText.literal(UNLISTED))
-            : source;
+    String rows = complete ? checkedSource(listed, Set.copyOf(found).size()) : source;
     return before + rows + between + listed + after;
+  }
+
+  /**
+   * The source runs a second time. A row with another value would fall in no column, and a value
+   * with no row would make an empty one. To count the values it must be stored, so that is done
+   * only if ties could change them.
+   */
+  private String checkedSource(String listed, int count) {
+    String rows = "FROM (FROM " + source + ")";
+    String differs = "NOT (" + listed + ")";
+    // One LIMIT is that of the search for values.
+    if (StatementText.choicesAmongTies(values) > 1) {
+      rows = "WITH deskfarm_source AS MATERIALIZED (FROM " + source + ") FROM deskfarm_source";
+      differs +=
+          " OR (SELECT count(DISTINCT %s) FROM deskfarm_source) < %s".formatted(value, count);
+    }
+    return " (%s WHERE CASE WHEN %s THEN error(%s) ELSE true END) "
+        .formatted(rows, differs, SqlText.literal(UNLISTED));
   }
 
   /**

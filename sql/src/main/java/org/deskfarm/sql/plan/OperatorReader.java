@@ -25,10 +25,20 @@ import org.deskfarm.sql.plan.PlanDraft.Output;
  * Turns the operators of DuckDB's optimised plan into nodes, and refuses any that it doesn't know.
  */
 final class OperatorReader {
+  /**
+   * @param correlated the ids of the columns through which subqueries see the rows around them
+   */
+  record ReadPlan(QueryPlan plan, Set<Integer> correlated) {}
+
   private final PlanDraft draft;
   private final LeafReader leaves;
   private final Map<Long, Output> commonTables = new HashMap<>();
   private final Set<Long> recursions = new HashSet<>();
+
+  /** The common tables in which DuckDB keeps the rows around a correlated subquery. */
+  private final Set<Long> outerRows = new HashSet<>();
+
+  private final Set<Integer> correlated = new HashSet<>();
 
   private OperatorReader(QueryPlan.Builder plan) {
     draft = new PlanDraft(plan);
@@ -36,11 +46,13 @@ final class OperatorReader {
   }
 
   /** Gives nodes, results and an order to a plan that has its tables. */
-  static void read(String serialised, QueryPlan.Builder plan) {
+  static ReadPlan read(String serialised, QueryPlan.Builder plan) {
     PlanJson json = PlanJson.of(PlanJson.parse(serialised));
-    Output root = new OperatorReader(plan).read(json.objects("plans").getFirst());
+    var reader = new OperatorReader(plan);
+    Output root = reader.read(json.objects("plans").getFirst());
     json.refuseUnread();
     plan.addAllResults(root.columns).addAllOrder(root.order);
+    return new ReadPlan(plan.build(), reader.correlated);
   }
 
   private Output read(PlanJson json) {
@@ -77,7 +89,10 @@ final class OperatorReader {
       case "UNION", "EXCEPT", "INTERSECT" ->
           named(json, setOperation(json, SetOperation.Type.valueOf(type)));
       case "MATERIALIZED_CTE" -> {
-        json.ignore("column_count", "ctename", "materialize");
+        json.ignore("column_count", "materialize");
+        if (json.text("ctename").startsWith("__duckdb_delim_")) {
+          outerRows.add(json.number("table_index"));
+        }
         commonTables.put(json.number("table_index"), child(json, 0));
         yield child(json, 1);
       }
@@ -139,6 +154,12 @@ final class OperatorReader {
       aggregate.addAllSets(sets);
     }
     List<PlanColumn> groups = draft.columnsFor(keys);
+    PlanJson below = json.objects("children").getFirst();
+    if (calls.isEmpty()
+        && below.has("cte_index")
+        && outerRows.contains(below.number("cte_index"))) {
+      groups.forEach(each -> correlated.add(each.getId()));
+    }
     List<PlanColumn> totals = draft.columnsFor(calls);
     List<PlanColumn> groupings =
         aggregate.getGroupingsList().stream()

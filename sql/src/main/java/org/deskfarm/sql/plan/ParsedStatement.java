@@ -26,6 +26,8 @@ final class ParsedStatement {
   /** How often each name that is no path stands in a FROM, in lower case. */
   private final Map<String, Integer> reads = new HashMap<>();
 
+  private final Map<String, Integer> renamed = new HashMap<>();
+
   /** By where each starts, in bytes. The parser may have copied one to several places. */
   private final TreeMap<Integer, JsonObject> parameters = new TreeMap<>();
 
@@ -45,6 +47,11 @@ final class ParsedStatement {
   /** The paths and patterns that it reads. */
   List<String> paths() {
     return List.copyOf(paths);
+  }
+
+  /** How many of a table's first columns get names of the statement's own, wherever it is read. */
+  int renamedColumns(String path) {
+    return renamed.getOrDefault(path, 0);
   }
 
   boolean readsOnce(String name) {
@@ -76,7 +83,7 @@ final class ParsedStatement {
       list.forEach(this::visit);
     } else if (element instanceof JsonObject node) {
       switch (word(node, node.has("class") ? "class" : "type")) {
-        case "base_table" -> table(node.get("table_name").getAsString());
+        case "base_table" -> table(node);
         case "table_function" -> checkTableFunction(node);
         case "parameter" -> parameters.put(node.get("query_location").getAsInt(), node);
         case "function" -> checkAggregate(node);
@@ -96,7 +103,12 @@ final class ParsedStatement {
     }
   }
 
-  private void table(String name) {
+  private void table(JsonObject node) {
+    String name = node.get("table_name").getAsString();
+    renamed.merge(
+        name,
+        node.get("column_name_alias") instanceof JsonArray names ? names.size() : 0,
+        Math::min);
     if (!name.startsWith("/")) {
       reads.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
       return;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.CutLimits;
@@ -20,6 +21,7 @@ import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.RecursiveSteps;
 import org.deskfarm.query.SqlText;
 import org.deskfarm.sql.TextDatabase;
+import org.deskfarm.sql.plan.OperatorReader.ReadPlan;
 
 /** Has DuckDB parse, bind and optimise statements, in a database that can reach nothing else. */
 public final class QueryPlanner implements AutoCloseable {
@@ -95,9 +97,17 @@ public final class QueryPlanner implements AutoCloseable {
       } catch (RefusedStatementException e) {
         throw DoubtfulColumns.explain(e, plan.getTablesList(), statement);
       }
-      var _ = addNodes(StatementText.withSharedTables(bound, parsed::readsOnce), plan);
-      LeafReader.refuseUnreadable(plan.build());
-      DoubtfulColumns.refuseMisuse(plan.build(), statement);
+      DoubtfulColumns.liftWhereRenamed(plan, parsed::renamedColumns);
+      QueryPlan bare = plan.build();
+      ReadPlan read = read(StatementText.withSharedTables(bound, parsed::readsOnce), plan);
+      LeafReader.refuseUnreadable(read.plan());
+      DoubtfulColumns.refuseMisuse(
+          read,
+          statement,
+          () ->
+              read(
+                  new LabelledStatement(trees(), bound).trial(Map.of(), Set.of()),
+                  bare.toBuilder()));
       refuseNestedRounds(plan.build());
       return plan.build();
     } finally {
@@ -110,7 +120,7 @@ public final class QueryPlanner implements AutoCloseable {
     try {
       if (!written.equals(withCasts)) {
         // It may need its casts, and a DESCRIBE that fails can end the transaction.
-        var _ = addNodes(written, plan.clone());
+        var _ = read(written, plan.clone());
       }
     } catch (RefusedStatementException _) {
       return names(withCasts);
@@ -130,7 +140,7 @@ public final class QueryPlanner implements AutoCloseable {
         standIn -> {
           setVariable(name, standIn);
           try {
-            return addNodes(statement, plan.clone()).build();
+            return read(statement, plan.clone()).plan();
           } finally {
             setVariable(name, value);
           }
@@ -139,26 +149,29 @@ public final class QueryPlanner implements AutoCloseable {
 
   /** Also notes in the plan, which has its tables, the results whose types are guessed. */
   private String withCasts(String statement, QueryPlan.Builder plan) {
-    var trees = new SyntaxTrees(value -> select(value).getFirst());
     GuessedDecimals.Rewritten rewritten =
         GuessedDecimals.rewrite(
             statement,
-            trees,
+            trees(),
             plan.getTablesList(),
             this::makeView,
-            trial -> addNodes(trial, plan.clone()).build());
+            trial -> read(trial, plan.clone()).plan());
     plan.addAllGuessedResults(rewritten.guessedResults());
     return rewritten.statement();
+  }
+
+  private SyntaxTrees trees() {
+    return new SyntaxTrees(value -> select(value).getFirst());
   }
 
   private void makeView(QueryTable table, int place) {
     run(LeafReader.standIn(table, place));
   }
 
-  private QueryPlan.Builder addNodes(String statement, QueryPlan.Builder plan) {
+  /** Adds the statement's nodes to the plan. */
+  private ReadPlan read(String statement, QueryPlan.Builder plan) {
     String call = "json_serialize_plan(" + SqlText.literal(statement) + ", optimize := true)";
-    OperatorReader.read(select(call + "::VARCHAR").getFirst(), plan);
-    return plan;
+    return OperatorReader.read(select(call + "::VARCHAR").getFirst(), plan);
   }
 
   private static ByteString digest(String text) {
@@ -195,7 +208,8 @@ public final class QueryPlanner implements AutoCloseable {
       // DuckDB also objects to parameters in such a PIVOT, which are no trouble here.
       String reason = String.valueOf(refusal.getMessage());
       return reason.equals(PlanJson.ONLY_SELECT) || reason.startsWith("PIVOT statements")
-          ? OpenPivot.find(StatementText.withNumberedParameters(statement))
+          ? OpenPivot.find(
+              StatementText.withNumberedParameters(StatementText.withPlainSpaces(statement)))
           : Optional.empty();
     }
   }
@@ -237,9 +251,9 @@ public final class QueryPlanner implements AutoCloseable {
       throw new RefusedStatementException(
           "The statement holds a zero byte. If it is from a file, save that as UTF-8.");
     }
+    String spaced = StatementText.withPlainSpaces(statement);
     return new ParsedStatement(
-        statement,
-        select("json_serialize_sql(" + SqlText.literal(statement) + ")::VARCHAR").getFirst());
+        spaced, select("json_serialize_sql(" + SqlText.literal(spaced) + ")::VARCHAR").getFirst());
   }
 
   private void bind(List<String> wanted, Map<String, PlanExpression> given) {

@@ -3,7 +3,10 @@ package org.deskfarm.sql.plan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Spells out what a statement leaves unsaid, so that it survives when parts are copied. */
@@ -12,8 +15,28 @@ final class StatementText {
 
   private static final String BEFORE_VALUES = "SELECT * FROM (";
   private static final String AFTER_VALUES = ") AS valueslist";
+  private static final Pattern ODD_SPACE =
+      Pattern.compile("[\\u00a0\\u2000-\\u200f\\u202f\\u205f\\u2060\\u3000\\ufeff]");
 
   private StatementText() {}
+
+  /** DuckDB does this too before it parses, and then gives places in the shorter text. */
+  static String withPlainSpaces(String statement) {
+    if (!ODD_SPACE.matcher(statement).find()) {
+      return statement;
+    }
+    String plain = ODD_SPACE.matcher(statement).replaceAll(" ");
+    // Only quotations have spaces within them, and those get theirs back.
+    return edited(
+        plain,
+        flattened(SqlPhrase.of(plain))
+            .filter(each -> !"([{".contains(each.word()))
+            .map(
+                each ->
+                    new Edit(
+                        each.start(), each.end(), statement.substring(each.start(), each.end())))
+            .toList());
+  }
 
   /** Writes each {@code ?} as {@code $n}, with the number that DuckDB gives it. */
   static String withNumberedParameters(String statement) {
@@ -64,6 +87,21 @@ final class StatementText {
       }
     }
     return edited(printed, edits);
+  }
+
+  /** How many of its clauses and calls may take any one of several rows. */
+  static long choicesAmongTies(String statement) {
+    List<SqlPhrase> words = flattened(SqlPhrase.of(statement)).toList();
+    return IntStream.range(1, words.size())
+        .filter(at -> choosesAmongTies(words.get(at - 1).word(), words.get(at)))
+        .count();
+  }
+
+  private static boolean choosesAmongTies(String word, SqlPhrase next) {
+    return Set.of("limit", "offset", "fetch", "rows").contains(word)
+        || (word.equals("distinct") && next.is("on"))
+        || word.equals("asof")
+        || (next.is("(") && KnownFunctions.breaksTies(word.replace(".", "")));
   }
 
   private static void share(List<SqlPhrase> phrases, Predicate<String> readOnce, List<Edit> edits) {

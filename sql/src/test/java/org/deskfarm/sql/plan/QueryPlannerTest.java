@@ -238,6 +238,42 @@ class QueryPlannerTest {
   }
 
   @Test
+  void aPivotOfTiesFailsOnAValueThatItDoesNotMeetAgain() {
+    OpenPivot pivot =
+        OpenPivot.find("PIVOT (SELECT id % 2 odd FROM '/a' ORDER BY id LIMIT 4) ON odd")
+            .orElseThrow();
+    assertThat(answer(pivot.listing(List.of("0", "1")), Map.of())).containsExactly("2", "2");
+    assertThatThrownBy(() -> answer(pivot.listing(List.of("0", "1", "2")), Map.of()))
+        .hasMessageContaining("gave other rows");
+  }
+
+  @Test
+  void aParameterMayFollowNoBreakSpaces() {
+    assertThat(answer("SELECT\u00a0'\u00a0',\u2003$r,\u00a0$r + 10", Map.of("r", "1")))
+        .containsExactly("\u00a0", "1", "11");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM range(9) ORDER BY 1 LIMIT (SELECT 2.5)",
+        "FROM range(9) ORDER BY 1 LIMIT (SELECT 3.5)",
+        "SELECT DISTINCT range % 2, any_value(range) OVER (PARTITION BY range % 2 ORDER BY range"
+            + " DESC ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) FROM range(5000)",
+        "SELECT list_zip([id], NULL), list_zip(n, [id], true) FROM (SELECT id, NULL n FROM '/c')"
+      })
+  void rareFormsAnswerAsInDuckDb(String statement) {
+    TWINS.assertEqual(statement);
+  }
+
+  @Test
+  void aRunningCountWithAFilterIsCarriedAcrossTasks() {
+    TWINS.assertEqual(
+        "SELECT id, count(s) FILTER (k > 2) OVER (PARTITION BY id % 2 ORDER BY id), count(s) FILTER"
+            + " (id % 3 = 0) OVER (ORDER BY k) FROM '/a'");
+  }
+
+  @Test
   void questionMarksAreNumberedAsDuckDbDoes() {
     assertThat(StatementText.withNumberedParameters("SELECT ?,'?',(?)/*?*/,$5,?3,?"))
         .isEqualTo("SELECT  $1 ,'?',( $2 )/*?*/,$5,?3, $6 ");

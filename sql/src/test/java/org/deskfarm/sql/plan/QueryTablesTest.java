@@ -51,6 +51,22 @@ class QueryTablesTest {
           SELECT count(v), arg_max(v, code) FROM '/t' WHERE v <> 'NA' => PRINTING
           SELECT max(replace(v, ',', '.')::DOUBLE) FROM '/t'         => PRINTING
           SELECT max(strptime(v, '%d/%m/%Y')), max(concat(v)) FROM '/t' => PRINTING
+          SELECT code FROM '/t' WHERE v <> '#DIV/0!'                 => PRINTING
+          SELECT max(concat(replace(v, 'NA', '0'))) FROM '/t'        => PRINTING
+          SELECT count(DISTINCT replace(v, ',', '.')) FROM '/t'      => PRINTING
+          SELECT (SELECT max(range) FROM range(9) WHERE range > replace(v, ',', '.')::DOUBLE) FROM '/t' => PRINTING
+          SELECT code FROM '/t' WHERE v::DECIMAL(10, 2) = 45         => CASTING
+          FROM '/t' WHERE EXISTS (FROM range(9) WHERE range > TRY_CAST(v AS DOUBLE)) => CASTING
+          SELECT (SELECT range FROM range(9) WHERE range > v::DOUBLE ORDER BY 1 LIMIT 1) FROM '/t' => CASTING
+          SELECT (SELECT sum(x) FROM (SELECT v::INT x UNION SELECT 1)), (SELECT v::INT + range FROM range(1)) FROM '/t' => CASTING
+          SELECT code FROM '/t' WHERE v::DECIMAL(10, 2) = 45 AND v = 13 => MATCHING
+          SELECT code FROM '/t' WHERE v::VARCHAR = 13                => MATCHING
+          FROM '/t' a WHERE EXISTS (FROM '/t' b WHERE a.v = b.v AND a.code < b.code) => MATCHING
+          SELECT (SELECT count(*) FROM '/t' b WHERE a.v IS NOT DISTINCT FROM b.v AND a.code < b.code) FROM '/t' a => MATCHING
+          SELECT w, count(*) FROM '/t', (SELECT v w FROM range(9) WHERE range > v::DOUBLE) GROUP BY w => MATCHING
+          SELECT (SELECT count(*) FROM (SELECT a.v UNION SELECT b.v FROM '/t' b)) FROM '/t' a => MATCHING
+          SELECT max(replace(v, 'NA', '0')) FROM '/t'                => UNNAMED
+          SELECT max(regexp_replace(v, 'NA', '0')) FROM '/t'         => UNNAMED
           SELECT sum(TRY_CAST(v AS DOUBLE)) FROM '/t'                => CASTING
           SELECT max(nullif(v, 'NA')::DOUBLE) FROM '/t'              => CASTING
           SELECT code FROM '/t' WHERE v LIKE '1%'                    => CASTING
