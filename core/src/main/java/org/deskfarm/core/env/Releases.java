@@ -3,6 +3,7 @@ package org.deskfarm.core.env;
 import java.util.Arrays;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.ReleaseSwitch;
 
 /** This build's release. An office runs one release at a time. */
 public final class Releases {
@@ -24,6 +25,12 @@ public final class Releases {
   public static boolean isAfter(String version, String other) {
     return isVersion(version)
         && (!isVersion(other) || Arrays.compare(numbers(version), numbers(other)) > 0);
+  }
+
+  /** Whether a PC may run this release after that switch. */
+  public static boolean admits(ReleaseSwitch office, String version) {
+    return version.equals(office.getRelease())
+        || (office.getOrLater() && isAfter(version, office.getRelease()));
   }
 
   public static boolean isVersion(String text) {

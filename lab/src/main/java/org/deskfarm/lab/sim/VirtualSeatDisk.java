@@ -1,7 +1,5 @@
 package org.deskfarm.lab.sim;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -166,6 +164,12 @@ public final class VirtualSeatDisk {
       replaying = 0;
     }
 
+    /** A process that ends in good order does this at once. */
+    public void saveDirectory() {
+      remembered = unsaved == null ? remembered : unsaved;
+      unsaved = null;
+    }
+
     public Directory.Memory memory() {
       return new Directory.Memory() {
         @Override
@@ -176,12 +180,7 @@ public final class VirtualSeatDisk {
         @Override
         public void save(Seating seating) {
           if (unsaved == null) {
-            loop.after(
-                DIRECTORY_SAVE_MILLIS,
-                () -> {
-                  remembered = requireNonNull(unsaved);
-                  unsaved = null;
-                });
+            loop.after(DIRECTORY_SAVE_MILLIS, () -> saveDirectory());
           }
           unsaved = seating;
         }

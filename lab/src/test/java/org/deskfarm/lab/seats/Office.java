@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.PeerInfo;
@@ -73,6 +74,7 @@ final class Office {
       var info =
           PeerInfo.newBuilder()
               .setContact(contact)
+              .setRelease(Releases.own())
               .setMachine("pc" + number)
               .setSwitchName("switch" + number / 4)
               .setMayHoldSeat(number < desktops);

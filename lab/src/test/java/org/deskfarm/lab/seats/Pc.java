@@ -1,5 +1,6 @@
 package org.deskfarm.lab.seats;
 
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Link;
 import org.deskfarm.core.env.Loop;
@@ -12,6 +13,7 @@ import org.deskfarm.format.wire.Hello;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.PeerInfo;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.lab.sim.VirtualLoop;
 import org.deskfarm.lab.sim.VirtualNetwork;
 import org.deskfarm.lab.sim.VirtualSeatDisk;
@@ -25,10 +27,14 @@ final class Pc {
   VirtualNetwork.Port port;
   Tally tally;
 
+  /** Whether it has the release that the office began with. */
+  boolean hasFirstRelease = true;
+
   /** The later release that it has, if any. */
   Release installed;
 
   private Seats seats;
+  private ReleaseSwitch latestSwitch;
 
   Pc(Office office, PeerInfo info, VirtualSeatDisk disk) {
     this.office = office;
@@ -66,7 +72,15 @@ final class Pc {
     network.receiveWith(new Sceptic(directory), seats);
     network.listen(info.getContact());
     directory.onLeader(_ -> greet(directory, network));
-    seats.onHandover(_ -> switchOnceInstalled(own, directory));
+    seats.onHandover(
+        heard -> {
+          latestSwitch = heard;
+          if (Releases.isAfter(info.getRelease().getVersion(), heard.getRelease())) {
+            // A real peer always does so as it makes way. Going forward must work without.
+            mount.saveDirectory();
+          }
+          switchOnceInstalled(own, heard);
+        });
     own.execute(seats::start);
     own.execute(() -> beat(own, directory, network));
   }
@@ -75,17 +89,20 @@ final class Pc {
     stop(true);
   }
 
-  private void switchOnceInstalled(Loop own, Directory directory) {
-    if (!Releases.isAfter(directory.lastSwitch().getRelease(), Releases.own().getVersion())) {
+  private void switchOnceInstalled(Loop own, ReleaseSwitch heard) {
+    if (!heard.equals(latestSwitch) || Releases.admits(heard, info.getRelease().getVersion())) {
       return;
     }
-    if (installed == null) {
-      own.after(1_000, () -> switchOnceInstalled(own, directory));
-    } else {
-      crash();
-      info = info.toBuilder().setRelease(installed).build();
-      office.timeline.after(500, this::start);
-    }
+    Stream.of(hasFirstRelease ? Releases.own() : null, installed)
+        .filter(release -> release != null && Releases.admits(heard, release.getVersion()))
+        .findFirst()
+        .ifPresentOrElse(
+            release -> {
+              crash();
+              info = info.toBuilder().setRelease(release).build();
+              office.timeline.after(500, this::start);
+            },
+            () -> own.after(1_000, () -> switchOnceInstalled(own, heard)));
   }
 
   /** Nobody is told, as when the plug is pulled. */

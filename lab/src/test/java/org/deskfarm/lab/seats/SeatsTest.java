@@ -130,6 +130,7 @@ class SeatsTest {
     PeerInfo usual = other.info;
     other.crash();
     other.info = usual.toBuilder().setRelease(Release.newBuilder().setVersion("9.9")).build();
+    other.hasFirstRelease = false;
     other.start();
     office.timeline.runFor(3_000);
 

@@ -19,8 +19,6 @@ import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,9 +29,12 @@ class SwitchTest {
   private static final Release NEXT =
       Release.newBuilder().setVersion("99.0.0").setLogFormat(999).build();
 
-  /** In 844 the founder stands by. In 1307 a log that lacks the switch has two memberships. */
+  /**
+   * In 844 the founder stands by. In 1307 a log that lacks the switch has two memberships. In 2866
+   * the configured peers forget every other.
+   */
   static LongStream seeds() {
-    return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(844, 1307));
+    return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(844, 1307, 2866));
   }
 
   @ParameterizedTest
@@ -125,13 +126,6 @@ class SwitchTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "missed_pc_never_takes_up_release",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "After an upgrade by a full stop, a PC that was missed stays away if the new release is"
-              + " installed beside the old.",
-      failsWith = "the missed PC's release")
   void aPcThatMissedAFullStopTakesUpTheReleaseThatItHas() {
     var office = new Office(1, 3);
     long count = office.client().change();
@@ -151,13 +145,6 @@ class SwitchTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "stop_strands_pc_on_earlier_release",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "After `admin switch --stop`, a PC that has two later releases takes the earlier, and"
-              + " stays away if the office took the other.",
-      failsWith = "the stranded PC's release")
   void aPcThatTookUpAStopWithTooEarlyAReleaseGoesOnToTheOffices() {
     var office = new Office(1, 3);
     office.pcs.forEach(pc -> pc.installed = NEXT);
@@ -283,6 +270,67 @@ class SwitchTest {
     switchOffice(office);
     assertThat(clientOfNext(office).change()).isEqualTo(count + 3);
     office.assertOneHistory();
+  }
+
+  @Test
+  void aPcThatAloneHeardOfAStopDoesNotStopTheRecoveredOffice() {
+    var office = new Office(1, 3);
+    var _ = office.client().change();
+    Pc ignorant = office.followers().getFirst();
+    office.timeline.runFor(1_000);
+    ignorant.crash();
+    office.log().stopForLaterRelease();
+    office.timeline.runFor(20_000);
+    office.pcs.forEach(Pc::crash);
+    ignorant.start();
+    Client admin = office.admin();
+    assertThat(admin.survey().awaitsLaterRelease()).isFalse();
+    assertThat(admin.recover()).isTrue();
+    long count = admin.change();
+
+    office.pcs.forEach(Pc::start);
+    office.timeline.runFor(20_000);
+
+    assertThat(admin.change()).isEqualTo(count + 1);
+    office.awaitFullSeats();
+  }
+
+  @Test
+  void aPcThatWasOffWhenAStopWasCalledOffComesBackToTheOfficesRelease() {
+    var office = new Office(1, 3);
+    Pc off = office.followers().getFirst();
+    office.log().stopForLaterRelease();
+    office.timeline.runFor(10_000);
+    off.crash();
+    Client admin = office.admin();
+    assertThat(admin.survey().awaitsLaterRelease()).isTrue();
+    assertThat(admin.recover()).isTrue();
+    office.timeline.runFor(10_000);
+
+    off.installed = NEXT;
+    off.start();
+    office.timeline.runFor(20_000);
+
+    assertThat(off.info.getRelease()).isEqualTo(Releases.own());
+    office.awaitFullSeats();
+  }
+
+  @Test
+  void aPcThatTookUpAStopWithTooLateAReleaseTurnsToTheOffices() {
+    var office = new Office(1, 3);
+    long count = office.client().change();
+    office.pcs.forEach(pc -> pc.installed = NEXT);
+    Pc ahead = office.followers().getFirst();
+    ahead.installed = NEXT.toBuilder().setVersion("100.0.0").setLogFormat(1000).build();
+    office.log().stopForLaterRelease();
+    office.timeline.runFor(20_000);
+
+    ahead.installed = NEXT;
+    office.timeline.runFor(20_000);
+
+    assertThat(ahead.info.getRelease()).isEqualTo(NEXT);
+    office.leader().crash();
+    assertThat(clientOfNext(office).change()).isEqualTo(count + 1);
   }
 
   @Test

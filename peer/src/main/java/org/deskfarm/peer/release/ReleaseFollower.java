@@ -50,14 +50,14 @@ public final class ReleaseFollower {
     boolean noted = false;
     while (true) {
       ReleaseSwitch news = heard.poll(LOOK_SECONDS, TimeUnit.SECONDS);
-      office = news != null && news.hasPosition() ? news : office;
-      List<String> later = installed();
-      if (Releases.isAfter(office.getRelease(), own)) {
-        Optional<String> next = choose(later, office);
+      boolean changed = news != null && news.hasPosition() && !news.equals(office);
+      office = news != null && changed ? news : office;
+      if (office.hasPosition() && !Releases.admits(office, own)) {
+        Optional<String> next = choose(office);
         if (next.isPresent() && note(next.get())) {
           log.info("Switching to deskfarm {}", next.get());
           return;
-        } else if (next.isEmpty() && office.equals(news)) {
+        } else if (next.isEmpty() && changed) {
           log.warn(
               "The office has switched to deskfarm {}{}. This PC is away until that is installed",
               office.getRelease(),
@@ -66,16 +66,13 @@ public final class ReleaseFollower {
       } else if (news != null && !noted) {
         noted = note(own);
       }
-      installed.accept(later);
+      installed.accept(installed());
     }
   }
 
-  private static Optional<String> choose(List<String> later, ReleaseSwitch office) {
-    return later.stream()
-        .filter(
-            each ->
-                each.equals(office.getRelease())
-                    || (office.getOrLater() && Releases.isAfter(each, office.getRelease())))
+  private static Optional<String> choose(ReleaseSwitch office) {
+    return Installation.ofThisProcess().after("").stream()
+        .filter(each -> Releases.admits(office, each))
         .reduce((one, other) -> Releases.isAfter(one, other) ? other : one);
   }
 

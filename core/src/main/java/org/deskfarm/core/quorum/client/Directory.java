@@ -415,10 +415,32 @@ public final class Directory implements Network.Receiver {
     }
   }
 
+  /**
+   * For the leader of an established epoch, whose release is the office's, whether a switch, a stop
+   * or a recovery has led to it.
+   */
+  public void announceRelease(String release, long epoch) {
+    Position last = lastSwitch.getPosition();
+    noteSwitch(
+        ReleaseSwitch.newBuilder()
+            .setRelease(release)
+            .setPosition(last.getEpoch() == epoch ? last : Positions.of(epoch, 0, 0))
+            .build());
+  }
+
   /** A later epoch's switch stands even if its release is lower, since a recovery calls one off. */
-  private static boolean supersedes(ReleaseSwitch one, ReleaseSwitch other) {
-    int byEpoch = Long.compare(one.getPosition().getEpoch(), other.getPosition().getEpoch());
-    return byEpoch == 0 ? Releases.isAfter(one.getRelease(), other.getRelease()) : byEpoch > 0;
+  private boolean supersedes(ReleaseSwitch one, ReleaseSwitch other) {
+    int byEpoch = Long.compare(standingEpoch(one), standingEpoch(other));
+    if (byEpoch != 0) {
+      return byEpoch > 0;
+    }
+    return Releases.isAfter(one.getRelease(), other.getRelease())
+        || (other.getOrLater() && !one.getOrLater() && Releases.admits(other, one.getRelease()));
+  }
+
+  private long standingEpoch(ReleaseSwitch change) {
+    long epoch = change.getPosition().getEpoch();
+    return isVoid(epoch) ? -1 : epoch;
   }
 
   public void onSwitch(Runnable listener) {

@@ -22,7 +22,6 @@ import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Member;
 import org.deskfarm.format.wire.Membership;
 import org.deskfarm.format.wire.Position;
-import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.SeatCharter;
 import org.deskfarm.format.wire.SeatEcho;
 import org.deskfarm.format.wire.SeatInquiry;
@@ -291,18 +290,6 @@ final class RaftMemberLifecycle {
       lone = null;
       requireNonNull(seat).establish();
       directory.keepTrial();
-      callOffSwitch();
-    }
-  }
-
-  /** Not sooner, since a lone epoch may yet give way to the one that switched. */
-  private void callOffSwitch() {
-    if (handedOver) {
-      directory.noteSwitch(
-          ReleaseSwitch.newBuilder()
-              .setRelease(raftTransport.release().getVersion())
-              .setPosition(Positions.of(epoch(), 0, 0))
-              .build());
     }
   }
 

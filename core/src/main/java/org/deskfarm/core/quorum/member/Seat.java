@@ -70,6 +70,7 @@ final class Seat {
   private long tickedAt;
   private boolean contradicted;
   private boolean outvoted;
+  private boolean established;
   private boolean leaving;
   private boolean stopped;
 
@@ -83,6 +84,7 @@ final class Seat {
     clock = new AgreedClock(loop);
     probe = new LeaderProbe(loop, ports.network(), directory::size);
     charter = stored.charter();
+    established = !charter.hasOrigin();
     self = charter.getMember();
     machine =
         new RaftStateMachine(
@@ -153,6 +155,15 @@ final class Seat {
   /** Notes on disk that the epoch is no longer a {@link LoneEpoch}. */
   void establish() {
     consensus.amend(charter.toBuilder().clearOrigin().build());
+    established = true;
+    announceRelease();
+  }
+
+  /** A lone epoch may yet give way to one that has switched. */
+  private void announceRelease() {
+    if (established) {
+      directory.announceRelease(machine.release.getVersion(), charter.getEpoch());
+    }
   }
 
   /** Asks to be replaced, and goes on voting until then. */
@@ -345,6 +356,7 @@ final class Seat {
     if (membershipManager != null) {
       if (lead == null && machine.reigning() && !machine.superseded()) {
         LOG.info("This peer now leads the cluster (term {})", consensus.term());
+        announceRelease();
         var backupSender = new MetadataBackupSender(ports, machine, clock, membershipManager);
         var acknowledgements =
             new Acknowledgements(loop, consensus, machine, membershipManager, backupSender);

@@ -91,7 +91,8 @@ public final class Seats implements Network.Receiver {
   }
 
   /**
-   * The listener hears of a switch once that release may have the disk, and if it is called off.
+   * The listener hears of the office's release once that may have the disk, and if a switch is
+   * called off.
    */
   public void onHandover(Consumer<ReleaseSwitch> listener) {
     handedOver = listener;
@@ -111,6 +112,24 @@ public final class Seats implements Network.Receiver {
       if (lead() != null) {
         tellEveryPeer();
       }
+      handedOver.accept(last);
+    } else if (Releases.admits(last, release())) {
+      handedOver.accept(last);
+    }
+  }
+
+  /**
+   * This PC took up a stop or a switch with a release that the office didn't. Only a leader's own
+   * word will do, since what is remembered or passed on may be from before a switch.
+   */
+  private void followEarlierRelease(Link from, Seating news) {
+    ReleaseSwitch last = directory.lastSwitch();
+    if (from.remote().role() == Identity.Role.PEER
+        && directory.leads(from.remote().name())
+        && news.getLastSwitch().equals(last)
+        && last.getPosition().getEpoch() == directory.epoch()
+        && !last.getOrLater()
+        && Releases.isAfter(release(), last.getRelease())) {
       handedOver.accept(last);
     }
   }
@@ -152,6 +171,7 @@ public final class Seats implements Network.Receiver {
           seat.complained(from.remote(), message.getWhoLeads().getUnreachableTerm());
         }
       }
+      case SEATING -> followEarlierRelease(from, message.getSeating());
       case REQUEST -> serve(from, message, message.getRequest().getSeen());
       case HELLO, REPORT -> {
         String theirs = message.getHello().getInfo().getRelease().getVersion();
