@@ -49,6 +49,11 @@ final class LogFile implements AutoCloseable {
       ByteString unsynced,
       boolean unreadable) {}
 
+  /** Makes a folder's names survive a power cut. */
+  interface NameSync {
+    void sync(Path folder) throws IOException;
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final int MAGIC = 0x44465354; // "DFST"
 
@@ -60,9 +65,9 @@ final class LogFile implements AutoCloseable {
   private static final int HEADER_BYTES = 20;
   private static final int FRAME_BYTES = 8;
 
-  private final Path path;
   private final SeatKeys keys;
   private final FileChannel channel;
+  private Path path;
   private long length;
 
   private LogFile(Path path, long length, SeatKeys keys) throws IOException {
@@ -264,19 +269,45 @@ final class LogFile implements AutoCloseable {
     write(header.putInt(checksum(header.array(), header.position())).flip(), 0);
   }
 
-  /** Closes this draft, and puts it in the place of {@code target}, which must not be open. */
   void install(Path target) throws IOException {
+    install(target, FolderSync::sync);
+  }
+
+  /**
+   * Closes this draft, and puts it in the place of {@code target}, which must not be open. After a
+   * failure, it may be called again.
+   */
+  void install(Path target, NameSync names) throws IOException {
     close();
-    if (!Files.notExists(path)) {
-      Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+    if (Files.notExists(path)) {
+      draftAgainFrom(target);
     }
+    Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
     // A rename counts as a change, and a file that changed after its date passes for a copy.
     Files.setLastModifiedTime(target, FileTime.from(Instant.now()));
     // Java's rename isn't written through on Windows, where only a file can be synced.
     try (FileChannel moved = FileChannel.open(target, WRITE)) {
       moved.force(true);
     }
-    FolderSync.sync(target.resolveSibling("."));
+    names.sync(target.resolveSibling("."));
+  }
+
+  /** A sync that follows a failed one may succeed and write nothing, so it takes a new rename. */
+  private void draftAgainFrom(Path target) throws IOException {
+    Found found = read(target, keys);
+    if (found.condition() == Condition.DAMAGED) {
+      throw new IOException(target + " can't be read back");
+    }
+    try (LogFile again =
+        draft(
+            target.resolveSibling("."),
+            found.records(),
+            found.generation(),
+            found.bookmark(),
+            keys)) {
+      path = again.path;
+      length = again.length;
+    }
   }
 
   long length() {

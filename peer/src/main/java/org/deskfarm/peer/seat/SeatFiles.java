@@ -48,6 +48,11 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
 
   private final Path folder;
   private final Path log;
+
+  /** It exists from before a new log gets its name until that name is known to be on the disk. */
+  private final Path installing;
+
+  private final LogFile.NameSync names;
   private final Bookmark bookmark;
   private final SeatKeys keys;
   private final Executor loop;
@@ -83,12 +88,24 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
   }
 
   public SeatFiles(Path folder, Bookmark bookmark, Executor loop, boolean founder, SeatKeys keys) {
+    this(folder, bookmark, loop, founder, keys, FolderSync::sync);
+  }
+
+  SeatFiles(
+      Path folder,
+      Bookmark bookmark,
+      Executor loop,
+      boolean founder,
+      SeatKeys keys,
+      LogFile.NameSync names) {
+    this.names = names;
     this.keys = keys;
     this.bookmark = bookmark;
     this.folder = folder;
     this.loop = loop;
     this.founder = founder;
     log = folder.resolve(LOG_FILE);
+    installing = folder.resolve("installing");
   }
 
   @Override
@@ -172,7 +189,7 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
     }
     bookmark.move(log, generation, found.end(), reach);
     steps.add(new Swap(() -> persist(() -> mend(found))));
-    if (LogFile.fit(log, keys) == LogFile.Fit.OUTDATED) {
+    if (LogFile.fit(log, keys) == LogFile.Fit.OUTDATED || Files.exists(installing)) {
       replace(found.records());
     } else if (found.bookmark().isEmpty() && !bookmark.name().isEmpty()) {
       // Only a new file can name its bookmark.
@@ -372,7 +389,9 @@ public final class SeatFiles implements SeatDisk, AutoCloseable {
         () -> {
           closeFile();
           bookmark.loosen();
-          draft.install(log);
+          Files.write(installing, new byte[0]);
+          draft.install(log, names);
+          Files.delete(installing);
           generation = drafted;
           bookmark.move(log, generation, draft.length(), reach);
         });

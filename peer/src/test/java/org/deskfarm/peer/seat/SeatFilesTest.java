@@ -44,6 +44,8 @@ import org.deskfarm.format.wire.SeatRecord;
 import org.deskfarm.net.Authority;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeatFilesTest {
   @TempDir Path folder;
@@ -152,6 +154,38 @@ class SeatFilesTest {
       synced.await();
     }
     assertThat(load(false).records()).isEqualTo(records(0, 2));
+  }
+
+  /** The system tells of a failure once, and no longer means to write what failed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNameWhoseSyncFailedIsMadeAgain(boolean restarts) throws Exception {
+    write(disk -> disk.replace(records(0, 1)));
+    Path unwritten = folder.resolve("unwritten");
+    var failed = new CountDownLatch(1);
+    LogFile.NameSync names =
+        _ -> {
+          if (failed.getCount() > 0 || restarts) {
+            Files.deleteIfExists(unwritten);
+            Files.createLink(unwritten, log());
+            failed.countDown();
+            throw new IOException("Input/output error");
+          }
+        };
+    try (var disk =
+        new SeatFiles(folder, noBookmark(), Runnable::run, false, SeatKeys.NONE, names)) {
+      disk.load();
+      disk.replace(records(0, 2));
+      disk.sync(() -> {});
+      failed.await();
+      if (!restarts) {
+        sync(disk);
+      }
+    }
+    write(disk -> disk.append(record(2)));
+
+    assertThat(Files.isSameFile(log(), unwritten)).as("the log has the unwritten name").isFalse();
+    assertThat(load(false)).isEqualTo(new Contents(Condition.INTACT, records(0, 3)));
   }
 
   @Test
