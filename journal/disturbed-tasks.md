@@ -18,7 +18,7 @@ Some signs are surely the PC's doing. Others have two readings: "command not fou
 
 - The task has run before, and this output has no more doubts, and no fewer records, than the last.
 - Every PC that is at work on the job has finished something. The slow one may be the only one that really computes.
-- Three of the PCs that have run another task with no doubt have doubted this one. If there are none, ten PCs have doubted the job, and two of them this task.
+- Ten of the PCs that have run another task with no doubt have doubted this one, or three once ten have shared the same doubts of another task. If some PC has done better than another at one task, one such is among them. If no PC has been free of doubt, ten PCs have doubted the job, and two of them this task.
 - In a small office all PCs are enough, with those that have only just left.
 
 A task that awaits certain PCs runs on no other, and takes a slot from a job of the same or lower priority. If all who did better have left, it waits for them.
@@ -33,7 +33,7 @@ The log has each winner's number of doubts, so a new leader knows those PCs too.
 | A link at the end of `PATH`, whose time of access shows a failed search | `command -v` trips it. It misses absolute paths, and `noatime` |
 | **A seccomp filter that reports `exit_group` with 126 or 127** | Chosen, and the only one built. No other call waits, and it knows no wordings |
 
-Each such exit is a doubt, up to eight for one script. We don't set `no_new_privs` for it, which would stop `sudo` and snaps in local clusters.
+The filter now reports every status that means an error, since an interpreter gives 2 for a missing script. Each such exit is a doubt, up to eight for one script. We don't set `no_new_privs` for it, which would stop `sudo` and snaps in local clusters.
 By reading, a signal that is caught in the moment of such an exit can fail the call, and glibc then ends the process by SIGSEGV.
 A missing module exits with 1, as `grep` does, so it still needs its complaint.
 

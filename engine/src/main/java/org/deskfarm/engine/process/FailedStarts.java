@@ -14,9 +14,10 @@ import java.util.stream.LongStream;
 import org.deskfarm.engine.process.Seccomp.Match;
 
 /**
- * Counts the processes that exit with 126 or 127, by which shells, the loader and the likes of
- * {@code xargs} say that a program couldn't be started. The kernel tells of each, even if its
- * complaint is discarded and a pipeline hides its status. See journal/disturbed-tasks.md.
+ * Counts the processes that exit with an error. Shells, the loader and the likes of {@code xargs}
+ * give 126 or 127 for a program that couldn't be started, and interpreters 2 for a missing script.
+ * The kernel tells of each, even if its complaint is discarded and a pipeline hides its status. See
+ * journal/disturbed-tasks.md.
  */
 public final class FailedStarts {
   private static final int MOST_DOUBTS = 8;
@@ -46,7 +47,7 @@ public final class FailedStarts {
   /** A doubt for each since the last call, so that one which all PCs have hides no other. */
   public List<String> take() {
     return LongStream.rangeClosed(1, Math.min(count.getAndSet(0), MOST_DOUBTS))
-        .mapToObj("a program could not be started (%d)"::formatted)
+        .mapToObj("a program could not be started, or ended with an error (%d)"::formatted)
         .toList();
   }
 
@@ -57,6 +58,9 @@ public final class FailedStarts {
     private static final int READABLE = 1;
     private static final int POLL_RESULT_AT = 6;
     private static final int NOTICE_WORDS = 10;
+    private static final int STATUS_WORD = 4;
+    private static final int SIGNALLED = 128;
+    private static final int SIGNALS = 64;
     private static final long RECEIVE = 0xC0502100L;
     private static final long SEND = 0xC0182101L;
     private static final long CARRY_ON = 1L << 32;
@@ -69,8 +73,14 @@ public final class FailedStarts {
           .inheritInheritableThreadLocals(false)
           .name("failed-starts")
           .start(() -> listen(descriptor.join(), count));
+      // 1 is an ordinary "no". With 3 this JVM ends for lack of heap, and couldn't answer itself.
       descriptor.complete(
-          Seccomp.notifyOf(List.of(Match.is(EXIT_GROUP, 0, 126), Match.is(EXIT_GROUP, 0, 127))));
+          Seccomp.notifyOf(List.of(Match.is(EXIT_GROUP, 0, 2), Match.above(EXIT_GROUP, 0, 3))));
+    }
+
+    /** Not a shell's word that a child got a signal, as the writer to a {@code head} does. */
+    private static boolean isError(long status) {
+      return status > 1 && (status <= SIGNALLED || status > SIGNALLED + SIGNALS);
     }
 
     /** Returns once all that have the filter have ended. */
@@ -90,7 +100,7 @@ public final class FailedStarts {
             return;
           }
           if (CLibrary.call(IOCTL, descriptor, RECEIVE, notice.fill((byte) 0).address()) == 0) {
-            count.incrementAndGet();
+            count.addAndGet(isError(notice.getAtIndex(JAVA_LONG, STATUS_WORD) & 0xFF) ? 1 : 0);
             answer.set(JAVA_LONG, 0, notice.get(JAVA_LONG, 0));
             CLibrary.call(IOCTL, descriptor, SEND, answer.address());
           }

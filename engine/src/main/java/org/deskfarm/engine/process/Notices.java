@@ -14,13 +14,13 @@ public final class Notices {
       Pattern.compile("No space left on device|Disk quota exceeded|not enough space on the disk");
 
   /**
-   * From Bash, from dash and BusyBox, from programs that start others, from the loader, from
+   * From Bash, from dash and BusyBox, from the system, from the loader, from
    * Python, R, Perl, Ruby and Node, and from cmd.exe.
    */
   private static final Pattern MISSING =
       Pattern.compile(
           ": command not found|: bad interpreter|: cannot execute|: (line )?\\d+: [^:]+: (not"
-              + " found|No such file)|(env|xargs|nice): [^:]+: No such file|: failed to (run"
+              + " found|No such file)|No such file or directory|: failed to (run"
               + " command|execute) |Can't exec \"|: error while loading shared libraries"
               + "|' not found \\(required by |: symbol lookup error: "
               + "|^(ModuleNotFound|Import)Error|: No module named |there is no package called "

@@ -1,5 +1,7 @@
 package org.deskfarm.engine.worker;
 
+import org.deskfarm.testing.Rank;
+import org.deskfarm.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -64,6 +66,11 @@ class DisturbancesTest {
         "timeout 9 no-such-tool | cat",
         "echo a | xargs no-such-tool | cat",
         "nice no-such-tool | cat",
+        "python3 /opt/no-such.py | sort",
+        "awk -f /opt/no-such.awk | sort",
+        "cat /opt/no-such-table | sort",
+        "find . -maxdepth 0 -exec no-such-tool ';' | sort",
+        "python3 -c 'import subprocess; subprocess.run([\"no-such-tool\"])' | sort",
         "python3 -c 'import no_such_module' | sort",
         "python3 -c 'from os import no_such_name' | sort",
         "python3 -m no_such_module | sort",
@@ -89,6 +96,9 @@ class DisturbancesTest {
         "cat <(/opt/no-such-tool)",
         "env -i timeout 9 no-such-tool | cat",
         "/etc/passwd | cat",
+        "python3 /opt/no-such.py | sort",
+        "perl /opt/no-such.pl | sort",
+        "timeout 0.1 sleep 9 | sort",
         "python3 -c 'import os; os.system(\"no-such-tool\")'"
       })
   void soIsAMissingToolThatNobodyComplainsOf(String script) throws Exception {
@@ -108,7 +118,7 @@ class DisturbancesTest {
   @Test
   void aScriptsOwnComplaintsAreNot() throws Exception {
     TaskResult result =
-        run(script("echo 'P17: not found' >&2; cat absent; command -v absent; echo whole"));
+        run(script("echo 'P17: not found' >&2; command -v absent; (yes; exit $?) | head -0; echo whole"));
 
     assertThat(result.getDoubtsList()).isEmpty();
     assertThat(output(result)).isEqualTo("whole");
@@ -226,5 +236,19 @@ class DisturbancesTest {
 
   private String output(TaskResult result) throws IOException {
     return TaskOutputs.text(workloads, result).strip();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "sh_hides_silenced_missing_tool",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "If one PC lacks a tool or module, and a script discards the complaint and ignores the"
+              + " status, that PC's short output may count. This is so for a plain command under"
+              + " dash (`/bin/sh`), for a missing module, and on Windows. Use `set -e`, or Bash.",
+      failsWith = "Expecting actual not to be empty")
+  void soIsOneThatShLooksForWithoutStartingAProcess() throws Exception {
+    assertThat(run(script("dash -c 'no-such-tool 2>/dev/null; echo short'")).getDoubtsList())
+        .isNotEmpty();
   }
 }

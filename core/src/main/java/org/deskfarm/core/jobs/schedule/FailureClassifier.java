@@ -157,12 +157,16 @@ final class FailureClassifier {
 
   /** The PCs, present or away, that have run a task of this one's kind and may run more. */
   private Stream<String> provenHosts(int task) {
+    return members().filter(pc -> blocklist.able(task, pc) && !blocklist.unable(task, pc));
+  }
+
+  /** The PCs that may yet be given a task, present or away. */
+  Stream<String> members() {
     return Stream.concat(
             context.sessionManager.present().stream().map(Session::info),
             context.store.awayPeers().stream())
         .filter(pc -> !pc.getDraining() && !pc.getQuarantined())
         .map(pc -> pc.getContact().getName())
-        .filter(pc -> blocklist.able(task, pc) && !blocklist.unable(task, pc))
         .filter(pc -> !context.sessionManager.isBarred(pc))
         .distinct();
   }

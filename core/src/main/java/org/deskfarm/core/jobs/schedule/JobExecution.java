@@ -330,6 +330,11 @@ public final class JobExecution implements Winners.Listener {
     if (result.getDoubtsCount() == 0) {
       return true;
     }
+    String objection = planner.opinions.objection(attempt.task, result);
+    if (objection != null) {
+      records.append(JobRecord.newBuilder().setStop(objection), () -> {});
+      return false;
+    }
     List<String> working =
         attempts.all().stream()
             .filter(each -> each.task.hasRange() == attempt.task.hasRange())

@@ -125,7 +125,8 @@ final class Planner {
             () ->
                 context.eligible.of(job).stream()
                     .filter(worker -> !small.shuns(worker))
-                    .map(WorkerState::name));
+                    .map(WorkerState::name),
+            failures::members);
     job.winners
         .all()
         .filter(winner -> winner.getKeptFrom() == 0)

@@ -1,5 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,11 +22,14 @@ import org.deskfarm.format.wire.TaskResult;
  * PC, until one has no doubt or enough have. See journal/disturbed-tasks.md.
  */
 final class SecondOpinions {
-  /** So many of the PCs that have run a task of its kind with fewer doubts must doubt this one. */
-  private static final int WITNESSES = 3;
-
-  /** While there is no such PC, so many must have doubted some task of its kind. */
+  /**
+   * So many of the PCs that have run a task of its kind with fewer doubts must doubt this one.
+   * While there is no such PC, so many must have doubted some task of its kind.
+   */
   private static final int SURVEYED = 10;
+
+  /** Enough of them, once so many have shared the very same doubts of another task. */
+  private static final int WITNESSES = 3;
 
   /** A PC that has tried so often and made no output is not awaited. */
   private static final int VAIN_TRIES = 3;
@@ -38,6 +42,10 @@ final class SecondOpinions {
     final Map<String, Integer> vainTries = new HashMap<>();
     final Set<String> doubting = new HashSet<>();
     final Map<Integer, Case> cases = new HashMap<>();
+    final Set<List<String>> shared = new HashSet<>();
+
+    /** They did better at a task than another PC. The others may never have needed what it lacks. */
+    final Set<String> better = new HashSet<>();
 
     boolean hasHeard(String peer) {
       return fewestDoubts.containsKey(peer);
@@ -48,7 +56,7 @@ final class SecondOpinions {
     }
 
     boolean isWitness(String peer, Case against) {
-      return fewestDoubts.getOrDefault(peer, against.doubts) < against.doubts;
+      return fewestDoubts.getOrDefault(peer, against.count()) < against.count();
     }
   }
 
@@ -57,17 +65,31 @@ final class SecondOpinions {
    *
    * @param awaited some of the PCs without which it can't be decided
    */
-  private record Case(Set<String> doubting, Set<String> awaited, int doubts, long records) {}
+  private record Case(
+      Set<String> doubting, Set<String> awaited, List<String> doubts, long records) {
+    int count() {
+      return doubts.size();
+    }
+
+    /** A PC that stops short for lack of one tool never gets to miss the script's optional ones. */
+    boolean contradicts(Case other) {
+      return records != other.records
+          && !doubts.equals(other.doubts)
+          && Integer.signum(count() - other.count()) != Long.signum(other.records - records);
+    }
+  }
 
   private final Kind maps = new Kind();
   private final Kind reduces = new Kind();
   private final Map<String, Long> nappingUntil = new HashMap<>();
   private final Set<String> awaited = new TreeSet<>();
   private final Supplier<Stream<String>> present;
+  private final Supplier<Stream<String>> members;
 
-  /** {@code present} gives the PCs that could run the job's tasks now. */
-  SecondOpinions(Supplier<Stream<String>> present) {
+  /** {@code present} gives the PCs that could run the job's tasks now, {@code members} ever. */
+  SecondOpinions(Supplier<Stream<String>> present, Supplier<Stream<String>> members) {
     this.present = present;
+    this.members = members;
   }
 
   /** It may be the only sound PC, so it has its say if it is soon back. */
@@ -77,13 +99,38 @@ final class SecondOpinions {
 
   /** An output counts, under this leader or an earlier one. */
   void counted(TaskName task, String peer, int doubts) {
-    hear(kindOf(task), peer, doubts);
-    kindOf(task).cases.remove(Tasks.key(task));
+    Kind kind = kindOf(task);
+    hear(kind, peer, doubts);
+    Case closed = kind.cases.remove(Tasks.key(task));
+    if (closed != null && doubts < closed.count()) {
+      kind.better.add(peer);
+    }
   }
 
   void madeNoOutput(TaskName task, String peer, TaskResult result) {
     int tries = result.getFailure().getBlame() == Blame.HOST ? VAIN_TRIES : 1;
     kindOf(task).vainTries.merge(peer, tries, Integer::sum);
+  }
+
+  /** Why the job must stop, if neither this doubted output nor the last is plainly the better. */
+  @Nullable String objection(TaskName task, TaskResult result) {
+    Case before = kindOf(task).cases.get(Tasks.key(task));
+    if (before == null || !caseOf(result, before).contradicts(before)) {
+      return null;
+    }
+    var doubts = new TreeSet<>(before.doubts);
+    doubts.addAll(result.getDoubtsList());
+    return "PCs give different outputs for one task, and each seems to lack something. Install it"
+        + " on all, or test for an optional tool with `command -v`: "
+        + String.join("; ", doubts);
+  }
+
+  private static Case caseOf(TaskResult result, @Nullable Case before) {
+    return new Case(
+        before == null ? new HashSet<>() : before.doubting,
+        before == null ? new HashSet<>() : before.awaited,
+        result.getDoubtsList().stream().sorted().toList(),
+        result.getOutput().getOutputRecords());
   }
 
   /**
@@ -94,35 +141,42 @@ final class SecondOpinions {
       TaskName task, String peer, TaskResult result, Collection<String> working, long now) {
     Kind kind = kindOf(task);
     Case before = kind.cases.get(Tasks.key(task));
-    var latest =
-        new Case(
-            before == null ? new HashSet<>() : before.doubting,
-            before == null ? new HashSet<>() : before.awaited,
-            result.getDoubtsCount(),
-            result.getOutput().getOutputRecords());
-    hear(kind, peer, latest.doubts);
+    Case latest = caseOf(result, before);
+    hear(kind, peer, latest.count());
+    if (before != null && latest.count() < before.count()) {
+      kind.better.add(peer);
+    }
     latest.doubting.add(peer);
     latest.awaited.clear();
     Set<String> all = withASay(kind, now);
     List<String> witnesses = witnesses(kind, latest, all, now);
     // Or a second worse output would be measured against the first.
-    if (before == null || latest.doubts <= before.doubts || witnesses.isEmpty()) {
+    if (before == null || latest.count() <= before.count() || witnesses.isEmpty()) {
       kind.cases.put(Tasks.key(task), latest);
     }
-    if (before == null || latest.doubts > before.doubts || latest.records < before.records) {
+    if (before == null || latest.count() > before.count() || latest.records < before.records) {
       return false;
     }
+    int wanted = kind.shared.contains(latest.doubts) ? WITNESSES : SURVEYED;
+    List<String> better = witnesses.stream().filter(kind.better::contains).toList();
     if (witnesses.isEmpty() && !includes(kind.doubting, SURVEYED, all)) {
       all.stream().filter(kind::isAwaited).limit(SURVEYED).forEach(latest.awaited::add);
-    } else if (!includes(latest.doubting, WITNESSES, witnesses)) {
+    } else if (!includes(latest.doubting, 1, better)) {
+      better.stream().limit(SURVEYED).forEach(latest.awaited::add);
+    } else if (!includes(latest.doubting, wanted, witnesses)) {
       witnesses.stream()
           .filter(any -> !latest.doubting.contains(any))
           .limit(SURVEYED)
           .forEach(latest.awaited::add);
     }
-    return latest.awaited.isEmpty()
-        && working.stream().noneMatch(kind::isAwaited)
-        && includes(latest.doubting, witnesses.isEmpty() ? 2 : WITNESSES, all);
+    boolean believed =
+        latest.awaited.isEmpty()
+            && working.stream().noneMatch(kind::isAwaited)
+            && includes(latest.doubting, witnesses.isEmpty() ? 2 : wanted, all);
+    if (believed && !witnesses.isEmpty()) {
+      kind.shared.add(latest.doubts);
+    }
+    return believed;
   }
 
   /**
@@ -134,11 +188,12 @@ final class SecondOpinions {
         kind.fewestDoubts.keySet().stream().filter(any -> kind.isWitness(any, against)).toList();
     List<String> near =
         ever.stream().filter(any -> all.contains(any) || against.doubting.contains(any)).toList();
-    if (near.isEmpty()) {
-      ever.forEach(gone -> left(gone, now));
-      return ever;
+    if (!near.isEmpty() || ever.isEmpty()) {
+      return near;
     }
-    return near;
+    List<String> away = members.get().filter(Set.copyOf(ever)::contains).toList();
+    away.forEach(gone -> left(gone, now));
+    return away;
   }
 
   /** Stops waiting for the PCs that have been heard meanwhile, or are gone. */

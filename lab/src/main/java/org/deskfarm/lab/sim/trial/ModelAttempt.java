@@ -154,7 +154,9 @@ final class ModelAttempt extends AttemptSteps {
       done.getResultBuilder()
           .setHermeticFailure(hermeticFailure)
           .addAllDoubts(pc.doubts.apply(name));
-      store(order, output);
+      store(
+          order,
+          output.toBuilder().setOutputRecords(output.getOutputRecords() + pc.extraRecords).build());
     }
   }
 

@@ -36,6 +36,9 @@ final class Pc extends ModelPc {
   /** What its outputs come with. */
   Function<TaskName, List<String>> doubts = _ -> List.of();
 
+  /** How many records its outputs claim to have beyond the right number. */
+  int extraRecords;
+
   /** It lacks the interpreter of the code whose tasks take longer. */
   long longestTaskMillis = Long.MAX_VALUE;
 

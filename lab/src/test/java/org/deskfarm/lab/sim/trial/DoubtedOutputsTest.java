@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.deskfarm.format.wire.JobStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -150,5 +151,45 @@ class DoubtedOutputsTest {
 
   private static void assertCommitsUnblamed(Scene scene, SubmitJob.Builder job) {
     assertThat(scene.awaitCommit(scene.submit(job)).getFailedAttempts()).isZero();
+  }
+
+  @EverySeed
+  void pcsThatNeverNeededAToolDoNotOutvoteThoseThatHaveIt(long seed) {
+    var scene = new Scene(seed, 8);
+    List<Pc> lacking = scene.office.pcs.subList(0, 5);
+    scene.office.pcs.forEach(pc -> pc.slowness = lacking.contains(pc) ? 1 : 3);
+    lacking.forEach(pc -> pc.doubts = task -> task.getSplits(0) % 8 == 7 ? MISSING : List.of());
+
+    long job = scene.submit(scene.generator(500, 64));
+    scene.awaitWinners(job, false, 63);
+
+    assertThat(scene.winners(job, false)).allMatch(winner -> winner.getDoubts() == 0);
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void aPcThatStopsShortDoesNotWinByItsFewerDoubts(long seed) {
+    var scene = new Scene(seed, 4);
+    for (Pc pc : scene.office.pcs) {
+      boolean stopsShort = scene.office.pcs.indexOf(pc) == seed % 4;
+      pc.doubts = _ -> stopsShort ? MISSING : List.of("logger (1)", "logger (2)");
+      pc.extraRecords = stopsShort ? 0 : 5;
+    }
+
+    JobStatus end = scene.awaitEnd(scene.submit(scene.generator(500, 8)));
+
+    assertThat(end.toString()).contains("FAILED", "different outputs", MISSING.getFirst());
+  }
+
+  @EverySeed
+  void aPcThatCanNeverRunTheTaskIsNotAwaited(long seed) {
+    var scene = new Scene(seed, 7);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 2));
+    Pc sound = onlySound(scene, scene.awaitAttempt(_ -> true).pc);
+    scene.awaitWinners(job, false, 1);
+
+    scene.quarantine(sound.name());
+
+    scene.awaitCommit(job);
   }
 }
