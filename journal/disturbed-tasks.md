@@ -21,7 +21,7 @@ Some signs are surely the PC's doing. Others have two readings: "command not fou
 - Ten of the PCs that have run another task with no doubt have doubted this one, or three once ten have shared the same doubts of another task. If some PC has done better than another at one task, one such is among them. If no PC has been free of doubt, ten PCs have doubted the job, and two of them this task.
 - In a small office all PCs are enough, with those that have only just left.
 
-A task that awaits certain PCs runs on no other, and takes a slot from a job of the same or lower priority. If all who did better have left, it waits for them.
+A task that awaits certain PCs runs on no other, and takes a slot from a job of the same or lower priority. If all who had fewer doubts have left, one of their tasks is done again, which shows whether the doubt comes from the input. If it doesn't, the job waits for them.
 The log has each winner's number of doubts, so a new leader knows those PCs too. A tool that only one PC of many has can still go unnoticed, if ten others answer before that one is asked.
 
 ## Seeing a missing program that nobody complains of

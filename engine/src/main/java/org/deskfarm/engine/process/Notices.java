@@ -14,8 +14,8 @@ public final class Notices {
       Pattern.compile("No space left on device|Disk quota exceeded|not enough space on the disk");
 
   /**
-   * From Bash, from dash and BusyBox, from the system, from the loader, from
-   * Python, R, Perl, Ruby and Node, and from cmd.exe.
+   * From Bash, from dash and BusyBox, from the system, from the loader, from Python, R, Perl, Ruby
+   * and Node, and from cmd.exe.
    */
   private static final Pattern MISSING =
       Pattern.compile(

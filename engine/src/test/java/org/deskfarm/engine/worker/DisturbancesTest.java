@@ -1,7 +1,5 @@
 package org.deskfarm.engine.worker;
 
-import org.deskfarm.testing.Rank;
-import org.deskfarm.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -25,6 +23,8 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Workload;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -118,7 +118,10 @@ class DisturbancesTest {
   @Test
   void aScriptsOwnComplaintsAreNot() throws Exception {
     TaskResult result =
-        run(script("echo 'P17: not found' >&2; command -v absent; (yes; exit $?) | head -0; echo whole"));
+        run(
+            script(
+                "echo 'P17: not found' >&2; command -v absent; (yes; exit $?) | head -0; echo"
+                    + " whole"));
 
     assertThat(result.getDoubtsList()).isEmpty();
     assertThat(output(result)).isEqualTo("whole");

@@ -340,8 +340,13 @@ public final class JobExecution implements Winners.Listener {
             .filter(each -> each.task.hasRange() == attempt.task.hasRange())
             .map(each -> each.worker.name())
             .toList();
-    return planner.opinions.confirm(attempt.task, peer, result, working, context.now())
-        && context.sessionManager.settled();
+    boolean confirmed =
+        planner.opinions.confirm(attempt.task, peer, result, working, context.now());
+    planner
+        .opinions
+        .probe(attempt.task, job.winners.all())
+        .ifPresent(ousting -> records.append(JobRecord.newBuilder().setRevoke(ousting), () -> {}));
+    return confirmed && context.sessionManager.settled();
   }
 
   /** Of any peer, whether or not it has slots. */

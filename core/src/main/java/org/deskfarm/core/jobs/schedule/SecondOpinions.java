@@ -1,20 +1,23 @@
 package org.deskfarm.core.jobs.schedule;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Winner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when an output with {@link TaskResult#getDoubtsList doubts} counts. A shell's "command
@@ -44,8 +47,13 @@ final class SecondOpinions {
     final Map<Integer, Case> cases = new HashMap<>();
     final Set<List<String>> shared = new HashSet<>();
 
-    /** They did better at a task than another PC. The others may never have needed what it lacks. */
+    /**
+     * They did better at a task than another PC. The others may never have needed what it lacks.
+     */
     final Set<String> better = new HashSet<>();
+
+    boolean awaitsUnprovenPcs;
+    boolean probed;
 
     boolean hasHeard(String peer) {
       return fewestDoubts.containsKey(peer);
@@ -193,7 +201,27 @@ final class SecondOpinions {
     }
     List<String> away = members.get().filter(Set.copyOf(ever)::contains).toList();
     away.forEach(gone -> left(gone, now));
+    kind.awaitsUnprovenPcs = !away.isEmpty() && away.stream().noneMatch(kind.better::contains);
     return away;
+  }
+
+  /**
+   * Finished work to put out, once, while this task waits for PCs that have left. They may only
+   * have had easier input. If so the others do that work with no doubt too, and are witnesses
+   * instead.
+   */
+  Optional<Ousting> probe(TaskName task, Stream<Winner> winners) {
+    Kind kind = kindOf(task);
+    Case open = kind.cases.get(Tasks.key(task));
+    if (open == null || !kind.awaitsUnprovenPcs || kind.probed) {
+      return Optional.empty();
+    }
+    kind.probed = true;
+    return winners
+        .filter(winner -> kindOf(winner.getTask()) == kind && winner.getKeptFrom() == 0)
+        .filter(winner -> winner.getDoubts() < open.count())
+        .findFirst()
+        .map(winner -> Ousting.newBuilder().addAttempts(winner.getAttempt()).build());
   }
 
   /** Stops waiting for the PCs that have been heard meanwhile, or are gone. */

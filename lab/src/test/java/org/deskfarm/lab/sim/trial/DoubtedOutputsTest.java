@@ -1,10 +1,10 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.format.wire.JobStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.core.env.Timing;
+import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
 
@@ -102,7 +102,7 @@ class DoubtedOutputsTest {
     leader.crash();
     scene.office.timeline.runFor(40_000);
 
-    assertThat(scene.winners(job, false)).extracting(Winner::getPeer).containsOnly(sound.name());
+    assertNoOtherMapCounts(sound, scene, job);
     sound.start();
     assertMapsCountOnlyFrom(sound, scene, job);
   }
@@ -117,9 +117,15 @@ class DoubtedOutputsTest {
     sound.leave();
     scene.office.timeline.runFor(3 * Timing.NAP_MILLIS);
 
-    assertThat(scene.winners(job, false)).extracting(Winner::getPeer).containsOnly(sound.name());
+    assertNoOtherMapCounts(sound, scene, job);
     scene.office.pcs.forEach(pc -> pc.doubts = _ -> List.of());
     assertThat(scene.awaitCommit(job).getFailedAttempts()).isZero();
+  }
+
+  /** Its own may have been put out, to be tried by the others. */
+  private static void assertNoOtherMapCounts(Pc sound, Scene scene, long job) {
+    assertThat(scene.status(job).getState()).isEqualTo(JobState.RUNNING);
+    assertThat(scene.winners(job, false)).allMatch(any -> any.getPeer().equals(sound.name()));
   }
 
   private static Pc onlySound(Scene scene, Pc sound) {
@@ -176,9 +182,11 @@ class DoubtedOutputsTest {
       pc.extraRecords = stopsShort ? 0 : 5;
     }
 
-    JobStatus end = scene.awaitEnd(scene.submit(scene.generator(500, 8)));
+    long job = scene.submit(scene.generator(500, 8));
+    scene.office.ledger.jobs.mayFail.add(job);
 
-    assertThat(end.toString()).contains("FAILED", "different outputs", MISSING.getFirst());
+    assertThat(scene.awaitEnd(job).toString())
+        .contains("FAILED", "different outputs", MISSING.getFirst());
   }
 
   @EverySeed
@@ -189,6 +197,19 @@ class DoubtedOutputsTest {
     scene.awaitWinners(job, false, 1);
 
     scene.quarantine(sound.name());
+
+    scene.awaitCommit(job);
+  }
+
+  @EverySeed
+  void norIsOneThatOnlyHadEasierInput(long seed) {
+    var scene = new Scene(seed, 5);
+    scene.office.pcs.forEach(
+        pc -> pc.doubts = task -> task.getSplits(0) == 1 ? MISSING : List.of());
+    long job = scene.submit(scene.generator(10_000, 2));
+    scene.awaitWinners(job, false, 1);
+
+    scene.office.named(scene.winners(job, false).getFirst().getPeer()).leave();
 
     scene.awaitCommit(job);
   }
