@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from . import _functions, _parameters, _results, _task
 from ._cursor import Cursor
-from ._errors import InterfaceError, InternalError
+from ._errors import InterfaceError, InternalError, ProgrammingError
 from ._gateway import Gateway
 from ._query import Query
 
@@ -66,9 +66,12 @@ class Connection:
         answer = self.sql("FROM range(?)", [len(shares)], lines=True, **options)._through(shipment).to_arrow()
         results = [_results.load(message, shipment.classes) for message in _functions.messages(answer.to_batches())]
         results.sort(key=lambda result: int(result[0]))
-        if [number for number, _ in results] != list(range(len(numbered))):
+        if [number for number, _, _ in results] != list(range(len(numbered))):
             raise InternalError("The results are not one for each item.")
-        return [result for _, result in results]
+        changers = {(seed, number % tasks) for number, _, seeds in results for seed in seeds}
+        if len({seed for seed, _ in changers}) < len(changers):
+            raise ProgrammingError(_task.SAME_DRAWS)
+        return [result for _, result, _ in results]
 
     def cursor(self) -> Cursor:
         return Cursor(self.sql)

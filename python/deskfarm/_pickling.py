@@ -31,6 +31,8 @@ def members(call: _task.Call, shares: Sequence[object], classes: list[type]) -> 
             trial = _Pickler(common)
             trial.dump(call)
             common.of_call = trial.memo.copy()
+            # Such a seed is then watched, as the call's own are.
+            common.of_call.update(_seeds_of_several(shares))
         made = {}
         generators: list[object] = []
         for number, share in enumerate(shares):
@@ -44,18 +46,32 @@ def members(call: _task.Call, shares: Sequence[object], classes: list[type]) -> 
                                    " Give each its own, as by rng.spawn(n).")
         whole = _Pickler(common)
         whole.dump((call, common.objects, common.variables, decimal.getcontext()))
-        whole.dump((list(classes), _not_of_one_share(whole.generators, shares)))
+        watched = _not_of_one_share(whole.generators, shares)
+        seeds = [each for each in watched if shares and _is_seed(each)]
+        whole.dump((list(classes), [each for each in watched if not (shares and _is_seed(each))], seeds))
         return made | {"call": whole.file.getvalue()}
 
 
 def _not_of_one_share(generators: list[object], shares: Sequence[object]) -> list[object]:
     """No task may draw from these. One that only its own items hold is that task's."""
-    holders: Counter[int] = Counter()
-    for share in shares if generators else ():
+    holders = Counter(map(id, _held_by(shares if generators else ())))
+    return [generator for generator in generators if holders[id(generator)] != 1]
+
+
+def _seeds_of_several(shares: Sequence[object]) -> dict[int, object]:
+    seeds = list(filter(_is_seed, _held_by(shares if "numpy.random" in sys.modules else ())))
+    holders = Counter(map(id, seeds))
+    return {id(seed): seed for seed in seeds if holders[id(seed)] > 1}
+
+
+def _held_by(shares: Sequence[object]) -> list[object]:
+    """Generators and seeds, once for each share that holds them."""
+    held: list[object] = []
+    for share in shares:
         pickler = _Pickler(_Common([]))
         pickler.dump(share)
-        holders.update(map(id, pickler.generators))
-    return [generator for generator in generators if holders[id(generator)] != 1]
+        held += pickler.generators
+    return held
 
 
 class _Namespace:

@@ -14,6 +14,8 @@ from typing import Any
 from . import _results
 
 RANDOM_MODULES = ["random", "numpy.random"]
+SAME_DRAWS = ("The function drew from a random generator that was made outside it, so every task"
+              " would draw the same numbers. Make one inside it, as by default_rng(item).")
 
 
 def global_generator(module: str) -> Any:
@@ -61,7 +63,8 @@ class Task:
         decimal.setcontext(rounding)
         for holder, variables in variables_of_items.items():
             set_variables(holder, variables)
-        self.classes, self._generators = unpickler.load()
+        self.classes, self._generators, self._seeds = unpickler.load()
+        self._seed_states = list(map(pickle.dumps, self._seeds))
         self._states = pickle.dumps(self._generators)
         # Every task is a fork of one process.
         for module in sys.modules.keys() & RANDOM_MODULES:
@@ -70,9 +73,13 @@ class Task:
     def __call__(self, stream: bytes) -> Iterator[bytes]:
         for message in self._call.run(stream, self):
             if pickle.dumps(self._generators) != self._states:
-                raise RuntimeError("The function drew from a random generator that was made outside it, so every task"
-                                   " would draw the same numbers. Make one inside it, as by default_rng(item).")
+                raise RuntimeError(SAME_DRAWS)
             yield message
+
+    def changed_seeds(self) -> list[int]:
+        """Since the last call. Only the client can tell whether another item has changed the same."""
+        before, self._seed_states = self._seed_states, list(map(pickle.dumps, self._seeds))
+        return [number for number, state in enumerate(before) if state != self._seed_states[number]]
 
     def share(self, number: int) -> Any:
         return _ShareUnpickler(self._shipment.read(f"share/{number}"), self._common).load()
@@ -92,7 +99,7 @@ class ItemCall(Call):
     def run(self, stream: bytes, task: Task) -> Iterator[bytes]:
         for number, item in (each for line in stream.split() for each in task.share(int(line))):
             try:
-                yield _results.dump((number, self.function(item)), task.classes)
+                yield _results.dump((number, self.function(item), task.changed_seeds()), task.classes)
             except Exception as error:
                 setattr(error, "__notes__", [*getattr(error, "__notes__", []), f"That was item {number}: {item!r:.99}"])
                 raise
@@ -140,6 +147,11 @@ def _changes(pa: Any, given: Any, wanted: Any) -> bool:
                    for field, part in zip(given.type, given.flatten()))
     if given.type.num_fields:
         return _changes(pa, elements(given), wanted.field(0).type)
+    is_number = kinds.is_integer(given.type) or kinds.is_floating(given.type)
+    # Arrow would choose a unit and an epoch, or drop the date.
+    if ((is_number and kinds.is_temporal(wanted)) or (kinds.is_temporal(given.type) and kinds.is_integer(wanted))
+            or (kinds.is_timestamp(given.type) and kinds.is_time(wanted))):
+        return True
     made = given.cast(wanted)
     if kinds.is_floating(given.type) and kinds.is_floating(wanted):
         is_infinite = importlib.import_module("pyarrow.compute").is_inf
@@ -148,7 +160,6 @@ def _changes(pa: Any, given: Any, wanted: Any) -> bool:
         return any(given.cast(pa.time64("ns")).cast(pa.int64()).unique().to_pylist())
     if kinds.is_floating(given.type) and kinds.is_decimal(wanted) and wanted.scale == 0:
         return bool(importlib.import_module("pyarrow.compute").floor(given) != given)
-    is_number = kinds.is_integer(given.type) or kinds.is_floating(given.type)
     return bool(is_number and kinds.is_boolean(wanted) and made.cast(given.type) != given)
 
 

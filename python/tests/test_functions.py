@@ -11,7 +11,7 @@ import time
 import unittest.mock
 import venv
 from concurrent.futures import ThreadPoolExecutor
-from datetime import date, datetime
+from datetime import date, datetime, timedelta
 from decimal import ROUND_HALF_UP, Decimal, localcontext
 from pathlib import Path
 from random import getrandbits
@@ -113,12 +113,23 @@ class Map(unittest.TestCase):
         self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda rng: rng.random(), [shared] * 2)
         self.assertEqual(len(set(farm.map(lambda rng: rng.random(), shared.spawn(3)))), 3)
         seeds, bits = numpy.random.SeedSequence(1), numpy.random.PCG64(1)
-        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: len(seeds.spawn(1)), [1])
-        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: bits.random_raw(), [1])
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: len(seeds.spawn(1)), [1, 2])
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: bits.random_raw(), [1, 2])
         self.assertEqual(len(set(farm.map(lambda n: bits.jumped(n).random_raw(), [1, 2]))), 2)
         self.assertEqual(len(set(farm.map(lambda seed: numpy.random.default_rng(seed).random(), seeds.spawn(2)))), 2)
         own = shared.spawn(3)
         self.assertEqual(farm.map(lambda rng: rng.random() * len(own), own), [rng.random() * 3 for rng in own])
+
+    def test_items_may_share_a_seed_only_to_read_it(self) -> None:
+        seed, bits = numpy.random.SeedSequence(1), numpy.random.PCG64(1)
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda own: len(own.spawn(1)), [seed] * 2)
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda own: own.random_raw(), [bits] * 2)
+        self.assertEqual(farm.map(lambda own: own.entropy, [seed] * 2), [1, 1])
+
+    def test_each_item_may_spawn_from_its_own_seed_in_a_list(self) -> None:
+        seeds = numpy.random.SeedSequence(1).spawn(4)
+        keys = farm.map(lambda n: seeds[n].spawn(2)[1].spawn_key, range(4), tasks=2)
+        self.assertEqual(keys, [(n, 1) for n in range(4)])
 
 
 class Failures(unittest.TestCase):
@@ -166,6 +177,12 @@ class Cancelling(unittest.TestCase):
 
 
 class MapBatches(unittest.TestCase):
+    def test_no_time_is_taken_for_a_number_or_loses_its_date(self) -> None:
+        for value, kind in [(timedelta(3), "BIGINT"), (1700000000, "TIMESTAMP"), (date(2024, 1, 2), "INT"),
+                            (datetime(2024, 1, 2, 3), "TIME")]:
+            with self.subTest(kind), self.assertRaisesRegex(deskfarm.DatabaseError, "can't hold"):
+                farm.sql("SELECT 1").map_batches(lambda _: {"x": [value]}, f"x {kind}").to_arrow()
+
     def test_each_row_is_seen_once_with_the_values_of_the_call(self) -> None:
         farm.sql("SELECT range AS n, range % 7 AS kind FROM range(300000)").store("/numbers")
         totals = []
