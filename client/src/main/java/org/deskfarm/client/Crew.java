@@ -119,10 +119,11 @@ public final class Crew implements AutoCloseable {
   }
 
   /** A crew's only task needs no loan, so a transfer that is stalled stops no other. */
-  private int borrow(int share) throws InterruptedException {
+  private int borrow(int share) throws IOException, InterruptedException {
     for (long wait = 0;
         !shared.tryAcquire(share, wait, TimeUnit.MILLISECONDS);
         wait = LOOK_MILLIS) {
+      rethrow(failure.get());
       if (running.compareAndSet(0, 1)) {
         return 0;
       }

@@ -1,5 +1,8 @@
 package org.deskfarm.client;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,5 +57,38 @@ final class CrewTest {
 
     assertThatThrownBy(() -> Crew.together(List.of(endless, failing))).hasMessage("disk full");
     stopped.await();
+  }
+
+  @Test
+  @Timeout(20)
+  void aFailureEndsTheWaitForALoan() throws Exception {
+    int budget = Crew.transferBudget();
+    var makeRoom = new CountDownLatch(1);
+    var madeRoom = new CountDownLatch(1);
+    var fail = new CountDownLatch(1);
+    var never = new CountDownLatch(1);
+    try (var stalled = Crew.ofTransfer(budget);
+        var crew = Crew.ofTransfer(budget)) {
+      stalled.startShrinking(
+          budget,
+          cost -> {
+            makeRoom.await();
+            cost.accept(budget - budget / 4);
+            madeRoom.countDown();
+            never.await();
+          });
+      crew.start(
+          budget / 4,
+          () -> {
+            fail.await();
+            throw new IOException("disk full");
+          });
+      makeRoom.countDown();
+      madeRoom.await();
+      crew.start(budget / 4, never::await);
+      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS).execute(fail::countDown);
+
+      assertThatThrownBy(() -> crew.start(budget / 4, never::await)).hasMessage("disk full");
+    }
   }
 }
