@@ -63,9 +63,7 @@ public final class PartWriter extends BulkOutputStream {
     scratch = Path.of(workload.getScratch());
     attempt = workload.getTask().getAttempt();
     key = workload.getTask().getKey().toByteArray();
-    int columns = workload.getTask().getOutputColumns();
-    misfits =
-        columns == 0 ? null : new Misfits(columns, workload.getTask().getProgram().hasStreaming());
+    misfits = workload.getTask().getOutputColumns() == 0 ? null : Misfits.of(workload.getTask());
     tables = new TableCutter(chunkSize, key, new Files());
     cutter = new ChunkCutter(chunkSize, buffers, this::store);
   }

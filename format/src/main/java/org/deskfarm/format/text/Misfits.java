@@ -1,5 +1,7 @@
 package org.deskfarm.format.text;
 
+import org.deskfarm.format.wire.Program;
+import org.deskfarm.format.wire.TaskOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -43,6 +45,9 @@ public final class Misfits {
   /** From this bit on are those of {@link PlainRows}. */
   private static final int PLAIN = TABBED + WAYS;
 
+  /** No reducer ran, so a tab that ends a line is the script's own. It is above all other bits. */
+  private static final int OWN_TABS = 1 << 30;
+
   private final PlainRows plain = new PlainRows();
   private final int columns;
   private final List<Way> fitting = new ArrayList<>();
@@ -57,6 +62,17 @@ public final class Misfits {
         fitting.add(new Way(way));
       }
     }
+  }
+
+  /** For a task whose output has named columns. */
+  public static Misfits of(TaskOrBuilder task) {
+    Program program = task.getProgram();
+    var misfits = new Misfits(task.getOutputColumns(), program.hasStreaming());
+    if (program.hasStreaming()
+        && (task.getReducers() == 0 || program.getStreaming().getReducerCount() == 0)) {
+      misfits.bits |= OWN_TABS;
+    }
+    return misfits;
   }
 
   /** Text may come in pieces of any size. */
@@ -124,7 +140,8 @@ public final class Misfits {
       likely = "\t";
     } else if (tabsFit && !tabbed && !has(fit, 0) && !has(fit, BARE)) {
       // Tabs fit only by those at the lines' ends, as they do in CSV that a reducer passed on.
-      likely = others.length() == 1 && !(spaced && has(fit, COMMAS)) ? others : candidates;
+      boolean passedOn = (bits & OWN_TABS) == 0 && !(spaced && has(fit, COMMAS));
+      likely = others.length() == 1 && passedOn ? others : candidates;
     } else if (tabsFit || !tabbed) {
       likely = Delimiters.likeliest(candidates, spaced);
     }
@@ -136,7 +153,7 @@ public final class Misfits {
       options.setQuoting(has(tabs, BARE) ? Quoting.UNQUOTED : Quoting.DOUBLED);
     }
     options.setDelimiter(likely.length() == 1 ? likely : "");
-    options.getOutputBuilder().setTabInCsv(PlainRows.tabInCsv(bits >> PLAIN, options));
+    options.getOutputBuilder().setTabInCsv(PlainRows.tabInCsv((bits & ~OWN_TABS) >> PLAIN, options));
     return options.build();
   }
 
