@@ -36,6 +36,12 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | The gateway: CRLF in `.tables` | fixed | Run. [The page](bugs/gateway_table_has_other_line_ends.md) |
 | The gateway: hidden folders | fixed | Run. [The page](bugs/gateway_table_hides_what_it_leaves_out.md) |
 | The gateway: composed accents | fixed | Run. [The page](bugs/gateway_lists_nothing_for_other_accents.md) |
+| Rows that all end in a tab are split at commas | fixed | Run. [The page](bugs/empty_values_split_keys_at_commas.md) |
+| `sync`: an added option or a new name costs a day its format; a correction in parts | fixed | Run. [The page](bugs/added_option_overwrites_days_own_format.md) |
+| `sync --delete` and a bare mount point with one file | fixed | Run. [The page](bugs/sync_delete_still_trashes_unmounted_share.md) |
+| `--links skip` follows a link to a backup | fixed | Run. [The page](bugs/links_skip_counts_hidden_copy_twice.md) |
+| `sync`: holes in a small gzip, or under any name | fixed | Run. [The page](bugs/sync_misses_hole_in_small_gzip.md) |
+| Items that share a seed; a list of seeds is refused | fixed | Run. [The page](bugs/items_sharing_seed_repeat_draws.md) |
 | Tabs left by a line with none | fixed | Earlier. Run: `NamedOutputTest.aLineWithoutATabLeavesNoneOnTheOthers` |
 | An orphan under `env -i` | fixed | Earlier. Read: `ScriptAftermathTest.aLeftoverWithNoEnvironmentIsNotWaitedFor` |
 | The gateway's first row | fixed | Earlier. Run: `GatewayReadersIT.noLibraryTakesAFirstRowForTheHeader`. A client that asks for bytes gets them, as [the manual](../docs/gateway.md#tables) says |

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.put.Links;
@@ -232,6 +233,35 @@ final class WholeDaysIT extends InOwnFolders {
     assertAStrayRemovesNothing("part-", "NOT_MOUNTED", "");
   }
 
+  @Test
+  void norDoesOneThatHasOnlyTonightsBatch() throws Exception {
+    assertAStrayRemovesNothing("batch-", "batch-6.csv", ROW);
+  }
+
+  @Test
+  void norDoesOneThatHasOnlyADayThatIsStored() throws Exception {
+    assertAStrayRemovesNothing("2023-03-0", "2023-03-05.csv", ROW);
+  }
+
+  @Test
+  void oldDaysMayGoFromEveryBranchAndSparkMayWriteFewerParts() throws Exception {
+    List<Path> old = new ArrayList<>();
+    for (int day = 1; day <= 5; day++) {
+      for (String branch : List.of("bath", "derby")) {
+        old.add(file("export/" + branch + "/2023-03-0" + day + ".csv", ROW));
+      }
+      old.addFirst(file("export/rates/part-" + day + ".csv", ROW));
+    }
+    sync("--delete");
+    for (Path file : old.subList(0, old.size() - 2)) {
+      Files.delete(file);
+    }
+    file("export/rates/part-new.csv", ROW);
+    file("export/rates/_SUCCESS", "");
+    sync("--delete");
+    assertAnswer("SELECT count(*) FROM '~/t'", "3");
+  }
+
   private void assertAStrayRemovesNothing(String stem, String stray, String text) throws Exception {
     for (int number = 1; number <= 5; number++) {
       file("export/bath/" + stem + number + ".csv", ROW);
@@ -271,6 +301,59 @@ final class WholeDaysIT extends InOwnFolders {
     assertAnswer("SELECT sum(paid) FROM '~/t' WHERE month(loss_date) = 3", "730");
     sync("--date-format=dd/MM/yyyy", "--drop-options");
     assertAnswer("SELECT sum(paid) FROM '~/t' WHERE month(loss_date) = 3", "645");
+  }
+
+  @Test
+  void alsoIfTheSyncGainsAnOptionOrTheDayANewName() throws Exception {
+    file("export/2023-03-01/claims.csv", "loss_date,paid\n01/03/2023,640\n");
+    sync("--date-format=dd/MM/yyyy");
+    Path own = file("export/2023-03-02/claims.csv", "loss_date,paid\n03/02/2023,85\n");
+    run("sync", own.getParent(), "~/t/2023-03-02", "--settle=0s", "--date-format=MM/dd/yyyy");
+
+    Path renamed = Files.move(own, own.resolveSibling("signed.csv"));
+    assertThatThrownBy(() -> sync("--date-format=dd/MM/yyyy", "--delete"))
+        .hasMessageContaining("MM/dd/yyyy");
+    Files.move(renamed, own);
+    assertThatThrownBy(() -> sync("--date-format=dd/MM/yyyy", "--null=NA"))
+        .hasMessageContaining("MM/dd/yyyy");
+    assertAnswer("SELECT sum(paid) FROM '~/t' WHERE month(loss_date) = 3", "725");
+  }
+
+  @Test
+  void aFoldersOptionsMayBeCorrectedInParts() throws Exception {
+    for (int day = 1; day <= 4; day++) {
+      file("export/2023-03-0" + day + ".csv", "loss_date,paid\n03/0" + day + "/2023,5\n");
+    }
+    sync("--date-format=dd/MM/yyyy");
+    sync("--date-format=MM/dd/yyyy", "--part=1/2");
+    sync("--date-format=MM/dd/yyyy", "--part=2/2");
+    assertAnswer("SELECT sum(paid) FROM '~/t' WHERE month(loss_date) = 3", "20");
+  }
+
+  @Test
+  void aLinkWithNoDateIntoAHiddenFolderIsARepeat() throws Exception {
+    file("export/2023-03-01/policies.csv", ROW);
+    Path copy = file("export/.snapshot/0/2023-03-01/policies.csv", ROW).getParent().getParent();
+    Files.createSymbolicLink(local("export/yesterday"), copy);
+    Path version = file("export/_versions/a/policies.csv", ROW).getParent();
+    Files.createSymbolicLink(local("export/current"), version);
+    Files.createSymbolicLink(local("export/day=2023-03-02"), version);
+    sync("--links=skip");
+    assertThat(run("ls", "~/t")).contains("day=2023-03-02").doesNotContain("current", "yesterday");
+  }
+
+  @Test
+  void aHoleIsFoundInAnyTable() throws Exception {
+    String rows = "P1,Ann Lee,640\n".repeat(9_000);
+    String text =
+        "policy,holder,premium\n" + rows + "P2,An" + "\0".repeat(8_192) + "ee,640\n" + rows;
+    file("export/2023-03-01/part-00000", text);
+    Path packed = file("export/2023-03-02/policies.csv.gz", "");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+      out.write(text.getBytes(UTF_8));
+    }
+    assertThatThrownBy(() -> sync())
+        .hasMessageContainingAll("part-00000 may be cut short", "policies.csv.gz may be cut short");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.deskfarm.client.put;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemLoopException;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.apache.commons.io.function.IOBiConsumer;
+import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.engine.process.Platform;
 import org.deskfarm.format.text.InputNames;
@@ -81,7 +84,7 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
           firstPaths.getOrDefault(
               met.real,
               met.real.startsWith(realRoot) ? root.resolve(realRoot.relativize(met.real)) : null);
-      if (first == null || links == Links.FOLLOW || (isInput(met.path) && !isInput(first))) {
+      if (first == null || links == Links.FOLLOW || isOnlyNameOfDay(met, first)) {
         firstPaths.put(met.real, met.path);
         add(met.path, Files.isDirectory(met.path));
       } else {
@@ -138,6 +141,13 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
     return FileVisitResult.CONTINUE;
   }
 
+  /** Without a date, a link into a hidden folder may as well lead to a backup of the rest. */
+  private boolean isOnlyNameOfDay(Met met, Path first) {
+    return isInput(met.path)
+        && !isInput(first)
+        && Days.of(slashed(root.relativize(requireNonNull(met.link)))) != Days.UNDATED;
+  }
+
   private boolean isInput(Path path) {
     return Paths.names(slashed(root.relativize(path))).stream().allMatch(InputNames::isInput);
   }
@@ -176,8 +186,13 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
       fault(
           met.path,
           new IOException(
-              "the link %s leads to %s, which this put has already, so a job would read it twice; add --links skip, or --links follow to store both"
-                  .formatted(met.link, first)));
+              "the link %s leads to %s, which this put has already, %s; add --links skip, or --links follow to store both"
+                  .formatted(
+                      met.link,
+                      first,
+                      isInput(first)
+                          ? "so a job would read it twice"
+                          : "under a name that jobs leave out")));
     } else {
       skippedLinks.add(met.path);
     }

@@ -66,7 +66,9 @@ final class Judges implements AutoCloseable {
   boolean judgeWhole(int file, byte[] start) throws IOException {
     if (start.length < Upload.POOLED_BYTES && !needsIndex(file, start)) {
       if (start.length > 0) {
-        lookForHole(file, start, start.length);
+        if (FileKind.of(start, start.length) != FileKind.PARQUET) {
+          lookForHole(file, start, start.length);
+        }
         judgeLater(gather(file, start));
       } else {
         reportEnding(file, new TextEdges(), null);
@@ -86,7 +88,7 @@ final class Judges implements AutoCloseable {
 
   /** Shown a sync's text before its judge is, who may pass over whole tables of it. */
   void lookForHole(int file, byte[] text, int length) {
-    if (source.merging != null && Ending.showsHole(source.files.get(file).name(), text, length)) {
+    if (source.merging != null && Ending.hasZeros(text, length)) {
       holed.add(file);
     }
   }
@@ -200,7 +202,10 @@ final class Judges implements AutoCloseable {
               file.name(), file.bytes(), file::open, readingOf(file.name()), Crew.transferBudget());
       try {
         source.merging.ended(
-            file, holed.contains(number) ? Ending.HOLED : Ending.of(whole, seen, problem));
+            file,
+            holed.contains(number) && Ending.shouldBeText(file.name(), problem)
+                ? Ending.HOLED
+                : Ending.of(whole, seen, problem));
       } catch (IOException e) {
         source.merging.failed(file, e);
       }

@@ -52,6 +52,16 @@ public final class PutReadings {
     return given;
   }
 
+  /** Each option that was given, as if it were the only one. */
+  public List<PutReadings> oneByOne() {
+    return given == null
+        ? List.of()
+        : given.getAllFields().entrySet().stream()
+            .map(one -> TextOptions.newBuilder().setField(one.getKey(), one.getValue()).build())
+            .map(one -> new PutReadings(one, earlier))
+            .toList();
+  }
+
   /** Whether a file that is read so has all the options that were given. */
   public boolean areAmong(TextOptions stored) {
     return OptionMerge.areAlike(underGiven(stored), stored);

@@ -47,16 +47,12 @@ final class SyncPlan {
   private final Set<String> unlisted = new HashSet<>();
   private final Set<String> empty = new HashSet<>();
 
-  /** Some stored file is read as the options say, so they are no correction of the whole folder. */
-  private final boolean usualOptions;
+  private final OwnOptions ownOptions;
 
   SyncPlan(SyncSource source, StoredFolder stored, SyncOptions options) throws IOException {
     this.stored = stored;
     this.options = options;
-    usualOptions =
-        stored.files.values().stream()
-            .anyMatch(
-                file -> file.getSize() > 0 && options.put().readings().areAmong(file.getReading()));
+    ownOptions = new OwnOptions(stored, options);
     Set<String> composed = new HashSet<>();
     SourceListing listing = source.list();
     listing.faults.forEach(
@@ -114,15 +110,8 @@ final class SyncPlan {
       empty.add(file.name());
     }
     StampedFile old = stored.files.get(file.name());
-    if (old != null
-        && usualOptions
-        && options.put().readings().contradictUnasked(old.getReading())) {
-      step.faults.put(
-          file.name(),
-          new IOException(
-              "%s has options of its own, %s. To keep them, leave it out of this sync; to give it these instead, add --drop-options"
-                  .formatted(
-                      Paths.join(stored.path, file.name()), OptionWords.of(old.getReading()))));
+    if (old != null) {
+      keepOwnOptions(step, old);
     }
     StampedFile twin = possibleTwin(file);
     if (twin == null
@@ -133,10 +122,24 @@ final class SyncPlan {
     }
   }
 
+  private void keepOwnOptions(SyncStep step, StampedFile old) {
+    if (ownOptions.wouldBeLostBy(old.getReading())) {
+      step.faults.put(
+          old.getName(),
+          new IOException(
+              "%s has options of its own, %s. To keep them, leave it out of this sync; to give it these instead, add --drop-options"
+                  .formatted(
+                      Paths.join(stored.path, old.getName()), OptionWords.of(old.getReading()))));
+    }
+  }
+
   private void addMissing(StampedFile file) {
     SyncStep step = stepOf(file.getName());
     if (options.missing() == SyncOptions.Missing.DELETE) {
       step.removed.add(file);
+      if (isDated(file.getName()) && isData(file.getName()) && hasNewFileOfDay(step, file)) {
+        keepOwnOptions(step, file);
+      }
     } else if (options.missing() == SyncOptions.Missing.KEEP_WHOLE_DAYS
         && step.isDay()
         && isData(file.getName())
@@ -156,6 +159,15 @@ final class SyncPlan {
             .add(file);
       }
     }
+  }
+
+  /** If so, the day may have been exported again under another name. */
+  private boolean hasNewFileOfDay(SyncStep step, StampedFile old) {
+    return ownOptions.wouldBeLostBy(old.getReading())
+        && step.due.stream()
+            .map(SourceFile::name)
+            .filter(name -> isData(name) && !stored.files.containsKey(name))
+            .anyMatch(name -> dayOf(name) == dayOf(old.getName()));
   }
 
   /** The stored files that this may be, renamed. Two days may well have equal bytes. */
@@ -213,47 +225,17 @@ final class SyncPlan {
     }
   }
 
-  /** A mount point is there without its share, but has none of its files. */
   private void findUnmounted(SyncSource source, Set<String> folders) {
-    List<String> data = names.stream().filter(SyncPlan::isData).toList();
-    List<String> gone =
-        stored.files.keySet().stream().filter(name -> isGone(name) && isData(name)).toList();
-    if (gone.isEmpty()) {
-      return;
-    }
-    Set<String> bare = SourceListing.foldersOf(gone.stream());
-    bare.removeAll(SourceListing.foldersOf(data.stream().filter(stored.files::containsKey)));
-    var lacked = new TreeSet<>(gone);
+    var check = new BareMountPoints(stored, names, empty, this::isGone);
     for (String folder : folders) {
-      String name = stored.spelling(folder);
-      if (bare.contains(name) && !mayReplace(dataIn(name, names), dataIn(name, lacked))) {
+      if (check.mayBeOne(stored.spelling(folder))) {
         unseenFolder(
             folder,
             new IOException(
-                "the folder %s in %s has none of its stored files. Is it mounted? If they are meant to go, remove the folder too"
+                "the folder %s in %s lacks most of its stored files. Is it mounted? If they are meant to go, remove the folder too, or them with `deskfarm rm`"
                     .formatted(folder, source)));
       }
     }
-  }
-
-  private static List<String> dataIn(String folder, NavigableSet<String> files) {
-    String prefix = folder.isEmpty() ? "" : folder + "/";
-    return files.tailSet(prefix).stream()
-        .takeWhile(name -> name.startsWith(prefix))
-        .filter(SyncPlan::isData)
-        .toList();
-  }
-
-  /** Whether all-new files can be another export of the old, and not strays in a mount point. */
-  private boolean mayReplace(List<String> fresh, List<String> old) {
-    boolean onlyTables = old.stream().allMatch(Ending::isNameOfTable);
-    return days(fresh) >= days(old)
-        && fresh.stream()
-            .anyMatch(name -> Ending.isNameOfTable(name) || !(onlyTables || empty.contains(name)));
-  }
-
-  private long days(List<String> files) {
-    return files.stream().filter(this::isDated).map(this::dayOf).distinct().count();
   }
 
   private boolean isDated(String name) {

@@ -31,7 +31,7 @@ public record Ending(String flaw, boolean certain) {
       new Ending("it has a stretch of zero bytes, as an interrupted copy does", false);
 
   /** Any page of 4 kB that was never written holds one such block, wherever the blocks begin. */
-  private static final byte[] HOLE = new byte[2048];
+  static final byte[] HOLE = new byte[2048];
 
   private static final Ending UNENDED =
       new Ending("its last row has no line break, and nothing shows it to be whole", false);
@@ -91,14 +91,19 @@ public record Ending(String flaw, boolean certain) {
     return readAgain(file, kind, problem);
   }
 
-  /** Whether this part of a file that is named as rows has zeros where text should be. */
-  public static boolean showsHole(String name, byte[] text, int length) {
+  /** Whether this part of a file has a stretch of zeros. */
+  public static boolean hasZeros(byte[] text, int length) {
     for (int at = 0; at + HOLE.length <= length; at += HOLE.length) {
       if (Arrays.equals(text, at, at + HOLE.length, HOLE, 0, HOLE.length)) {
-        return LastRow.isNameOfRows(PACKED_NAME.matcher(name).replaceFirst(""));
+        return true;
       }
     }
     return false;
+  }
+
+  /** Whether such a stretch is a hole: the file is named as rows, or was judged to be a table. */
+  public static boolean shouldBeText(String name, @Nullable String problem) {
+    return problem == null || LastRow.isNameOfRows(PACKED_NAME.matcher(name).replaceFirst(""));
   }
 
   /** Whether a name is that of a table's file, packed or not. */
@@ -160,6 +165,8 @@ public record Ending(String flaw, boolean certain) {
     if (text.tail.endsWith("\0")) {
       boolean binary = INNER_ZERO.matcher(text.head).find() || INNER_ZERO.matcher(text.tail).find();
       return binary && !isNameOfTable(name) ? WHOLE : IN_ZEROS;
+    } else if (text.hasZeros && shouldBeText(name, problem)) {
+      return HOLED;
     } else if (problem != null && problem.contains(RowSplitter.NEVER_CLOSED)) {
       return IN_QUOTES;
     }

@@ -17,6 +17,11 @@ public final class TextEdges {
   /** Whether the text has been read to its end. */
   boolean ended;
 
+  /** Whether what has been read has a stretch of zero bytes. */
+  boolean hasZeros;
+
+  private int zeros;
+
   /** Of a file whose bytes are its text. */
   static TextEdges of(FileBytes plain) throws IOException {
     int length = (int) Math.min(plain.size(), BYTES);
@@ -45,6 +50,10 @@ public final class TextEdges {
   }
 
   private void add(byte[] bytes, int offset, int count) {
+    for (int at = offset; at < offset + count && !hasZeros; at++) {
+      zeros = bytes[at] == 0 ? zeros + 1 : 0;
+      hasZeros = zeros == Ending.HOLE.length;
+    }
     int some = Math.min(count, BYTES);
     if (head.isEmpty()) {
       head = new String(bytes, offset, some, ISO_8859_1);

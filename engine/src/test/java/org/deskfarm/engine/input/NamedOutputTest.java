@@ -1,6 +1,5 @@
 package org.deskfarm.engine.input;
 
-import org.deskfarm.format.wire.Task;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -21,6 +20,7 @@ import org.deskfarm.format.text.Misfits;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Quoting;
+import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;

@@ -1,12 +1,12 @@
 package org.deskfarm.format.text;
 
-import org.deskfarm.format.wire.Program;
-import org.deskfarm.format.wire.TaskOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.Quoting;
+import org.deskfarm.format.wire.TaskOrBuilder;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TextOptions;
 
@@ -153,7 +153,9 @@ public final class Misfits {
       options.setQuoting(has(tabs, BARE) ? Quoting.UNQUOTED : Quoting.DOUBLED);
     }
     options.setDelimiter(likely.length() == 1 ? likely : "");
-    options.getOutputBuilder().setTabInCsv(PlainRows.tabInCsv((bits & ~OWN_TABS) >> PLAIN, options));
+    options
+        .getOutputBuilder()
+        .setTabInCsv(PlainRows.tabInCsv((bits & ~OWN_TABS) >> PLAIN, options));
     return options.build();
   }
 
