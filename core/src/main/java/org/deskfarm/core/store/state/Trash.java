@@ -1,5 +1,6 @@
 package org.deskfarm.core.store.state;
 
+import java.util.stream.Collectors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,11 +83,12 @@ public final class Trash {
   void add(String path, Inode node, boolean replaced, Sharing closures, long leftAt) {
     enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced, closures, leftAt));
     if (replaced) {
+Set<String> payers = payersOf(node);
       var versions =
           items.stream()
               .filter(item -> item.replaced && item.path.equals(path))
               .filter(item -> item.node.owner.equals(node.owner))
-              .filter(item -> payerOf(item.node).equals(payerOf(node)))
+              .filter(item -> payersOf(item.node).equals(payers))
               .toList();
       versions.stream()
           .limit(Math.max(0, versions.size() - REPLACED_VERSIONS))
@@ -95,8 +97,8 @@ public final class Trash {
     }
   }
 
-  private static List<String> payerOf(Inode output) {
-    return output.files().limit(1).map(file -> file.payer).toList();
+  private static Set<String> payersOf(Inode output) {
+    return output.files().map(file -> file.payer).collect(Collectors.toSet());
   }
 
   /** What was removed from this path or below it, oldest first. */

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.tags;
 
+import org.deskfarm.format.wire.PrincipalSet;
+import org.deskfarm.core.store.state.Principals;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -62,7 +64,12 @@ final class NamedFiles {
     }
 
     Sharing sharing() {
-      return closed(node, closures);
+      Sharing sharing = closed(node, closures);
+      boolean guests = node.origin != null && parent != null && !parent.node.owner.equals(Inode.SHARED) && !parent.node.owner.equals(node.owner);
+      // A tag names no job, and an output that passed for none would be its owner's to rewrite.
+      return guests && sharing.getInputReadersCount() == 0
+          ? sharing.toBuilder().addInputReaders(PrincipalSet.newBuilder().addPrincipals(Principals.EVERYONE)).build()
+          : sharing;
     }
 
     TaggedFolder describe() {

@@ -158,6 +158,16 @@ final class WritersTest {
   }
 
   @Test
+  void norIfHeHasPutAMarkerOfHisOwnInIt() {
+    store.run("ann job /claims/out", "bob put /claims/out/_SUCCESS");
+    long hers = store.catalogue.writerOf("/claims/out");
+    for (int night = 0; night < 5; night++) {
+      store.run("bob job /claims/out");
+    }
+    assertThat(store.catalogue.storedOutputs().toLongArray()).contains(hers);
+  }
+
+  @Test
   void aFolderThatHisJobMakesAgainIsHers() {
     store.run(
         "bob job /claims/out",

@@ -1,5 +1,7 @@
 package org.deskfarm.core.store.tags;
 
+import org.deskfarm.format.wire.TaggedFolder;
+import org.deskfarm.core.store.state.Principals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -33,12 +35,30 @@ final class TaggedRightsTest {
         .satisfies(set -> assertThat(set.getPrincipalsList()).containsExactly("ann", "bob"));
   }
 
-  private Sharing ofRemoved() throws IOException {
+  /** Or it would come back as a place of his own, to write in when he is no longer welcome. */
+  @Test
+  void aGuestsOutputIsMarkedAsAnOutputThoughItHasNoLimit() throws IOException {
+    store.run("ann put /team a", "ann share-write /team bob", "bob job /team/out");
+    List<TaggedFolder> folders = new ArrayList<>();
+    tags().forEach(tag -> folders.addAll(tag.getFoldersList()));
+    assertThat(folders).filteredOn(folder -> folder.getName().equals("out")).isNotEmpty()
+        .allSatisfy(folder -> assertThat(folder.getSharing().getInputReadersList()).singleElement()
+            .satisfies(set -> assertThat(set.getPrincipalsList()).containsExactly(Principals.EVERYONE)));
+  }
+
+  private List<Tag> tags() throws IOException {
     List<TagWalk.Made> made = new ArrayList<>();
     TagWalk.ofAll(store.catalogue).step(Integer.MAX_VALUE, made::add);
-    var found = Sharing.newBuilder();
+    List<Tag> tags = new ArrayList<>();
     for (TagWalk.Made each : made) {
-      Tag tag = Tag.parseFrom(each.tag());
+      tags.add(Tag.parseFrom(each.tag()));
+    }
+    return tags;
+  }
+
+  private Sharing ofRemoved() throws IOException {
+    var found = Sharing.newBuilder();
+    for (Tag tag : tags()) {
       tag.getFilesList().stream()
           .filter(file -> file.getParent() == TaggedTree.TRASH)
           .forEach(file -> found.mergeFrom(file.getSharing()));
