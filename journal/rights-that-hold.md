@@ -49,4 +49,4 @@ The trash goes by path, and a path may have had several folders.
 
 - A part is closed to a name and not to a person. Sharing its folder with that person's group opens it.
 - `rm` ends a name's rights, so what is put there next has its folder's.
-- `unshare` under a part's new name misses that part inside a trashed version of a whole folder above it.
+- `unshare` of a file that was renamed by itself doesn't reach its namesake inside a trashed folder, which counts as another file.

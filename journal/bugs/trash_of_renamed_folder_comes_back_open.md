@@ -6,10 +6,10 @@
 
 **Cause.** The trash goes by the path that a thing had when it left.
 
-**Fix.** An item also notes where moves have taken that path, and `unshare` goes by both.
+**Fix.** An item also notes where moves have taken that path, and those of folders in it (`LaterMoves`), and `unshare` goes by both.
 
-**Test.** `AbsentPartsTest.unshareReachesWhatLeftTheFolderUnderItsOldName`
+**Test.** `AbsentPartsTest.unshareReachesWhatLeftTheFolderUnderItsOldName`, `andThePartInAnEarlierVersionOfTheFolderAbove`
 
-**Cost.** Each `mv` compares one prefix for each item in the trash.
+**Cost.** Each `mv` compares two prefixes for each item in the trash.
 
-**Left.** A trashed version of a whole folder keeps its parts' old names and rights. Following those would take a log of all moves for as long as the trash is kept.
+**On the way.** The first fix followed only the item's own path, and so missed a renamed part inside an earlier version of the whole folder. Single files inside an item are not followed: moving them one by one would cost the square of their number.

@@ -85,7 +85,7 @@ record OwnerChange(Namespace names, Clearance clearance, String path, String fro
     names.trash.rewrite(
         item -> {
           if (own.contains(item)) {
-            item.editPartAt(item.path(), path, part -> give(part, names.trash.usage));
+            item.editPartAt(path, part -> give(part, names.trash.usage));
           }
         });
     boolean anyStays =

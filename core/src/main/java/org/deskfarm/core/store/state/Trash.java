@@ -36,19 +36,16 @@ public final class Trash {
   /** See {@code TrashFact}. */
   public record Item(
       String path, Inode node, long expires, boolean replaced, Sharing closures, long leftAt) {
-    /**
-     * Changes as much of it as would be at or below a path if it had this name, and says whether
-     * any is. For {@link #rewrite}.
-     */
-    boolean editPartAt(String name, String other, Consumer<Inode> change) {
-      List<String> way =
-          Spellings.within(name, other)
-              ? List.of()
-              : Spellings.within(other, name) ? Spellings.wayIn(node, name, other) : null;
-      if (way != null) {
-        node.edit(way, change);
+    /** Changes as much of it as was at or below a path. For {@link #rewrite}. */
+    void editPartAt(String other, Consumer<Inode> change) {
+      if (Spellings.within(path, other)) {
+        change.accept(node);
+      } else if (Spellings.within(other, path)) {
+        List<String> way = Spellings.wayIn(node, path, other);
+        if (way != null) {
+          node.edit(way, change);
+        }
       }
-      return way != null;
     }
   }
 
@@ -67,8 +64,7 @@ public final class Trash {
   /** Oldest first. */
   private final Set<Item> items = new LinkedHashSet<>();
 
-  /** By an item's node: see {@code TrashFact.moved_to}. */
-  private final Map<Inode, String> moved = new HashMap<>();
+  /** By an item's node. Most have none. */ private final Map<Inode, LaterMoves> moved = new HashMap<>();
 
   private long footprint;
   private long changes;
@@ -109,32 +105,28 @@ Set<String> payers = payersOf(node);
   /** Takes an item out with its holds. */
   void take(Item item) {
     items.remove(item);
-    setPathNow(item, item.path);
+    setMoves(item, LaterMoves.NONE);
     usage.remove(item.node);
     changes++;
     footprint -= Footprint.ofName(item.path.length()) + item.node.footprint();
   }
 
-  /** So that what is done to the rights under the new name reaches what left under the old. */
+  /** To be told of each move in the tree. */
   void follow(String from, String to) {
     for (Item item : items) {
-      String now = pathNow(item);
-      if (Paths.within(now, from)) {
-        setPathNow(item, to + now.substring(from.length()));
-      }
+      setMoves(item, movesOf(item).after(item, from, to));
     }
   }
 
-  String pathNow(Item item) {
-    return moved.getOrDefault(item.node, item.path);
+  LaterMoves movesOf(Item item) {
+    return moved.getOrDefault(item.node, LaterMoves.NONE);
   }
 
-  private void setPathNow(Item item, String path) {
-    String old = moved.remove(item.node);
-    footprint -= old == null ? 0 : Footprint.ofName(old.length());
-    if (!path.equals(item.path)) {
-      moved.put(item.node, path);
-      footprint += Footprint.ofName(path.length());
+  private void setMoves(Item item, LaterMoves moves) {
+    LaterMoves old = movesOf(item);
+    if (!old.equals(moves)) {
+      footprint += moves.footprint() - old.footprint();
+      moved.compute(item.node, (_, _) -> moves.equals(LaterMoves.NONE) ? null : moves);
     }
   }
 
@@ -273,7 +265,7 @@ Set<String> payers = payersOf(node);
   void save(Snapshot.Writer out) {
     for (Item item : items) {
       var fact = TrashFact.newBuilder().setPath(item.path).setExpires(item.expires);
-      fact.setMovedTo(moved.getOrDefault(item.node, ""));
+      fact.addAllMoves(movesOf(item).moves());
       if (item.closures.getSerializedSize() > 0) {
         fact.setClosures(item.closures);
       }
@@ -295,16 +287,16 @@ Set<String> payers = payersOf(node);
               fact.getClosures(),
               fact.getLeftAt());
       enter(item);
-      setPathNow(item, fact.getMovedTo().isEmpty() ? item.path : fact.getMovedTo());
+      setMoves(item, new LaterMoves(fact.getMovesList()));
     }
   }
 
   private void renew(UnaryOperator<Item> change) {
     for (Item item : List.copyOf(items)) {
-      String now = pathNow(item);
+      LaterMoves moves = movesOf(item);
       take(item);
       enter(change.apply(item));
-      setPathNow(item, now);
+      setMoves(item, moves);
     }
   }
 

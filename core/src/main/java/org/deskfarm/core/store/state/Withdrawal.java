@@ -102,11 +102,8 @@ final class Withdrawal {
             part.setSharing(sharing);
           }
         };
-    names.trash.rewrite(
-        item ->
-            Stream.of(item.path(), names.trash.pathNow(item))
-                .filter(name -> Spellings.within(path, name))
-                .forEach(name -> item.editPartAt(name, path, lower)));
+    names.trash.rewrite(item -> Stream.concat(Stream.of(path), names.trash.movesOf(item).formerNames(path))
+      .filter(name -> Spellings.within(name, item.path())).forEach(name -> item.editPartAt(name, lower)));
   }
 
   private void withdraw(Inode top, String owner, boolean closes, Clearance clearance) {
@@ -139,22 +136,15 @@ final class Withdrawal {
   private void inTrash(String path, String owner, boolean closes, Clearance clearance) {
     names.trash.rewrite(
         item -> {
-          boolean found =
-              item.editPartAt(
-                  item.path(),
-                  path,
-                  part -> withdraw(part, owner, closes || !part.equals(item.node()), clearance));
-          if (!found) {
-            // It would come back to its old place, which may be more open.
-            item.editPartAt(
-                names.trash.pathNow(item), path, part -> withdraw(part, owner, true, clearance));
-          }
+          item.editPartAt(path, part -> withdraw(part, owner, closes || !part.equals(item.node()), clearance));
+          // It would come back to its old place, which may be more open.
+          names.trash.movesOf(item).formerNamesAtOrBelow(path)
+              .forEach(name -> item.editPartAt(name, part -> withdraw(part, owner, true, clearance)));
         });
     names.trash.rewriteClosures(
         item ->
             item.closures().getInputReadersCount() > 0
-                    && (Spellings.within(item.path(), path)
-                        || Spellings.within(names.trash.pathNow(item), path))
+                    && Stream.concat(Stream.of(path), names.trash.movesOf(item).formerNamesAtOrBelow(path)).anyMatch(name -> Spellings.within(item.path(), name))
                     && clearance.governs(item.node().owner)
                 ? Sharings.narrowed(item.closures(), principal).build()
                 : item.closures());

@@ -103,6 +103,16 @@ final class AbsentPartsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"/d/health", "/d/health/a"})
+  void andThePartInAnEarlierVersionOfTheFolderAbove(String closed) {
+    store.run("ann share /c bob", "ann put /c m/a o/a", "ann mv /c/m /c/health", "ann mv /c /d");
+    store.restart();
+    store.run("ann unshare " + closed + " bob", "ann restore /c");
+    assertThat(readers("/c/m/a")).containsExactly("ann");
+    assertThat(readers("/c/o/a")).containsExactly("ann", "bob");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"writer mv /c/m /c/n", "writer rm /c/m"})
   void anOutputStaysClosedIfItsFolderGoesWhileTheJobRuns(String change) {
     store.run("ann share /c bob", "ann share-write /c writer", "ann unshare /c/m bob");
