@@ -5,7 +5,6 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 ## The coordinator, jobs and rights
 
-- `FolderMerge.place` checks each file's whole path again, and spends little of the budget. In the tester's runs of the large sync, 0.4.0 stalled but committed, and the draft exited 3.
 - The notices of `rm` and `unshare` are made inside `apply`, outside the guard. A new leader cuts all waiting queries in one turn.
 - `Inode.revise` changes a verdict under running jobs.
 - Jobs on over 4 GB of 0.4.0's files go by that release's totals until a writer queries or describes them.

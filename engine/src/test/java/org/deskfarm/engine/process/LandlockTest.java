@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -207,6 +209,28 @@ class LandlockTest {
     assertThat(run("sh", "-c", script, "sh", "@two words -- x"))
         .startsWith("child of " + ProcessHandle.current().pid() + ", given @two words -- ")
         .hasLineCount(1);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "confined_job_sees_anothers_command",
+      rank = Rank.SECURITY,
+      summary = "A job can see the command lines of other users' tasks that run on the same PC.",
+      failsWith = "not to contain.*her-secret")
+  void oneUsersChildSeesNoCommandLineOfAnothers() throws IOException {
+    Process hers =
+        launcher
+            .forOwner("ann")
+            .start(
+                new ProcessBuilder("sh", "-c", "echo; read line", "her-secret")
+                    .directory(folder.toFile()));
+    try {
+      assertThat(hers.getInputStream().read()).isEqualTo('\n');
+      launcher = launcher.forOwner("bob");
+      assertThat(run("cat", "/proc/" + hers.pid() + "/cmdline")).doesNotContain("her-secret");
+    } finally {
+      hers.destroy();
+    }
   }
 
   private String run(String... command) throws IOException {

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 import org.deskfarm.format.wire.Move;
 
 /**
- * Where moves have taken the names of a thing in the trash, so that what is done to the rights under
- * a new name reaches what left under the old.
+ * Where moves have taken the names of a thing in the trash, so that what is done to the rights
+ * under a new name reaches what left under the old.
  *
  * @param moves from the thing's own path, and from those of folders in it. Empty if none has moved
  */
@@ -31,7 +31,9 @@ record LaterMoves(List<Move> moves) {
         String part = rebased(from, each.getTo(), each.getFrom());
         Inode node = item.node().find(Paths.names(part.substring(item.path().length())));
         // Not each file, or moving them one by one would cost the square of their number.
-        if (node != null && node.isFolder() && before.stream().noneMatch(other -> other.getFrom().equals(part))) {
+        if (node != null
+            && node.isFolder()
+            && before.stream().noneMatch(other -> other.getFrom().equals(part))) {
           after.add(move(part, to));
         }
       }
@@ -42,7 +44,8 @@ record LaterMoves(List<Move> moves) {
   /** What this path was called. */
   Stream<String> formerNames(String path) {
     return moves.stream()
-        .filter(each -> !each.getFrom().equals(each.getTo()) && Spellings.within(path, each.getTo()))
+        .filter(
+            each -> !each.getFrom().equals(each.getTo()) && Spellings.within(path, each.getTo()))
         .map(each -> rebased(path, each.getTo(), each.getFrom()));
   }
 
@@ -51,7 +54,9 @@ record LaterMoves(List<Move> moves) {
     return Stream.concat(
         formerNames(path),
         moves.stream()
-            .filter(each -> Spellings.within(each.getTo(), path) && !Spellings.within(each.getFrom(), path))
+            .filter(
+                each ->
+                    Spellings.within(each.getTo(), path) && !Spellings.within(each.getFrom(), path))
             .map(Move::getFrom));
   }
 

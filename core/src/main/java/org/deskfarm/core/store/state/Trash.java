@@ -1,6 +1,5 @@
 package org.deskfarm.core.store.state;
 
-import java.util.stream.Collectors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.deskfarm.format.wire.Listing;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.StoreFact;
@@ -64,7 +64,8 @@ public final class Trash {
   /** Oldest first. */
   private final Set<Item> items = new LinkedHashSet<>();
 
-  /** By an item's node. Most have none. */ private final Map<Inode, LaterMoves> moved = new HashMap<>();
+  /** By an item's node. Most have none. */
+  private final Map<Inode, LaterMoves> moved = new HashMap<>();
 
   private long footprint;
   private long changes;
@@ -79,7 +80,7 @@ public final class Trash {
   void add(String path, Inode node, boolean replaced, Sharing closures, long leftAt) {
     enter(new Item(path, node, clock.elapsed + KEPT_MILLIS, replaced, closures, leftAt));
     if (replaced) {
-Set<String> payers = payersOf(node);
+      Set<String> payers = payersOf(node);
       var versions =
           items.stream()
               .filter(item -> item.replaced && item.path.equals(path))

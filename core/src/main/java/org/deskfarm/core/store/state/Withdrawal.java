@@ -102,8 +102,11 @@ final class Withdrawal {
             part.setSharing(sharing);
           }
         };
-    names.trash.rewrite(item -> Stream.concat(Stream.of(path), names.trash.movesOf(item).formerNames(path))
-      .filter(name -> Spellings.within(name, item.path())).forEach(name -> item.editPartAt(name, lower)));
+    names.trash.rewrite(
+        item ->
+            Stream.concat(Stream.of(path), names.trash.movesOf(item).formerNames(path))
+                .filter(name -> Spellings.within(name, item.path()))
+                .forEach(name -> item.editPartAt(name, lower)));
   }
 
   private void withdraw(Inode top, String owner, boolean closes, Clearance clearance) {
@@ -136,15 +139,22 @@ final class Withdrawal {
   private void inTrash(String path, String owner, boolean closes, Clearance clearance) {
     names.trash.rewrite(
         item -> {
-          item.editPartAt(path, part -> withdraw(part, owner, closes || !part.equals(item.node()), clearance));
+          item.editPartAt(
+              path, part -> withdraw(part, owner, closes || !part.equals(item.node()), clearance));
           // It would come back to its old place, which may be more open.
-          names.trash.movesOf(item).formerNamesAtOrBelow(path)
-              .forEach(name -> item.editPartAt(name, part -> withdraw(part, owner, true, clearance)));
+          names
+              .trash
+              .movesOf(item)
+              .formerNamesAtOrBelow(path)
+              .forEach(
+                  name -> item.editPartAt(name, part -> withdraw(part, owner, true, clearance)));
         });
     names.trash.rewriteClosures(
         item ->
             item.closures().getInputReadersCount() > 0
-                    && Stream.concat(Stream.of(path), names.trash.movesOf(item).formerNamesAtOrBelow(path)).anyMatch(name -> Spellings.within(item.path(), name))
+                    && Stream.concat(
+                            Stream.of(path), names.trash.movesOf(item).formerNamesAtOrBelow(path))
+                        .anyMatch(name -> Spellings.within(item.path(), name))
                     && clearance.governs(item.node().owner)
                 ? Sharings.narrowed(item.closures(), principal).build()
                 : item.closures());

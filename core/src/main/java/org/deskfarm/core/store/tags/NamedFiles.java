@@ -1,7 +1,5 @@
 package org.deskfarm.core.store.tags;
 
-import org.deskfarm.format.wire.PrincipalSet;
-import org.deskfarm.core.store.state.Principals;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,9 +13,11 @@ import org.deskfarm.core.store.state.CommitDraft;
 import org.deskfarm.core.store.state.Inode;
 import org.deskfarm.core.store.state.Namespace;
 import org.deskfarm.core.store.state.Paths;
+import org.deskfarm.core.store.state.Principals;
 import org.deskfarm.core.store.state.RecoveredFolders;
 import org.deskfarm.core.store.state.TaggedTree;
 import org.deskfarm.format.wire.Naming;
+import org.deskfarm.format.wire.PrincipalSet;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.TaggedFolder;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +65,16 @@ final class NamedFiles {
 
     Sharing sharing() {
       Sharing sharing = closed(node, closures);
-      boolean guests = node.origin != null && parent != null && !parent.node.owner.equals(Inode.SHARED) && !parent.node.owner.equals(node.owner);
+      boolean guests =
+          node.origin != null
+              && parent != null
+              && !parent.node.owner.equals(Inode.SHARED)
+              && !parent.node.owner.equals(node.owner);
       // A tag names no job, and an output that passed for none would be its owner's to rewrite.
       return guests && sharing.getInputReadersCount() == 0
-          ? sharing.toBuilder().addInputReaders(PrincipalSet.newBuilder().addPrincipals(Principals.EVERYONE)).build()
+          ? sharing.toBuilder()
+              .addInputReaders(PrincipalSet.newBuilder().addPrincipals(Principals.EVERYONE))
+              .build()
           : sharing;
     }
 

@@ -1,16 +1,16 @@
 package org.deskfarm.core.store.tags;
 
-import org.deskfarm.format.wire.TaggedFolder;
-import org.deskfarm.core.store.state.Principals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.deskfarm.core.store.state.Principals;
 import org.deskfarm.core.store.state.TaggedTree;
 import org.deskfarm.core.store.state.TypedStore;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.Tag;
+import org.deskfarm.format.wire.TaggedFolder;
 import org.junit.jupiter.api.Test;
 
 /** What a recovery brings back from the trash or a snapshot has only the rights in its tags. */
@@ -41,9 +41,17 @@ final class TaggedRightsTest {
     store.run("ann put /team a", "ann share-write /team bob", "bob job /team/out");
     List<TaggedFolder> folders = new ArrayList<>();
     tags().forEach(tag -> folders.addAll(tag.getFoldersList()));
-    assertThat(folders).filteredOn(folder -> folder.getName().equals("out")).isNotEmpty()
-        .allSatisfy(folder -> assertThat(folder.getSharing().getInputReadersList()).singleElement()
-            .satisfies(set -> assertThat(set.getPrincipalsList()).containsExactly(Principals.EVERYONE)));
+    assertThat(folders)
+        .filteredOn(folder -> folder.getName().equals("out"))
+        .isNotEmpty()
+        .allSatisfy(
+            folder ->
+                assertThat(folder.getSharing().getInputReadersList())
+                    .singleElement()
+                    .satisfies(
+                        set ->
+                            assertThat(set.getPrincipalsList())
+                                .containsExactly(Principals.EVERYONE)));
   }
 
   private List<Tag> tags() throws IOException {
