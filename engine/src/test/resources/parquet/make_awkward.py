@@ -73,3 +73,11 @@ write("wide", {name: [0.5] * 200_000 for name in ["paid.total", "paid", *map(str
 steps = [[n if n % 7 else None for n in range(column, column + 20) for _ in range(1000)] for column in range(400)]
 write("scenarios", {f"p{n}": pa.array(step).cast("string" if n % 2 else "int64") for n, step in enumerate(steps)},
       write_statistics=False, store_schema=False)
+
+# Spark's older calendar has 0001-01-01 two days before everyone else's.
+days = {"opened": pa.array([-719164, 19000], pa.date32()), "closed": pa.array([-141427, 19000], pa.date32())}
+write("spark-legacy", pa.table(days).replace_schema_metadata({"org.apache.spark.legacyDateTime": ""}))
+
+# The schema says that the column of UUIDs has 32-bit integers.
+uuids = write("uuid-of-integers", {"claim": pa.array([bytes(16)], pa.uuid())}, **PLAIN)
+patch(uuids, b"\x15\x0e\x15\x20", b"\x15\x02\x15\x20")

@@ -17,6 +17,22 @@ final class FetchedTablesIT extends InOwnFolders {
   }
 
   @Test
+  void soDoValuesThatLookLikePaddingOrACountOfRows() throws Exception {
+    run("sql", "SELECT unnest(['a', ' ', '(3 rows)', chr(26)]) AS name", "--output=~/names");
+    run("get", "--table", "~/names", local("names.csv"));
+    run("put", local("names.csv"), "~/copy.csv");
+    assertAnswer("SELECT count(*) FROM '~/copy.csv'", "4");
+  }
+
+  @Test
+  void soDoDeclaredTypes() throws Exception {
+    put("t.csv", "code,paid\n1.10,1\n1.1,2\n", "--types=code VARCHAR");
+    run("get", "--table", "~/t.csv", local("codes.csv"));
+    run("put", local("codes.csv"), "~/copy.csv");
+    assertAnswer("SELECT count(DISTINCT code) FROM '~/copy.csv'", "2");
+  }
+
+  @Test
   void emptyTextIsQuotedAndNullIsNot() throws Exception {
     put("t.csv", "policy,tariff\n1,K\n2,\n3,Kx\n");
     run(

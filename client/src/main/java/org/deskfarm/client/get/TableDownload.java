@@ -10,19 +10,26 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.deskfarm.client.Progress;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.format.text.OptionsInForce;
+import org.deskfarm.format.wire.ColumnType;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;
 import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.TypedColumn;
 
 /** Makes one local CSV file of stored ones. Their bytes are fetched to this PC's disk first. */
 public final class TableDownload {
+  private static final Set<ColumnType> MOMENTS =
+      EnumSet.of(ColumnType.DATE, ColumnType.TIME, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
+
   private final Download download;
   private final TextOptions options;
   private final List<NamedFile> files;
@@ -76,6 +83,25 @@ public final class TableDownload {
     }
   }
 
+  /**
+   * Those that every file was put with. A date or a time is left to its spelling, since the copy
+   * lacks the options that may be needed to read it.
+   */
+  private List<TypedColumn> declaredTypes() {
+    List<List<TypedColumn>> ofFiles =
+        files.stream()
+            .map(file -> file.getManifest().getReading())
+            .map(own -> own.hasOutput() ? List.<TypedColumn>of() : own.getTypesList())
+            .distinct()
+            .toList();
+    return ofFiles.stream()
+        .flatMap(List::stream)
+        .distinct()
+        .filter(type -> ofFiles.stream().allMatch(own -> own.contains(type)))
+        .filter(type -> !MOMENTS.contains(type.getType()))
+        .toList();
+  }
+
   private TextOptions write(Path fetched, OutputStream out, Progress progress)
       throws IOException, InterruptedException {
     download.join(files, fetched, new byte[0], progress);
@@ -89,7 +115,7 @@ public final class TableDownload {
       var table = new CsvExport(options, out);
       table.addAll(sources);
       table.finish();
-      return table.reading();
+      return table.reading().toBuilder().addAllTypes(declaredTypes()).build();
     } catch (TaskException e) {
       throw new NotATable(String.valueOf(e.getMessage()), e);
     } catch (UncheckedIOException e) {

@@ -8,7 +8,10 @@ import org.deskfarm.format.schema.ValueRange;
  */
 final class ClockTime {
   private static final long MICROS_PER_SECOND = 1_000_000;
-  private static final int GREATEST_OFFSET_HOURS = 18;
+  private static final int MOST_HOURS_AHEAD = 18;
+
+  /** No place is further behind, so 09:00-17:00 is a span of time. */
+  private static final int MOST_HOURS_BEHIND = 12;
 
   /** Since midnight in UTC, if it has an offset. */
   long micros;
@@ -60,7 +63,9 @@ final class ClockTime {
     int hours = number(2);
     int minutes = take(':') || isDigit() ? number(2) : 0;
     micros -= sign * (hours * 60L + minutes) * 60 * MICROS_PER_SECOND;
-    return (hours | minutes) >= 0 && hours <= GREATEST_OFFSET_HOURS && minutes < 60;
+    return (hours | minutes) >= 0
+        && hours <= (sign > 0 ? MOST_HOURS_AHEAD : MOST_HOURS_BEHIND)
+        && minutes < 60;
   }
 
   /** Of up to two digits; -1 if it has too few. */

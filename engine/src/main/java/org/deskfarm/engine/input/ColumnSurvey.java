@@ -242,8 +242,7 @@ final class ColumnSurvey {
       return;
     }
     ValueTrait trait = judge.trait;
-    boolean plainText =
-        type == ColumnType.VARCHAR && (trait == ValueTrait.WORD || trait == ValueTrait.CODED);
+    boolean plainText = type == ColumnType.VARCHAR && TextShapes.PLAIN.contains(trait);
     Text bare = judge.bare();
     facts.add(trait);
     facts.addCurrency(judge.currency);

@@ -28,7 +28,8 @@ import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What pandas, R and Polars note in a Parquet footer about columns that its own types can't say.
+ * What pandas, R, Polars and Spark note in a Parquet footer about columns that its own types can't
+ * say.
  */
 final class FrameTypes {
   private static final int CONTINUATION = -1;
@@ -43,7 +44,17 @@ final class FrameTypes {
   private final Set<String> categorical = new HashSet<>();
   private final List<RangeIndex> indexes = new ArrayList<>();
 
+  private final boolean hasOlderCalendar;
+  private final boolean hasOlderInt96;
+
   FrameTypes(Map<String, String> notes) {
+    String spark = notes.getOrDefault("org.apache.spark.version", "");
+    hasOlderCalendar =
+        notes.containsKey("org.apache.spark.legacyDateTime") || spark.startsWith("2.");
+    hasOlderInt96 =
+        hasOlderCalendar
+            || notes.containsKey("org.apache.spark.legacyINT96")
+            || spark.startsWith("3.0.");
     String arrow = notes.get("ARROW:schema");
     String pandas = notes.get("pandas");
     if (arrow != null) {
@@ -68,6 +79,14 @@ final class FrameTypes {
   /** Whether fastparquet wrote it from categories, by whose order it takes least and greatest. */
   boolean isCategorical(String column) {
     return categorical.contains(column);
+  }
+
+  /**
+   * Whether Spark wrote it in the Julian calendar and with Java's older zones, as it did before its
+   * third version and still does on request.
+   */
+  boolean hasOlderCalendar(boolean int96) {
+    return int96 ? hasOlderInt96 : hasOlderCalendar;
   }
 
   boolean hasZone(String column) {

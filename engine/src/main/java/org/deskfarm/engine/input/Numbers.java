@@ -125,6 +125,12 @@ final class Numbers {
         : BigDecimal.valueOf(digits, scale);
   }
 
+  /** The same, but refuses a number that its writer has rounded to an exponent. */
+  BigDecimal toExact(Column column, Text text) {
+    BigDecimal value = toDecimal(column, text);
+    return value.scale() < 0 ? spelled(column, text, doubtPoints).exact() : value;
+  }
+
   double toDouble(Column column, Text text) {
     boolean isLong = text.length() > MOST_DIGITS - 2;
     double value = isLong ? fullPrecision(text) : Double.NaN;

@@ -127,6 +127,21 @@ final class ParquetColumn implements ParquetValues {
     if (batch.size() == 0) {
       throw file.refusal("the Parquet file is damaged: a column has too few values");
     }
+    file.firstSureDay(schema).ifPresent(this::requireNoDayBefore);
+  }
+
+  private void requireNoDayBefore(long first) {
+    long perDay = unit() == null ? 1 : NANOS_PER_DAY / nanosIn(requireNonNull(unit()));
+    for (int at = 0; at < batch.size(); at++) {
+      if (!isNull(at)
+          && (type == PhysicalType.INT96 ? dayOfInt96(at) : Math.floorDiv(number(at), perDay))
+              < first) {
+        throw file.refusal(
+            schema,
+            "has a day before %s in Spark's older calendar, which differs from ours there; save it with Spark's rebase modes CORRECTED"
+                .formatted(LocalDate.ofEpochDay(first)));
+      }
+    }
   }
 
   /**

@@ -7,6 +7,8 @@ import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnOrder;
 import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.SchemaElement;
@@ -17,9 +19,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -36,6 +40,11 @@ final class ParquetFile implements Closeable {
   private static final String JOINT = "PAR1PAR1";
   private static final int SEARCH_BYTES = 1 << 20;
   private static final int VERIFIED_BYTES = 4 << 20;
+
+  private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
+
+  /** In UTC. Java's older zones all start in 1900. */
+  private static final long FIRST_DAY_OF_ZONES = LocalDate.of(1899, 12, 31).toEpochDay();
 
   /**
    * It would tell users which instructions it uses. Held, since an unused logger forgets its level.
@@ -150,12 +159,35 @@ final class ParquetFile implements Closeable {
               + foreign
               + ", which jobs don't read; save it as text or as plain numbers");
     }
+    if (!isStoredRightly(column)) {
+      throw refusal(
+          column,
+          "stores the type %s as %s, which Parquet doesn't allow; save it again"
+              .formatted(column.logicalType(), column.type()));
+    }
     if (leaves.get(leaf.columnIndex()).repetitionType() == null) {
       throw refusal(
           column,
           "doesn't say whether it may have nulls; with fastparquet, save it with has_nulls=True");
     }
     return column;
+  }
+
+  private static boolean isStoredRightly(ColumnSchema column) {
+    PhysicalType type = column.type();
+    return switch (column.logicalType()) {
+      case LogicalType.DateType _ -> type == PhysicalType.INT32;
+      case LogicalType.TimestampType _ -> type == PhysicalType.INT64;
+      case LogicalType.TimeType _, LogicalType.IntType _ ->
+          type == PhysicalType.INT32 || type == PhysicalType.INT64;
+      case LogicalType.UuidType _,
+          LogicalType.Float16Type _,
+          LogicalType.StringType _,
+          LogicalType.EnumType _,
+          LogicalType.JsonType _ ->
+          ParquetBatch.isBinary(type);
+      case null, default -> true;
+    };
   }
 
   /** The row groups that have rows, and whose middles lie in a range. */
@@ -175,6 +207,19 @@ final class ParquetFile implements Closeable {
             || groups.stream()
                 .map(group -> group.columns().get(leaf).metaData().statistics())
                 .allMatch(known -> known == null || known.isMinMaxDeprecated()));
+  }
+
+  /** The epoch day before which a column's values are in another calendar than ours, if any are. */
+  OptionalLong firstSureDay(ColumnSchema column) {
+    boolean int96 = column.type() == PhysicalType.INT96;
+    if (!frameTypes.hasOlderCalendar(int96)) {
+      return OptionalLong.empty();
+    } else if (column.logicalType() instanceof LogicalType.DateType) {
+      return OptionalLong.of(FIRST_GREGORIAN_DAY);
+    }
+    return int96 || column.logicalType() instanceof LogicalType.TimestampType
+        ? OptionalLong.of(FIRST_DAY_OF_ZONES)
+        : OptionalLong.empty();
   }
 
   boolean hasZone(ColumnSchema column) {

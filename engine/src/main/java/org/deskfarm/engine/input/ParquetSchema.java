@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.deskfarm.engine.TaskException;
@@ -68,7 +69,9 @@ public final class ParquetSchema {
         TypedColumn column =
             typeOf(stored, file).setName(name).setAllNull(isAllNull(stored, groups)).build();
         columns.addColumns(column);
-        ranges.add(file.ordersByValue(stored) ? range(stored, column, groups) : Optional.empty());
+        Optional<ValueRange> range =
+            file.ordersByValue(stored) ? range(stored, column, groups) : Optional.empty();
+        ranges.add(range.filter(known -> isInOurCalendar(known, file.firstSureDay(stored))));
       } catch (TaskException unreadable) {
         // Its reader says why, if the column is ever asked for.
         columns.addColumns(type(ColumnType.UNSUPPORTED).setName(name));
@@ -85,6 +88,12 @@ public final class ParquetSchema {
             .setRows(groups.stream().mapToLong(RowGroup::numRows).sum())
             .addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
     return new FileSchema(columns.build(), summary.build(), null, 0);
+  }
+
+  /** Otherwise a query could skip the values that its reader would refuse. */
+  private static boolean isInOurCalendar(ValueRange micros, OptionalLong firstSureDay) {
+    return firstSureDay.stream()
+        .allMatch(day -> micros.least().doubleValue() >= (double) day * ValueRange.MICROS_PER_DAY);
   }
 
   private static boolean isAllNull(ColumnSchema stored, List<RowGroup> groups) {

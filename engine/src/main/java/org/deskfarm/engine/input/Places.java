@@ -65,7 +65,13 @@ final class Places {
 
   private int find(String name) {
     int place = exact.getOrDefault(name, loose.getOrDefault(loosely(name), MISSING));
-    return place != MISSING ? place : bare.getOrDefault(ColumnNames.withoutLayout(name), MISSING);
+    if (place != MISSING) {
+      return place;
+    }
+    place = bare.getOrDefault(ColumnNames.withoutLayout(name), MISSING);
+    return place >= 0 && ColumnNames.differBySign(name, header.names().get(place))
+        ? MISSING
+        : place;
   }
 
   private static String loosely(String name) {

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.input;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.deskfarm.api.Column;
@@ -83,7 +84,20 @@ final class PlainValues {
           "may be a negative amount or an open range; name the columns of amounts with"
               + " --number-columns");
     }
-    return number != null ? number : value;
+    Text plain = number != null ? number : value;
+    return reading.numbers() == Choice.NAMED ? withoutZerosInFront(plain) : plain;
+  }
+
+  /** As a query reads an amount of fixed width. */
+  private static Text withoutZerosInFront(Text plain) {
+    int first = !plain.isEmpty() && plain.byteAt(0) == '-' ? 1 : 0;
+    if (plain.length() < first + 2
+        || plain.byteAt(first) != '0'
+        || !isDigit(plain.byteAt(first + 1))) {
+      return plain;
+    }
+    BigDecimal amount = SpelledNumber.valueOf(TypedValue.string(plain), "");
+    return amount == null ? plain : Text.of(amount.toPlainString());
   }
 
   static boolean isDigitsAlone(Text value) {

@@ -21,7 +21,7 @@ import org.deskfarm.format.wire.TextOptions;
  * of files that were joined, the rule under a header, and a count of rows. It judges a row by
  * itself and the file's head, so it doesn't matter where the file was cut.
  */
-final class RowFilter {
+public final class RowFilter {
   private static final Pattern RULE = Pattern.compile("-{2,}[-+]*");
   private static final Pattern ROW_COUNT =
       Pattern.compile(
@@ -71,6 +71,17 @@ final class RowFilter {
 
   private static List<byte[]> bytesOf(List<String> texts) {
     return texts.stream().map(text -> text.getBytes(UTF_8)).toList();
+  }
+
+  /** Whether a row of nothing but such values is taken for a blank one. */
+  public static boolean isPadding(Text value) {
+    return firstFilled(value) == value.length();
+  }
+
+  /** Whether a row of just this value is taken for a count of rows. */
+  public static boolean mayCountRows(Text value) {
+    return value.length() >= "(1 row)".length()
+        && ROW_COUNT.matcher(TypedValue.string(value).strip()).matches();
   }
 
   long emptyRows() {

@@ -340,7 +340,10 @@ public final class RowReader extends RecordReader implements RowInput {
 
   /** By the file's head alone. False if the first row passes because nothing speaks against it. */
   boolean provesHeader(List<Column> named) {
-    if (header.declared() || fieldCount == 0) {
+    if (fieldCount == 0) {
+      return true;
+    } else if (header.declared()) {
+      requireNoOtherHeader();
       return true;
     }
     boolean known = named.stream().anyMatch(places::has);
@@ -380,6 +383,19 @@ public final class RowReader extends RecordReader implements RowInput {
     } catch (BadRecordException e) {
       window.line = header.line();
       throw blame(e);
+    }
+  }
+
+  private void requireNoOtherHeader() {
+    if (!options.hasOutput()
+        && !Allowance.LOOKALIKES.isIn(options)
+        && new UsualValues(header).startsWithNames()) {
+      window.line = header.line();
+      throw blame(
+          new BadRecordException(
+              ("the first row has words where the next rows have figures; leave it out with"
+                   + " --skip-rows %d if it is a header, or give --allow lookalikes if it is data")
+                  .formatted(header.line())));
     }
   }
 

@@ -90,13 +90,19 @@ record SpelledNumber(Column column, String written, BigDecimal value) {
     return parts == null ? null : value(parts);
   }
 
-  /** The value times ten to the {@code decimals}, which must be whole. */
-  long scaled(int decimals) {
+  /** The value, unless its writer may have rounded it. */
+  BigDecimal exact() {
     // R writes 100000 as 1e+05 and Java writes 1.0E7, exactly, as long as a double holds all their
     // digits. A spreadsheet writes 123456789012 as 1.23457E+11.
     if (value.scale() < 0 && (written.contains("E+") || value.precision() >= DOUBLE_DIGITS)) {
       throw bad(column, written, "has an exponent, so digits may have been lost");
-    } else if (value.stripTrailingZeros().scale() > decimals) {
+    }
+    return value;
+  }
+
+  /** The value times ten to the {@code decimals}, which must be whole. */
+  long scaled(int decimals) {
+    if (exact().stripTrailingZeros().scale() > decimals) {
       throw bad(
           column,
           written,

@@ -3,6 +3,7 @@ package org.deskfarm.engine.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -16,6 +17,10 @@ import org.deskfarm.format.wire.ValueTrait;
  * names or notes, among which a number is just another text.
  */
 final class TextShapes {
+  /** Of the text that no option makes a number or a date of. */
+  static final Set<ValueTrait> PLAIN =
+      EnumSet.of(ValueTrait.WORD, ValueTrait.CODED, ValueTrait.UNTYPED);
+
   private static final int MOST_PLACEHOLDERS = 32;
   private static final int REMEMBERED_BITS = 7;
   private static final long MIXER = 0x9E3779B97F4A7C15L;
@@ -40,7 +45,7 @@ final class TextShapes {
     return found;
   }
 
-  /** Counts a field that no option makes a number or a date of. It uses the judge again. */
+  /** Counts the {@link #PLAIN} text that the judge has just seen. It uses the judge again. */
   void add(Text field, ValueJudge judge) {
     lead++;
     if (areMany()) {
@@ -48,8 +53,11 @@ final class TextShapes {
     }
     // Ones fit every part of a date or a time but the year, which must be a likely one.
     String ones = DIGIT.matcher(new String(field.toByteArray(), UTF_8)).replaceAll("1");
+    boolean untyped = judge.trait == ValueTrait.UNTYPED;
     boolean coded = isPlainText(ones, judge);
-    if (coded && isPlainText(ones.replace("1111", "2011"), judge)) {
+    if (coded
+        && isPlainText(ones.replace("1111", "2011"), judge)
+        && (untyped || judge.trait != ValueTrait.UNTYPED)) {
       known = known.length == 0 ? new long[1 << REMEMBERED_BITS] : known;
       known[slot(hash(field, false))] = hash(field, false);
     }
@@ -83,8 +91,7 @@ final class TextShapes {
   }
 
   private static boolean isPlainText(String value, ValueJudge judge) {
-    return judge.judge(Text.of(value)) == ColumnType.VARCHAR
-        && (judge.trait == ValueTrait.WORD || judge.trait == ValueTrait.CODED);
+    return judge.judge(Text.of(value)) == ColumnType.VARCHAR && PLAIN.contains(judge.trait);
   }
 
   private static long hash(Text field, boolean anyLength) {

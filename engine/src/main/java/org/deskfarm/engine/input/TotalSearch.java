@@ -146,12 +146,13 @@ final class TotalSearch implements TotalFinder.RowTexts {
 
   private static boolean mayNameCurrency(Text field) {
     boolean digit = false;
-    boolean space = false;
+    boolean apart = false;
     for (int at = 0; at < field.length() && field.length() <= Currencies.LONGEST_AMOUNT; at++) {
       digit |= Character.isDigit(field.byteAt(at));
-      space |= field.byteAt(at) <= ' ';
+      byte next = field.byteAt(at);
+      apart |= next <= ' ' || next == '$' || (next == 'R' && at + 1 == field.length());
     }
-    return digit && space;
+    return digit && apart;
   }
 
   private void follow(long line) {

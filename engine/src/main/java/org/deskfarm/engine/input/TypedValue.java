@@ -87,6 +87,7 @@ public final class TypedValue {
           case FLOAT, DOUBLE -> {
             if (!readNotFinite()) {
               real = numbers.toDouble(VALUE, field);
+              yield type == ColumnType.DOUBLE || Float.isFinite((float) real);
             }
             yield true;
           }
@@ -165,7 +166,7 @@ public final class TypedValue {
     int bits = ColumnTypes.bits(as.getType());
     scale = as.getScale();
     if (as.getPrecision() > ColumnTypes.SHORT_PRECISION) {
-      BigDecimal value = numbers.toDecimal(VALUE, field);
+      BigDecimal value = numbers.toExact(VALUE, field);
       large = holds(as, value) ? value.setScale(scale) : null;
       return large != null;
     }

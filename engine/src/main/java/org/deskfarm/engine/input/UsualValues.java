@@ -57,6 +57,13 @@ final class UsualValues {
         && aboveFigures.stream().map(first::get).allMatch(UsualValues::mayBeUnit);
   }
 
+  /** The same with several words. One alone may stand for a figure that isn't known yet. */
+  boolean startsWithNames() {
+    return startsWithUnits()
+        && rows.getFirst().stream().filter(value -> !HeaderCheck.isNull(value)).distinct().count()
+            > 1;
+  }
+
   private static boolean mayBeUnit(String value) {
     return !value.startsWith("#")
         && (!HeaderCheck.isFigure(value) || THOUSANDS.matcher(value).matches());

@@ -150,7 +150,8 @@ final class ValueJudge {
 
   private ColumnType judgeNumber(Text field) {
     int first = bare.byteAt(0) == '-' ? 1 : 0;
-    if ((bare.length() > first + 1
+    if ((!numbered
+            && bare.length() > first + 1
             && bare.byteAt(first) == '0'
             && Character.isDigit(bare.byteAt(first + 1)))
         || (markWithheld && (has(',') || (pointGroups && has('.'))))) {
@@ -237,7 +238,10 @@ final class ValueJudge {
       }
       return marked ? ValueTrait.NEEDS_DECIMAL_MARK : ValueTrait.CODED;
     }
-    return fitsFormat() || Dates.mayBeDate(bare) ? ValueTrait.NEEDS_DATE_FORMAT : ValueTrait.CODED;
+    if (fitsFormat() || Dates.mayBeDate(bare)) {
+      return ValueTrait.NEEDS_DATE_FORMAT;
+    }
+    return UntypedSpellings.include(written) ? ValueTrait.UNTYPED : ValueTrait.CODED;
   }
 
   private boolean fitsFormat() {

@@ -12,6 +12,7 @@ import org.deskfarm.api.Output;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.input.Readers;
+import org.deskfarm.engine.input.RowFilter;
 import org.deskfarm.engine.input.RowInput;
 import org.deskfarm.engine.input.Source;
 import org.deskfarm.format.schema.FolderColumns;
@@ -32,6 +33,7 @@ public final class CsvExport {
   private List<String> names = List.of();
   private String firstFile = "";
   private boolean hasBlankRows;
+  private boolean hasLookalikes;
 
   /** How many unnamed columns at the end of a header are written. */
   private int unnamedKept = Integer.MAX_VALUE;
@@ -79,10 +81,12 @@ public final class CsvExport {
       int[] places = rows.fieldCount() == 0 ? new int[0] : placesIn(rows);
       while (rows.next()) {
         try {
-          boolean blank = places.length > 1;
+          boolean blank = true;
           for (int field = 0; field < places.length; field++) {
             Text value = rows.plainField(places[field]);
-            blank &= value.isEmpty();
+            // A lone NULL is written in quotes.
+            blank &= RowFilter.isPadding(value) && (places.length > 1 || !value.isEmpty());
+            hasLookalikes |= places.length == 1 && RowFilter.mayCountRows(value);
             write(value, field, value.isEmpty() && rows.isEmptyText(places[field]));
           }
           hasBlankRows |= blank;
@@ -111,7 +115,10 @@ public final class CsvExport {
   /** The options without which a put would not read back all that was written. */
   public TextOptions reading() {
     var options = TextOptions.newBuilder();
-    return (hasBlankRows ? options.addAllowed(Allowance.BLANKS.word()) : options).build();
+    if (hasBlankRows) {
+      options.addAllowed(Allowance.BLANKS.word());
+    }
+    return (hasLookalikes ? options.addAllowed(Allowance.LOOKALIKES.word()) : options).build();
   }
 
   public void finish() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.File;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.StreamingProgram;
@@ -17,10 +18,6 @@ public final class StreamingSettings {
   static final String CSV_COLUMNS = "stream.csv.columns";
   static final String CSV_RETURNS = "stream.csv.returns";
   static final String CSV_HEADERS_DIFFER = "stream.csv.headers.differ";
-
-  /** One of the names between commas, which may be quoted as in CSV. */
-  private static final Pattern LISTED_NAME =
-      Pattern.compile(" *\"((?:[^\"]|\"\")*+)\" *(?=,|$)|[^,]+");
 
   static final String UNREAD_INPUT_FAILS = "stream.unread.input.is.failure";
 
@@ -153,14 +150,7 @@ public final class StreamingSettings {
         partitionBy.isEmpty() || !given.is(HadoopNames.PARTITIONER, "HashPartitioner"),
         "HashPartitioner takes the whole key. To name fields, use KeyFieldBasedPartitioner.");
     csvColumns =
-        LISTED_NAME
-            .matcher(given.text(CSV_COLUMNS, ""))
-            .results()
-            .map(
-                name ->
-                    name.group(1) != null
-                        ? name.group(1).replace("\"\"", "\"")
-                        : name.group().strip())
+        ColumnNames.split(given.text(CSV_COLUMNS, "")).stream()
             .filter(name -> !name.isEmpty())
             .toList();
     csvReturns = given.flag(CSV_RETURNS, false);

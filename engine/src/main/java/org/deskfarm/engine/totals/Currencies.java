@@ -17,7 +17,10 @@ public final class Currencies {
 
   private static final Pattern AMOUNT =
       Pattern.compile(
-          "(?<before>\\p{L}\\S{1,2})\\h(?<rest>.+)|(?<start>.+)\\h(?<after>\\p{L}\\S{1,2})");
+          "(?<before>\\p{L}\\S{1,2})(?:\\h|(?<=\\$))(?<rest>.+)|(?<start>.+)\\h(?<after>\\p{L}\\S{1,2})");
+
+  /** A ledger's credit or debit. */
+  private static final Pattern SIDE = Pattern.compile("([\\d.,]+[.,]\\d\\d)\\h?([CD])R");
 
   public static final int LONGEST_AMOUNT = 40;
 
@@ -27,8 +30,15 @@ public final class Currencies {
     return NAMES.contains(value);
   }
 
-  /** The figure of an amount such as {@code 12.50 EUR}. Any other value is returned as it is. */
+  /**
+   * The figure of an amount such as {@code 12.50 EUR} or {@code 12.50CR}. Any other value is
+   * returned as it is.
+   */
   public static String without(String value) {
+    Matcher side = SIDE.matcher(value);
+    if (value.length() <= LONGEST_AMOUNT && side.matches()) {
+      return (side.group(2).equals("C") ? "-" : "") + side.group(1);
+    }
     Matcher parts = AMOUNT.matcher(value);
     if (value.length() > LONGEST_AMOUNT || !parts.matches()) {
       return value;

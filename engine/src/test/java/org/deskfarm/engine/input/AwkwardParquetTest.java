@@ -15,11 +15,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Column;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.output.CsvExport;
+import org.deskfarm.format.schema.ValueRanges;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,25 @@ class AwkwardParquetTest {
         () -> values(file("large-double"), row -> row.getLong(Column.named("id"))),
         List.of(1L << 60).toString(),
         "in.parquet");
+  }
+
+  @Test
+  void aDayOfSparksOlderCalendarIsNoOtherDay() throws IOException {
+    assertThatThrownBy(() -> texts(file("spark-legacy"), "opened"))
+        .hasMessageContainingAll("opened", "CORRECTED");
+    assertThat(texts(file("spark-legacy"), "closed")).containsExactly("1582-10-15", "2022-01-08");
+    FileSchema schema =
+        FileSchema.judge(Source.ofBytes("in.parquet", file("spark-legacy")), Records.DEFAULTS);
+    assertThat(
+            ValueRanges.unpack(schema.columns().getColumnsList(), schema.summary().getRangesList()))
+        .extracting(Optional::isPresent)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void aTypeThatItsBytesCannotHaveIsRefused() {
+    assertThatThrownBy(() -> texts(file("uuid-of-integers"), "claim"))
+        .hasMessageContainingAll("claim", "INT32", "doesn't allow");
   }
 
   @Test

@@ -120,6 +120,27 @@ class HeadersTest {
   }
 
   @Test
+  void aHeaderOfOtherNamesIsNoRecordOfTheDeclaredColumns() throws IOException {
+    String rows = "1,10\n2,20\n3,35\n";
+    assertThatThrownBy(() -> plainRows(ID_AND_PAID, fetched("/a", "Claim No,Amount\n" + rows)))
+        .hasMessageContainingAll("line 1", "--skip-rows 1", "--allow lookalikes");
+    var allowed = ID_AND_PAID.toBuilder().addAllowed("lookalikes").build();
+    assertThat(plainRows(allowed, fetched("/a", "Claim No,Amount\n" + rows))).hasSize(4);
+    assertThat(plainRows(ID_AND_PAID, fetched("/a", "id,paid\n" + rows))).hasSize(3);
+    assertThat(plainRows(ID_AND_PAID, fetched("/a", ",unknown\n" + rows))).hasSize(4);
+    assertThat(plainRows(ID_AND_PAID, fetched("/a", "7,unknown\n" + rows))).hasSize(4);
+  }
+
+  @Test
+  void aMinusInANameIsNoLayout() throws IOException {
+    try (var rows = new RowReader(fetched("/a", "pv_-100,Q-1\n1,2\n"), DEFAULTS)) {
+      assertThat(rows.has(Column.named("pv_100"))).isFalse();
+      assertThat(rows.has(Column.named("PV-100"))).isTrue();
+      assertThat(rows.has(Column.named("q1"))).isTrue();
+    }
+  }
+
+  @Test
   void aHeaderThatLooksLikeDataCanBeDeclared() throws IOException {
     String text = "region,2023,2024\nnorth,1,2\n";
     assertThatThrownBy(() -> plainRows(DEFAULTS, fetched("/a.csv", text)))

@@ -96,6 +96,9 @@ class TypeLawsTest {
             "N.N.N",
             "YNN",
             "Y/N",
+            "N/Y",
+            "Y.n.n",
+            "-NN.N",
             "Y/N/N N:N",
             "Y-N-N N:N+NN",
             "N:N",
@@ -223,6 +226,7 @@ class TypeLawsTest {
             "01/02/24",
             "15-Jan-25",
             "950-",
+            "-00950",
             "7");
     var column = Column.named("v");
     int compared = 0;

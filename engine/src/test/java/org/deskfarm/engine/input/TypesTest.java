@@ -85,7 +85,18 @@ class TypesTest {
           9/30/2023, 1:45:00 PM       => VARCHAR PRINTING
           | 31/01/2023                => VARCHAR PRINTING
           25JAN45                     => VARCHAR PRINTING
-          2024.1.3|4000.10.15         => VARCHAR SURE
+          2024.1.3|4000.10.15         => VARCHAR MATCHING
+          4000.1.3|4000.10.15         => VARCHAR SURE
+          9.5%|10.25%|-3 %            => VARCHAR MATCHING
+          EUR 900.00|1,250.00 CHF     => VARCHAR MATCHING
+          R$12.50                     => VARCHAR MATCHING
+          12.50CR                     => VARCHAR MATCHING
+          -000500.00|000012.50        => VARCHAR MATCHING
+          Jan-24|Feb-24               => VARCHAR MATCHING
+          September 2024              => VARCHAR MATCHING
+          13/2024|01/2024             => VARCHAR MATCHING
+          ABC 900|Mayor 5|>5%|2024-01|001/02/2024 => VARCHAR SURE
+          2024-05-07 09:00-17:00      => VARCHAR SURE
           2999/12/31|2024/01/15       => DATE 2024-01-15 2999-12-31
           0001/01/01|2024/01/15       => VARCHAR PRINTING
           2024.05.07                  => DATE 2024-05-07 2024-05-07
@@ -128,6 +139,8 @@ class TypesTest {
           v DECIMAL(4,2)  => 1|100       => line 3: --types has v DECIMAL(4,2), but the value "100" is no
           v DECIMAL(4,2)  => 1.005       => has more than 2 decimals
           v TINYINT       => -128|128    => line 3
+          v FLOAT         => inf|1e50    => line 3
+          v DECIMAL(38,0) => 1e+05|1.23457E+11 => line 3: --types has v DECIMAL(38,0), but the value "1.23457E+11" has an exponent
           v BIGINT        => NA          => is not a number
           v DATE          => 2024-02-29 13:00 => is no DATE
           """)
@@ -208,6 +221,8 @@ class TypesTest {
     var others = TextOptions.newBuilder().setDecimalMark(",").addNumberColumns("n").build();
     assertThat(column(others, "1.035")).isEqualTo("VARCHAR MATCHING");
     assertThat(column(others, "1035")).startsWith("BIGINT");
+    assertThat(column(others.toBuilder().addNumberColumns("v").build(), "-00950|00012,5"))
+        .isEqualTo("DECIMAL(18,1) -950.0 12.5");
     assertThat(
             column(
                 TextOptions.newBuilder().addNullWords("NA").addNullWords("-999").build(),

@@ -22,6 +22,14 @@ public record Doubt(Allowed allowed, String cause, String cure) {
   private static final Set<ValueTrait> MOMENTS =
       EnumSet.of(ValueTrait.PLAIN_DATE, ValueTrait.PLAIN_TIME, ValueTrait.SPELLED_MOMENT);
 
+  private static final Doubt UNTYPED =
+      new Doubt(
+          Allowed.MATCHING,
+          "has numbers or dates that no type keeps as they are written, as none keeps 9.5% or"
+              + " Jan-24",
+          "Put its files with --types if it is text. Or read it in the query with replace() and a"
+              + " cast, with strptime(), or as text with concat().");
+
   /** The doubt that a column's values raise. */
   static Optional<Doubt> of(TypedColumn column) {
     if (column.getType() != ColumnType.VARCHAR) {
@@ -70,7 +78,7 @@ public record Doubt(Allowed allowed, String cause, String cure) {
     boolean sortAlike =
         allowed == Allowed.MATCHING && column.getDigits() > 0 && !traits.contains(ValueTrait.WORD);
     if (!moments && (!numbers || sortAlike)) {
-      return Optional.empty();
+      return traits.contains(ValueTrait.UNTYPED) ? Optional.of(UNTYPED) : Optional.empty();
     }
     return ofValues(
         allowed,

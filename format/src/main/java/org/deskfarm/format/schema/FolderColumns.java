@@ -22,9 +22,6 @@ public final class FolderColumns {
   /** Hive keeps a column in folders' names, as in {@code year=2024}. */
   private static final Pattern PARTITION = Pattern.compile("(?<=/)([^/=]+)=[^/]*(?=/)");
 
-  /** Between two numbers a hyphen is no minus. */
-  private static final Pattern MINUS = Pattern.compile("(?<!\\d)-(?=\\d)");
-
   private final Map<List<String>, Set<String>> keysByHeader = new HashMap<>();
 
   /** Each set of columns that some rows have, with its first file. */
@@ -125,7 +122,7 @@ public final class FolderColumns {
     for (int place = 0; place < names.size(); place++) {
       String name = names.get(place);
       Spelling first = spellings.putIfAbsent(keys.get(place), new Spelling(name, path));
-      if (first != null && !withMinus(first.name).equals(withMinus(name))) {
+      if (first != null && ColumnNames.mayDifferBySign(first.name, name)) {
         signed.putIfAbsent(
             keys.get(place),
             new Doubt(
@@ -138,9 +135,5 @@ public final class FolderColumns {
     }
     return Set.copyOf(
         ColumnNames.withoutLayout(names.stream().filter(name -> !name.isEmpty()).toList()));
-  }
-
-  private static String withMinus(String name) {
-    return ColumnNames.withoutLayout(MINUS.matcher(name).replaceAll("\u2212"));
   }
 }

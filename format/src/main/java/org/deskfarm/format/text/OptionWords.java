@@ -26,7 +26,7 @@ public final class OptionWords {
     add.accept("--skip-rows", number(options.getSkipRows()));
     add.accept("--delimiter", delimiter(options.getDelimiter()));
     add.accept("--quotes", quotes(options.getQuoting()));
-    add.accept("--columns", String.join(",", options.getColumnsList()));
+    add.accept("--columns", ColumnNames.join(options.getColumnsList()));
     if (options.getHasHeader()) {
       words.add("--has-header");
     }
@@ -36,12 +36,12 @@ public final class OptionWords {
     options.getSkipPrefixesList().forEach(prefix -> add.accept("--skip-prefix", prefix));
     options.getNullWordsList().forEach(word -> add.accept("--null", word));
     add.accept("--date-format", options.getDateFormat());
-    add.accept("--date-columns", String.join(",", options.getDateColumnsList()));
+    add.accept("--date-columns", ColumnNames.join(options.getDateColumnsList()));
     add.accept("--first-year", number(options.getFirstYear()));
     add.accept("--decimal-mark", options.getDecimalMark());
-    add.accept("--number-columns", String.join(",", options.getNumberColumnsList()));
+    add.accept("--number-columns", ColumnNames.join(options.getNumberColumnsList()));
     add.accept("--types", ColumnTypes.spell(options.getTypesList()));
-    add.accept("--index", String.join(",", options.getIndexColumnsList()));
+    add.accept("--index", ColumnNames.join(options.getIndexColumnsList()));
     add.accept("--allow", String.join(",", options.getAllowedList()));
     return words;
   }
