@@ -1,13 +1,13 @@
-# `sync --delete` still trashed a share that was not mounted
+# `sync --delete` still trashed an unmounted share
 
 **Found by** a model, as tester of the clients.
 
-**How it showed.** Twenty files went to the trash if the bare mount point had one new undated file, or any one name that was stored: tonight's day, after a plain sync.
+**How it showed.** Tonight's export wrote into a bare mount point one undated batch, or its day and a file that it rewrites each night, or a day that a plain sync stored first. Each time twenty files went to the trash, and it exited 0.
 
-**Cause.** [The last fix](sync_delete_trashes_mount_point_with_new_day.md) counted only days, and cleared a folder for one stored name.
+**Cause.** [The earlier fix](sync_delete_trashes_mount_point_with_new_day.md) took any stored name for proof of the share, and counted only days.
 
-**Fix.** `BareMountPoints` also holds a folder back if it would lose more days than it keeps, of those that other folders still have. So it does if all its undated files would give way to under half as many, unless Spark's `_SUCCESS` shows a whole export.
+**Fix.** [Only a stored file that is untouched is proof](../bare-folders.md), and not one that was stored from the bare folder. `--mounted` settles a doubt.
 
-**Test.** `WholeDaysIT.norDoesOneThatHasOnlyTonightsBatch` and `norDoesOneThatHasOnlyADayThatIsStored`, which failed before; `oldDaysMayGoFromEveryBranchAndSparkMayWriteFewerParts`.
+**Test.** `WholeDaysIT.norDoesOneThatHasOnlyTonightsBatch`, `norDoesOneThatHasAFileWhichIsWrittenEveryNight` and `norDoesOneWhoseDaysWereStoredWhileTheShareWasAway`.
 
-**Cost.** One branch's history, if it is cut by over half, needs `deskfarm rm`. Still unseen: a bare mount point that has a stored name, if its files are undated or no other folder has its days. A listing can't tell that from a clean-up.
+**Cost.** A folder that was written anew with much less in it needs `--mounted` once.

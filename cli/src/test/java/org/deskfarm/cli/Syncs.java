@@ -2,6 +2,7 @@ package org.deskfarm.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import org.deskfarm.client.Cluster;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.sync.SyncOptions;
@@ -26,6 +27,7 @@ final class Syncs {
     return new SyncOptions(
         PutOptions.forFiles(CHUNK, true),
         missing,
+        Set.of(),
         false,
         false,
         SyncUnit.DAYS,

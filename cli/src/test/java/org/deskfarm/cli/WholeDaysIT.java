@@ -258,8 +258,67 @@ final class WholeDaysIT extends InOwnFolders {
     }
     file("export/rates/part-new.csv", ROW);
     file("export/rates/_SUCCESS", "");
+    // Spark leaves the same when it appends to a bare mount point.
+    assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("--mounted rates");
+    file("export/rates/part-new.csv", ROW + "P1,640\n".repeat(5));
     sync("--delete");
-    assertAnswer("SELECT count(*) FROM '~/t'", "3");
+    assertAnswer("SELECT count(*) FROM '~/t'", "8");
+  }
+
+  @Test
+  void norDoesOneThatHasAFileWhichIsWrittenEveryNight() throws Exception {
+    file("export/derby/agents.csv", "policy,premium\n");
+    assertAStrayRemovesNothing("2023-03-0", "agents.csv", "policy,premium\r\n");
+  }
+
+  @Test
+  void norDoesOneWhoseDaysWereStoredWhileTheShareWasAway() throws Exception {
+    file("export/rates.csv", ROW + "P2,85\n");
+    for (String share : List.of("export/derby", "export")) {
+      String days = share + "/2023-0" + (share.equals("export") ? 4 : 3) + "-0";
+      for (int day = 1; day <= 6; day++) {
+        if (day == 3) {
+          sync("--delete");
+          Files.move(local(share), local("unmounted"));
+        }
+        file(days + day + ".csv", ROW);
+        sync();
+      }
+      String before = run("cat", "~/t");
+      assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("Is it mounted");
+      assertThat(run("cat", "~/t")).isEqualTo(before);
+      Files.move(local(share), local("bare-" + share.length()));
+      Files.move(local("unmounted"), local(share));
+      sync("--delete");
+    }
+    assertAnswer("SELECT count(*) FROM '~/t'", "6");
+  }
+
+  @Test
+  void oneDayThatIsStillThereLetsAllTheOthersGo() throws Exception {
+    for (int day = 1; day <= 5; day++) {
+      file("export/derby/2023-03-0" + day + ".csv", ROW);
+      sync();
+    }
+    for (int day = 1; day <= 4; day++) {
+      Files.delete(local("export/derby/2023-03-0" + day + ".csv"));
+    }
+    sync();
+    sync("--delete");
+    assertAnswer("SELECT count(*) FROM '~/t'", "1");
+  }
+
+  @Test
+  void aFolderThatIsSaidToBeMountedIsBelievedFromThenOn() throws Exception {
+    assertAStrayRemovesNothing("2023-03-0", "2023-03-06.csv", ROW);
+    file("export/derby/2023-03-07.csv", ROW);
+    sync();
+    assertThatThrownBy(() -> sync("--delete", "--mounted=bath"))
+        .hasMessageContaining("--mounted derby");
+    sync("--delete", "--mounted=derby/");
+    Files.delete(local("export/derby/2023-03-06.csv"));
+    sync("--delete");
+    assertAnswer("SELECT count(*) FROM '~/t'", "6");
   }
 
   private void assertAStrayRemovesNothing(String stem, String stray, String text) throws Exception {

@@ -1,9 +1,14 @@
 package org.deskfarm.cli.files;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.deskfarm.cli.command.ExitStatus;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.text.Causes;
@@ -40,6 +45,14 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
 
   @Option(names = "--delete", description = "Move files that SOURCE lacks to the trash.")
   private boolean delete;
+
+  @Option(
+      names = "--mounted",
+      paramLabel = "FOLDER",
+      description =
+          "Let --delete act in this folder of SOURCE, or in all with `.`, though it looks"
+              + " unmounted.")
+  private List<String> mounted = new ArrayList<>();
 
   @Option(
       names = "--whole-days",
@@ -87,6 +100,7 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
                 new SyncOptions(
                     storing.checked(true),
                     missing(),
+                    mountedFolders(),
                     verify,
                     unended,
                     together,
@@ -119,6 +133,14 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
     return delete
         ? SyncOptions.Missing.DELETE
         : wholeDays ? SyncOptions.Missing.KEEP_WHOLE_DAYS : SyncOptions.Missing.KEEP;
+  }
+
+  private Set<String> mountedFolders() {
+    require(delete || mounted.isEmpty(), "--mounted needs --delete");
+    require(!mounted.contains(""), "--mounted is empty");
+    return mounted.stream()
+        .map(folder -> Path.of(folder).normalize().toString().replace(File.separatorChar, '/'))
+        .collect(Collectors.toSet());
   }
 
   private static String describe(SyncTally tally) {

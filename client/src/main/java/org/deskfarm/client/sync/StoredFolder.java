@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.format.wire.Manifest;
@@ -43,6 +44,10 @@ final class StoredFolder {
       }
     }
     return name;
+  }
+
+  int dayOf(String name) {
+    return Days.of(Paths.join(path, name));
   }
 
   /** For {@link PutReadings#settled}: the files, with their sizes and how they are read. */

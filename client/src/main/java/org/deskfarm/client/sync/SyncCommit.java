@@ -172,10 +172,10 @@ final class SyncCommit implements Merging {
     }
     step.due.stream()
         .filter(file -> !step.faults.containsKey(file.name()))
-        .forEach(file -> stamps.put(file, SyncStep.stampOf(file)));
+        .forEach(file -> stamps.put(file, step.stampOf(file)));
     for (SourceFile.Rereadable file : step.due) {
       if (same.contains(file) && stamps.containsKey(file)) {
-        commit.addKept(reference(file.name()).setStamp(SyncStep.stampOf(file)));
+        commit.addKept(reference(file.name()).setStamp(step.stampOf(file)));
       }
     }
     // A bad file may be what a missing one is now called. A day that gets here has none.

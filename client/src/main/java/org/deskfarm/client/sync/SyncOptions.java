@@ -1,6 +1,7 @@
 package org.deskfarm.client.sync;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.deskfarm.client.put.PutOptions;
@@ -9,6 +10,8 @@ import org.deskfarm.format.Digests;
 /**
  * How to sync.
  *
+ * @param mounted folders of the source, with "" for its top, that are known to be no {@link
+ *     BareFolders}
  * @param verify files are compared byte for byte, whatever their stamps say
  * @param unended text that may be cut short is taken to be whole
  * @param settle for so long a file must have stayed as it is
@@ -16,6 +19,7 @@ import org.deskfarm.format.Digests;
 public record SyncOptions(
     PutOptions put,
     Missing missing,
+    Set<String> mounted,
     boolean verify,
     boolean unended,
     SyncUnit together,

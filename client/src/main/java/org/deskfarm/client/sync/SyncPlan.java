@@ -1,5 +1,7 @@
 package org.deskfarm.client.sync;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,7 +12,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.core.env.Refused;
@@ -43,9 +44,9 @@ final class SyncPlan {
   private final SyncOptions options;
 
   // Of all parts.
-  private final NavigableSet<String> names = new TreeSet<>();
+  private final NavigableMap<String, SourceFile.Rereadable> files = new TreeMap<>();
+  private final NavigableSet<String> names = files.navigableKeySet();
   private final Set<String> unlisted = new HashSet<>();
-  private final Set<String> empty = new HashSet<>();
 
   private final OwnOptions ownOptions;
 
@@ -70,22 +71,26 @@ final class SyncPlan {
               ? objection(file.name())
               : "another file has the same name, but for how its accents are written";
       if (objection == null) {
-        names.add(file.name());
-        add(file);
+        files.put(file.name(), file);
       } else {
         fault(file.name(), new IOException(file.origin() + " can't be stored: " + objection));
       }
     }
     Set<String> folders = listing.allFolders();
     findUnfinished(source, folders);
-    if (options.missing() == SyncOptions.Missing.DELETE) {
-      requireSameSource(source);
-      findUnmounted(source, folders);
+    NavigableMap<String, StampedFile> gone = new TreeMap<>(stored.files);
+    gone.keySet().removeIf(name -> !isGone(name));
+    Set<String> mounted = options.mounted().stream().map(stored::spelling).collect(toSet());
+    var bare =
+        new BareFolders(stored, folders.stream().map(stored::spelling), files, gone, mounted);
+    if (options.missing() == SyncOptions.Missing.DELETE && !mounted.contains("")) {
+      holdBack(bare, source);
     }
+    files.values().forEach(file -> add(file, bare.hold(file.name())));
     for (StampedFile file : stored.files.values()) {
       stepOf(file.getName()).storedDigest += Days.digest(file.getName(), file.getStart());
     }
-    stored.files.values().stream().filter(file -> isGone(file.getName())).forEach(this::addMissing);
+    gone.values().stream().filter(file -> isGone(file.getName())).forEach(this::addMissing);
     SyncStep undated = steps.get(SyncUnit.UNDATED);
     undatedElsewhere = undated == null || options.part().has(undated.key) ? 0 : undated.due.size();
     steps.keySet().removeIf(key -> !options.part().has(key));
@@ -103,22 +108,16 @@ final class SyncPlan {
             .noneMatch(unlisted::contains);
   }
 
-  private void add(SourceFile.Rereadable file) {
+  private void add(SourceFile.Rereadable file, boolean stray) {
     SyncStep step = stepOf(file.name());
     step.listed.add(file);
-    if (file.size() == 0) {
-      empty.add(file.name());
-    }
     StampedFile old = stored.files.get(file.name());
     if (old != null) {
       keepOwnOptions(step, old);
     }
-    StampedFile twin = possibleTwin(file);
-    if (twin == null
-        || options.verify()
-        || file.mayChangeUnseen()
-        || twin.getStamp() != SyncStep.stampOf(file)) {
-      step.due.add(file);
+    Stamp stamp = Stamp.on(possibleTwin(file), file);
+    if (stamp == null || (stamp.stray() && !stray) || options.verify() || file.mayChangeUnseen()) {
+      step.addDue(file, new Stamp(stray));
     }
   }
 
@@ -167,7 +166,7 @@ final class SyncPlan {
         && step.due.stream()
             .map(SourceFile::name)
             .filter(name -> isData(name) && !stored.files.containsKey(name))
-            .anyMatch(name -> dayOf(name) == dayOf(old.getName()));
+            .anyMatch(name -> stored.dayOf(name) == stored.dayOf(old.getName()));
   }
 
   /** The stored files that this may be, renamed. Two days may well have equal bytes. */
@@ -225,30 +224,32 @@ final class SyncPlan {
     }
   }
 
-  private void findUnmounted(SyncSource source, Set<String> folders) {
-    var check = new BareMountPoints(stored, names, empty, this::isGone);
-    for (String folder : folders) {
-      if (check.mayBeOne(stored.spelling(folder))) {
-        unseenFolder(
-            folder,
-            new IOException(
-                "the folder %s in %s lacks most of its stored files. Is it mounted? If they are meant to go, remove the folder too, or them with `deskfarm rm`"
-                    .formatted(folder, source)));
-      }
+  private void holdBack(BareFolders bare, SyncSource source) throws IOException {
+    List<String> data = stored.files.keySet().stream().filter(SyncPlan::isData).toList();
+    // The top may also be misspelt, so there any smaller export with other names is doubted.
+    if (bare.names.contains("")
+        || (data.stream().noneMatch(names::contains)
+            && names.stream().filter(SyncPlan::isData).count() < data.size())) {
+      throw new IOException(
+          "%s has none of the files in %s as they were, so --delete is refused. Is it mounted, and spelt right? If so, add `--mounted .`"
+              .formatted(source, stored.path));
+    }
+    for (String folder : bare.names) {
+      unseenFolder(
+          folder,
+          new IOException(
+              "the folder %1$s in %2$s has none of its earlier files as they were. Is it mounted? If they are meant to go, add `--mounted %1$s`"
+                  .formatted(folder, source)));
     }
   }
 
   private boolean isDated(String name) {
-    return dayOf(name) != Days.UNDATED;
+    return stored.dayOf(name) != Days.UNDATED;
   }
 
   /** With {@code --together all}, the source is one day. */
   private int stepDayOf(String name) {
-    return options.together() == SyncUnit.ALL ? Days.ALL : dayOf(name);
-  }
-
-  private int dayOf(String name) {
-    return Days.of(Paths.join(stored.path, name));
+    return options.together() == SyncUnit.ALL ? Days.ALL : stored.dayOf(name);
   }
 
   private SyncStep stepOf(String name) {
@@ -271,17 +272,6 @@ final class SyncPlan {
     }
     String inSource = StoredFolder.clash(name, names);
     return inSource == null ? null : inSource + " is both a file and a folder";
-  }
-
-  /** A share that isn't mounted looks like a folder that is empty, or has some stray file. */
-  private void requireSameSource(SyncSource source) throws IOException {
-    List<String> data = stored.files.keySet().stream().filter(SyncPlan::isData).toList();
-    if (data.stream().noneMatch(names::contains)
-        && names.stream().filter(SyncPlan::isData).count() < data.size()) {
-      throw new IOException(
-          "%s has none of the files in %s, so --delete is refused. Is it mounted, and spelt right? If so, use `deskfarm rm -r`"
-              .formatted(source, stored.path));
-    }
   }
 
   static boolean isData(String name) {

@@ -2,12 +2,13 @@ package org.deskfarm.client.sync;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.core.store.state.Paths;
-import org.deskfarm.format.Digests;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.StampedFile;
 
@@ -20,6 +21,9 @@ final class SyncStep {
 
   /** Those that are new, or that aren't known to be as they were stored. */
   final List<SourceFile.Rereadable> due = new ArrayList<>();
+
+  /** Of those, by name: for {@code StampedFile.stamp}. */
+  private final Map<String, Long> stamps = new HashMap<>();
 
   final List<StampedFile> removed = new ArrayList<>();
 
@@ -34,6 +38,15 @@ final class SyncStep {
 
   SyncStep(String key) {
     this.key = key;
+  }
+
+  void addDue(SourceFile.Rereadable file, Stamp stamp) {
+    due.add(file);
+    stamps.put(file.name(), stamp.of(file));
+  }
+
+  long stampOf(SourceFile file) {
+    return Objects.requireNonNull(stamps.get(file.name()));
   }
 
   boolean isDay() {
@@ -51,10 +64,5 @@ final class SyncStep {
 
   static boolean isLitter(String name) {
     return Paths.names(name).stream().anyMatch(InputNames::isStray);
-  }
-
-  /** For {@code StampedFile.stamp}. */
-  static long stampOf(SourceFile.Rereadable file) {
-    return Digests.of(file.version());
   }
 }

@@ -1,0 +1,28 @@
+package org.deskfarm.client.sync;
+
+import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.format.Digests;
+import org.deskfarm.format.wire.StampedFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a sync notes on a file that it stores. It is folded into the digest of the source's version,
+ * so it can be read only while the source has that version. A bare digest notes nothing.
+ *
+ * @param stray it was found in one of the {@link BareFolders}
+ */
+record Stamp(boolean stray) {
+  /** Null unless the source's file is still the one that was stamped. */
+  static @Nullable Stamp on(@Nullable StampedFile stored, SourceFile.Rereadable file) {
+    if (stored == null) {
+      return null;
+    }
+    long notes = stored.getStamp() ^ Digests.of(file.version());
+    return notes >>> 1 == 0 ? new Stamp(notes == 1) : null;
+  }
+
+  /** For {@code StampedFile.stamp}. */
+  long of(SourceFile.Rereadable file) {
+    return Digests.of(file.version()) ^ (stray ? 1 : 0);
+  }
+}
