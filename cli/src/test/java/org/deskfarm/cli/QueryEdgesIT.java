@@ -1,7 +1,14 @@
 package org.deskfarm.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
+import org.deskfarm.cli.text.Terminal;
 import org.junit.jupiter.api.Test;
 
 /** Sound statements on unusual columns are answered. */
@@ -40,6 +47,61 @@ final class QueryEdgesIT extends InOwnFolders {
     run("sql", "SELECT DATE '1999-01-02' seen", "--output=~/t/a");
     run("sql", "SELECT TIMESTAMP '1999-01-02 03:04:05' seen", "--output=~/t/b");
     assertAnswer("FROM '~/t' ORDER BY 1", "1999-01-02 00:00:00; 1999-01-02 03:04:05");
+  }
+
+  @Test
+  void aColumnWithNoValuesIsOfWhateverTypeTheQueryNeeds() throws Exception {
+    put("none.csv", "loss_year,paid,region,due\n", "--has-header");
+    assertAnswer(
+        "SELECT count(*), coalesce(sum(paid), 0), count(upper(region)) FROM '~/none.csv' WHERE"
+            + " loss_year > 2020 AND due < DATE '2024-01-01' + 1",
+        "0,0,0");
+    put("day.csv", "id,paid,recovered\n1,5.50,\n2,6.25,\n");
+    String net =
+        "SELECT sum(paid - coalesce(recovered, 0)) net, max(recovered) most FROM '~/day.csv'";
+    run("sql", net, "--output=~/net");
+    assertAnswer("SELECT net, most IS NULL FROM '~/net'", "11.75,true");
+    assertAnswer("SELECT DISTINCT typeof(recovered) FROM '~/day.csv'", "VARCHAR");
+  }
+
+  @Test
+  void cancellingAQueryThatIsBeingPrintedSaysThatItsAnswerIsGone() {
+    var said = new AtomicReference<String>();
+    var screen =
+        new OutputStream() {
+          @Override
+          public void write(int character) {
+            if (said.compareAndSet(null, "")) {
+              said.set(cancelLatestJob());
+            }
+          }
+        };
+    var _ =
+        Main.run(
+            new Terminal(screen, new ByteArrayOutputStream(), false),
+            "--profile=" + farm.profile(),
+            "sql",
+            "FROM range(100000)");
+    assertThat(said.get()).contains("its answer is given up");
+  }
+
+  private String cancelLatestJob() {
+    long id =
+        Pattern.compile("\"id\": ?(\\d+)")
+            .matcher(run("job", "list", "--json"))
+            .results()
+            .mapToLong(each -> Long.parseLong(each.group(1)))
+            .max()
+            .orElseThrow();
+    var said = new ByteArrayOutputStream();
+    int status =
+        Main.run(
+            new Terminal(said, said, false),
+            "--profile=" + farm.profile(),
+            "job",
+            "cancel",
+            "" + id);
+    return status == 0 ? said.toString(UTF_8) : "exit " + status;
   }
 
   @Test

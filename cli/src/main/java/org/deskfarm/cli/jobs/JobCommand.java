@@ -98,6 +98,11 @@ public final class JobCommand extends Subcommand {
         terminal().message("job " + id + " had failed, and its work is given up");
         return ExitStatus.DONE;
       }
+      if (job.getState() == JobState.COMMITTED) {
+        // The leader refuses to cancel any other job that has committed.
+        terminal().message("query " + id + " had ended, and its answer is given up");
+        return ExitStatus.DONE;
+      }
       if (job.getState() != JobState.CANCELLED) {
         terminal().message("deskfarm: job " + id + " has already " + JobText.state(job));
         return ExitStatus.FAILED;

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjIntConsumer;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
@@ -39,7 +39,7 @@ final class GuessedDecimals {
   private final String written;
   private final LabelledStatement statement;
   private final List<QueryTable> tables;
-  private final ObjIntConsumer<QueryTable> viewMaker;
+  private final Consumer<List<QueryTable>> viewMaker;
   private final Function<String, QueryPlan> planner;
   private final DecimalCasts casts;
 
@@ -50,7 +50,7 @@ final class GuessedDecimals {
       String written,
       SyntaxTrees trees,
       List<QueryTable> tables,
-      ObjIntConsumer<QueryTable> viewMaker,
+      Consumer<List<QueryTable>> viewMaker,
       Function<String, QueryPlan> planner) {
     this.written = written;
     statement = new LabelledStatement(trees, written);
@@ -63,13 +63,13 @@ final class GuessedDecimals {
   /**
    * Leaves the views as the statement needs them.
    *
-   * @param viewMaker changes how later plans see the table at a place
+   * @param viewMaker changes how later plans see the tables
    */
   static Rewritten rewrite(
       String written,
       SyntaxTrees trees,
       List<QueryTable> tables,
-      ObjIntConsumer<QueryTable> viewMaker,
+      Consumer<List<QueryTable>> viewMaker,
       Function<String, QueryPlan> planner) {
     return tables.stream()
             .flatMap(each -> each.getColumnsList().stream())
@@ -82,7 +82,7 @@ final class GuessedDecimals {
     showDoubles();
     Optional<GuessedValues> onDoubles = tried(written).map(GuessedValues::new);
     while (true) {
-      show(casts.tables());
+      viewMaker.accept(casts.tables());
       QueryPlan plan;
       try {
         plan = planner.apply(current());
@@ -137,7 +137,7 @@ final class GuessedDecimals {
   private boolean castFinestProducts() {
     showDoubles();
     Optional<GuessedValues> onDoubles = trial(Set.of()).map(this::withSlots);
-    show(casts.tables());
+    viewMaker.accept(casts.tables());
     if (onDoubles.isEmpty()) {
       return false;
     }
@@ -216,12 +216,6 @@ final class GuessedDecimals {
         .flatMap(each -> each.getColumnsBuilderList().stream())
         .filter(SqlColumn.Builder::getGuessed)
         .forEach(each -> each.setOriginal(SqlTypes.of(Kind.DOUBLE)));
-    show(seen.stream().map(QueryTable.Builder::build).toList());
-  }
-
-  private void show(List<QueryTable> seen) {
-    for (int place = 0; place < seen.size(); place++) {
-      viewMaker.accept(seen.get(place), place);
-    }
+    viewMaker.accept(seen.stream().map(QueryTable.Builder::build).toList());
   }
 }

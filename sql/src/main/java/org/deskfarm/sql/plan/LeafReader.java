@@ -59,7 +59,7 @@ final class LeafReader {
   }
 
   private static String asSeen(String value, SqlColumn column) {
-    return value
+    return (column.getUntyped() ? "NULL" : value)
         + (column.hasOriginal() ? "::" + SqlTypes.spell(column.getOriginal()) : "")
         + " AS "
         + SqlText.identifier(column.getName());

@@ -17,6 +17,7 @@ import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
+import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.RecursiveSteps;
 import org.deskfarm.query.SqlText;
@@ -86,10 +87,8 @@ public final class QueryPlanner implements AutoCloseable {
     database.run("BEGIN");
     try {
       bind(parsed.parameters(), parameters);
-      for (int place = 0; place < plan.getTablesCount(); place++) {
-        makeView(plan.getTables(place), place);
-      }
       String written = parsed.withVariables(QueryParameters.listsAmong(parameters));
+      makeViews(written, plan);
       parameters.forEach((name, value) -> refuseRounding(name, value, written, plan));
       String bound = withCasts(written, plan);
       try {
@@ -117,15 +116,8 @@ public final class QueryPlanner implements AutoCloseable {
 
   /** A cast column is named as the statement spells it, and any other as its table does. */
   private List<String> names(String written, String withCasts, QueryPlan.Builder plan) {
-    try {
-      if (!written.equals(withCasts)) {
-        // It may need its casts, and a DESCRIBE that fails can end the transaction.
-        var _ = read(written, plan.clone());
-      }
-    } catch (RefusedStatementException _) {
-      return names(withCasts);
-    }
-    return names(written);
+    // It may need its casts, and a DESCRIBE that fails can end the transaction.
+    return names(written.equals(withCasts) || canPlan(written, plan) ? written : withCasts);
   }
 
   private List<String> names(String statement) {
@@ -154,7 +146,7 @@ public final class QueryPlanner implements AutoCloseable {
             statement,
             trees(),
             plan.getTablesList(),
-            this::makeView,
+            this::makeViews,
             trial -> read(trial, plan.clone()).plan());
     plan.addAllGuessedResults(rewritten.guessedResults());
     return rewritten.statement();
@@ -164,8 +156,32 @@ public final class QueryPlanner implements AutoCloseable {
     return new SyntaxTrees(value -> select(value).getFirst());
   }
 
-  private void makeView(QueryTable table, int place) {
-    run(LeafReader.standIn(table, place));
+  /**
+   * A column with no type is text, as in DuckDB, unless the statement can't be planned that way.
+   */
+  private void makeViews(String statement, QueryPlan.Builder plan) {
+    List<QueryTable> given = plan.build().getTablesList();
+    plan.getTablesBuilderList()
+        .forEach(table -> table.getColumnsBuilderList().forEach(SqlColumn.Builder::clearUntyped));
+    makeViews(plan.getTablesList());
+    if (!given.equals(plan.getTablesList()) && !canPlan(statement, plan)) {
+      makeViews(plan.clearTables().addAllTables(given).getTablesList());
+    }
+  }
+
+  private void makeViews(List<QueryTable> tables) {
+    for (int place = 0; place < tables.size(); place++) {
+      run(LeafReader.standIn(tables.get(place), place));
+    }
+  }
+
+  private boolean canPlan(String statement, QueryPlan.Builder plan) {
+    try {
+      var _ = read(statement, plan.clone());
+      return true;
+    } catch (RefusedStatementException _) {
+      return false;
+    }
   }
 
   /** Adds the statement's nodes to the plan. */

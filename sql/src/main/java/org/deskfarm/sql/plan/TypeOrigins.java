@@ -52,6 +52,7 @@ final class TypeOrigins {
     TypedColumn joined = schema.fields().get(field).column();
     Set<TypedColumn> files = own.getOrDefault(field, Set.of());
     List<String> originals = files.stream().map(TypedColumn::getOriginalType).distinct().toList();
+    column.setUntyped(joined.getType() == ColumnType.NO_VALUES);
     if (originals.size() == 1 && !originals.getFirst().isEmpty()) {
       column.setOriginal(SqlTypes.of(Kind.valueOf(originals.getFirst())));
     } else if (joined.getType() == ColumnType.DECIMAL) {
