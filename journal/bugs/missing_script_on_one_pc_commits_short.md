@@ -6,7 +6,7 @@
 
 **Cause.** These exit with 1 or 2, and their complaints were not among the known ones.
 
-**Fix.** Any exit status that means an error is a doubt. So is the system's own text for a missing file, whoever prints it, in place of a list of programs.
+**Fix.** Any exit status that means an error is a doubt. So is the system's own text for [any error](crash_in_pipeline_on_one_pc_commits_short.md), whoever prints it, in place of a list of programs.
 
 **Test.** `DisturbancesTest.whatMayBeThePcsFaultIsDoubted` and `soIsAMissingToolThatNobodyComplainsOf`. `aScriptsOwnComplaintsAreNot` had `cat absent` as a case that raises no doubt. That was wrong, since the file may be a table that only this PC lacks.
 

@@ -14,13 +14,13 @@ public final class Notices {
       Pattern.compile("No space left on device|Disk quota exceeded|not enough space on the disk");
 
   /**
-   * From Bash, from dash and BusyBox, from the system, from the loader, from Python, R, Perl, Ruby
-   * and Node, and from cmd.exe.
+   * From Bash, from dash and BusyBox, from programs that start others, from the loader, from
+   * Python, R, Perl, Ruby and Node, and from cmd.exe.
    */
   private static final Pattern MISSING =
       Pattern.compile(
           ": command not found|: bad interpreter|: cannot execute|: (line )?\\d+: [^:]+: (not"
-              + " found|No such file)|No such file or directory|: failed to (run"
+              + " found|No such file)|: failed to (run"
               + " command|execute) |Can't exec \"|: error while loading shared libraries"
               + "|' not found \\(required by |: symbol lookup error: "
               + "|^(ModuleNotFound|Import)Error|: No module named |there is no package called "
@@ -46,7 +46,7 @@ public final class Notices {
     }
   }
 
-  /** The lines that say that a program or library is missing. */
+  /** The lines that say that a program or library is missing, or tell of an error or a crash. */
   public synchronized List<String> missing() {
     examineLine();
     return List.copyOf(missing);
@@ -59,8 +59,11 @@ public final class Notices {
 
   private void examineLine() {
     noRoom = noRoom || NO_ROOM.matcher(line).find();
-    if (missing.size() < MOST_KEPT && MISSING.matcher(line).find()) {
-      missing.add(line.toString());
+    if (missing.size() < MOST_KEPT && !line.isEmpty()) {
+      String text = line.toString();
+      if (MISSING.matcher(text).find() || SystemTexts.OF_FAULTS.stream().anyMatch(text::contains)) {
+        missing.add(text);
+      }
     }
   }
 }

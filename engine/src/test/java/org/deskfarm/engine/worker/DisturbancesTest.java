@@ -69,6 +69,9 @@ class DisturbancesTest {
         "python3 /opt/no-such.py | sort",
         "awk -f /opt/no-such.awk | sort",
         "cat /opt/no-such-table | sort",
+        "dash -c '/etc/passwd; true'",
+        "dash -c \"perl -e 'kill ILL => \\$\\$' | sort\"",
+        "dash -c \"perl -e 'kill KILL => \\$\\$' | sort\"",
         "find . -maxdepth 0 -exec no-such-tool ';' | sort",
         "python3 -c 'import subprocess; subprocess.run([\"no-such-tool\"])' | sort",
         "python3 -c 'import no_such_module' | sort",
@@ -253,5 +256,17 @@ class DisturbancesTest {
   void soIsOneThatShLooksForWithoutStartingAProcess() throws Exception {
     assertThat(run(script("dash -c 'no-such-tool 2>/dev/null; echo short'")).getDoubtsList())
         .isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "bash_hides_crash_in_pipeline",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "If a program in the middle of a Bash pipeline crashes on one PC, and the script doesn't"
+              + " check for that, the short output counts. Use `set -eo pipefail`.",
+      failsWith = "Expecting actual not to be empty")
+  void soIsACrashThatBashDoesNotMention() throws Exception {
+    assertThat(run(script("perl -e 'kill ILL => $$' | sort")).getDoubtsList()).isNotEmpty();
   }
 }
