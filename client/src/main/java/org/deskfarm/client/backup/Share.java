@@ -1,5 +1,6 @@
 package org.deskfarm.client.backup;
 
+import java.nio.file.FileSystemException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -82,7 +83,16 @@ interface Share {
   }
 
   default void syncFolder(Path folder) throws IOException {
-    FolderSync.sync(folder);
+    try {
+      FolderSync.sync(folder);
+    } catch (FileSystemException namesItself) {
+      throw namesItself;
+    } catch (IOException e) {
+      throw new IOException(
+          "the folder %s can't be synced, so a backup there might not outlast a power cut: %s"
+              .formatted(folder, e.getMessage()),
+          e);
+    }
   }
 
   default void rename(Path from, Path to) throws IOException {

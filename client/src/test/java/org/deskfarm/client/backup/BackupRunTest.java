@@ -1,5 +1,7 @@
 package org.deskfarm.client.backup;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.deskfarm.client.backup.BackupRun.Extra.NEW_FOLDER;
@@ -280,5 +282,12 @@ class BackupRunTest {
     Map<Path, ByteString> before = site.contents();
     assertThatThrownBy(() -> site.backUp(from, share, extras)).hasMessageContaining(words);
     assertThat(site.contents()).isEqualTo(before);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFolderThatCannotBeSyncedIsNamed() {
+    assertThatThrownBy(() -> Share.REAL.syncFolder(Path.of("/proc")))
+        .hasMessageContaining("/proc can't be synced");
   }
 }
