@@ -33,10 +33,14 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | `sync`: retries of S3 | fixed | Run. [The page](bugs/sync_gives_up_on_busy_s3.md) |
 | `sync`: another mount point resends | fixed | Run. [The page](bugs/sync_resends_from_another_mount_point.md) |
 | `sync`: no renewal during `--settle` | fixed | Run. [The page](bugs/sync_falls_silent_while_settling.md) |
+| `map_batches` takes times for numbers | fixed | Run. [The page](bugs/map_batches_reinterprets_times.md) |
+| A failed transfer waits for memory | fixed | Run. [The page](bugs/failed_transfer_waits_for_loan.md) |
 | The gateway: CRLF in `.tables` | fixed | Run. [The page](bugs/gateway_table_has_other_line_ends.md) |
 | The gateway: hidden folders | fixed | Run. [The page](bugs/gateway_table_hides_what_it_leaves_out.md) |
 | The gateway: composed accents | fixed | Run. [The page](bugs/gateway_lists_nothing_for_other_accents.md) |
 | Rows that all end in a tab are split at commas | fixed | Run. [The page](bugs/empty_values_split_keys_at_commas.md) |
+| A faulty PC wins by fewer doubts | fixed | Run. [The page](bugs/faulty_pc_wins_by_fewer_doubts.md) |
+| A script that one PC lacks | fixed | Run. [The page](bugs/missing_script_on_one_pc_commits_short.md) |
 | `sync`: an added option or a new name costs a day its format; a correction in parts | fixed | Run. [The page](bugs/added_option_overwrites_days_own_format.md) |
 | `sync --delete` and a bare mount point with one file | fixed | Run. [The page](bugs/sync_delete_still_trashes_unmounted_share.md) |
 | `--links skip` follows a link to a backup | fixed | Run. [The page](bugs/links_skip_counts_hidden_copy_twice.md) |
@@ -72,9 +76,9 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | Litter: a killed container's shared memory | no fix possible | Read. From another namespace, [a dead owner looks like a live one](bugs/removed_pieces_fail_every_attempt.md). A restart frees it |
 | A needless preemption | only slow | Read. The wait that led to it [now lasts two minutes at most](bugs/reduce_awaits_busy_pc_after_lost_base.md) |
 | Naps other than SIGSTOP | not tried | Read: `FreezeWatch` waits in a call that the kernel's freezer cuts short as it does a write. No PC was suspended |
-| A query runs again without end if its answer is out of reach | not tried | Read: still so, in `Queries.ask` |
-| `POST /sql` gives 400 for an answer that a recovery lost | not tried | Read: still so, in `SqlEndpoint.fail` |
-| A backup's message if a folder can't be synced | not tried | |
-| `list_zip` with NULL | not tried | |
+| A query runs again without end if its answer is out of reach | fixed | Run. [The page](bugs/query_runs_again_without_end.md) |
+| `POST /sql` gives 400 for an answer that a recovery lost | fixed | Read, and no test. The same page |
+| A backup's message if a folder can't be synced | fixed | Run. [The page](bugs/unsyncable_backup_folder_is_not_named.md) |
+| `list_zip` with NULL | fixed | Read: `QueryPlannerTest.rareFormsAnswerAsInDuckDb`; [the page](bugs/list_zip_of_null_fails.md) |
 | `DivisibleGroups` with a random map that runs again; two jobs in `LastingMemory.free` | not tried | |
 | The unsteady `PolicyIT`, `WorkersTest`, `ControlTest` and `IncrementalTest` | not tried | |

@@ -172,6 +172,7 @@ final class SqlEndpoint {
       switch (failure) {
         case ExecutionException e -> fail(requireNonNull(e.getCause()));
         case Unreachable e -> say(503, Causes.of(e));
+        case Queries.AnswerLost e -> say(422, Causes.of(e));
         case IOException e -> say(400, Causes.of(e));
         case Refused e ->
             say(e.reason() == Reason.FORBIDDEN ? 403 : 400, e.toMessage().getMessage());

@@ -58,6 +58,18 @@ public final class Queries {
     }
   }
 
+  /** The query was sound and has committed, but its rows can't be had. */
+  public static final class AnswerLost extends IOException {
+    private static final long serialVersionUID = 1;
+
+    AnswerLost(String message) {
+      super(message);
+    }
+  }
+
+  /** So many answers in a row aren't lost by chance: this PC can't reach their holders. */
+  private static final int MOST_RUNS = 5;
+
   private static final int READ_BYTES = 1 << 20;
 
   /** An answer is read once, and a gateway reads many at a time. */
@@ -174,13 +186,14 @@ public final class Queries {
 
   private JobStatus ask(Submitter submitter, boolean typed, Jobs.Watcher watcher, AnswerSink sink)
       throws IOException, InterruptedException {
-    while (true) {
+    for (int runs = 1; ; runs++) {
       SubmittedQuery query = submitter.submit();
       try (var _ = new AnswerClaim(jobs, query.job().getJob())) {
         sink.submitted(query.job());
         JobStatus ended = jobs.await(query.job(), watcher);
         sink.ended(ended);
-        if (ended.getState() != JobState.COMMITTED || read(ended, query.columns(), typed, sink)) {
+        if (ended.getState() != JobState.COMMITTED
+            || read(ended, query.columns(), typed, sink, runs)) {
           return ended;
         }
       }
@@ -188,10 +201,11 @@ public final class Queries {
   }
 
   /** Gives false, and nothing to the sink, if the answer's PCs have left since the commit. */
-  private boolean read(JobStatus committed, List<SqlColumn> columns, boolean typed, AnswerSink sink)
+  private boolean read(
+      JobStatus committed, List<SqlColumn> columns, boolean typed, AnswerSink sink, int runs)
       throws IOException {
     if (!committed.getQuery().hasAnswer()) {
-      throw new IOException(
+      throw new AnswerLost(
           "the answer of job "
               + committed.getJob()
               + " is no longer kept; --output stores one for good");
@@ -217,6 +231,10 @@ public final class Queries {
     } catch (TaskException outOfReach) {
       if (started) {
         throw new IOException(outOfReach.getMessage(), outOfReach);
+      } else if (runs == MOST_RUNS) {
+        throw new AnswerLost(
+            "the query ran %d times, and no answer could be read: %s"
+                .formatted(runs, outOfReach.getMessage()));
       }
       return false;
     }
