@@ -17,14 +17,12 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 ## Tables and SQL
 
 - No tester has yet tried the changes to types, judgements, `sync` and SQL.
-- An open `PIVOT` over ties can still show an empty column. Joins on ranges alone compare every pair.
-- Statements on judged decimals are planned up to four times. TPC-H on CSV has not been timed since.
+- Joins on ranges alone compare every pair.
+- Statements on judged decimals are planned several times. TPC-H on CSV has not been timed since.
 
 ## Shown, and still without a test
 
 Models, as testers and fixers, showed these. Drafts for most are the patches in `drafts/` at 384227e1; each has tests that fail or were never run.
 
-- `capped_sum_makes_amounts_doubles`, caused by ce9bd6fc, with no draft. `least(sum(paid), sum(paid) * 0.8) ... HAVING sum(paid) <> 0` keeps claims whose payments cancel, since `DecimalLosses` has the amount read as DOUBLE at the scan. The rounding that the commit cured was worse.
-- SQL: some casts and renames that a refusal advises are refused too.
 - In simulation: a job waits for ever for a PC that never reconciles, and a leader never recovers from a backlog of heartbeats. Their fixes, and others to scripts and clients, were held back by b3d5da08. Three of 60 seeds that switch release under nightly jobs fail.
 - `JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` failed once with those fixes, as its job committed. Repair probably outran the test, but the output wasn't checked.

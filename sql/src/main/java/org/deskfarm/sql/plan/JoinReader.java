@@ -32,6 +32,11 @@ final class JoinReader {
     if (mirror && join.getAsof()) {
       throw RefusedStatementException.unsupported("ASOF RIGHT JOIN");
     }
+    // Only this kind counts its condition's places among the columns that it keeps.
+    boolean picksFirst = json.text("type").equals("LOGICAL_ANY_JOIN");
+    if (picksFirst) {
+      pick(json, left, right);
+    }
     var ofBoth =
         new ExpressionReader(
             draft, Stream.concat(left.columns.stream(), right.columns.stream()).toList());
@@ -53,8 +58,9 @@ final class JoinReader {
       draft.bind(json.number("mark_index"), node.getMadeList());
     }
     json.ignore("mark_types");
-    left.pick(json.numbers("left_projection_map"));
-    right.pick(json.numbers("right_projection_map"));
+    if (!picksFirst) {
+      pick(json, left, right);
+    }
     List<Output> sides = mirror ? List.of(right, left) : List.of(left, right);
     Output joined = draft.over(sides, node);
     boolean givesBoth =
@@ -68,6 +74,11 @@ final class JoinReader {
                 .toList()
             : sides.getFirst().order;
     return joined;
+  }
+
+  private static void pick(PlanJson json, Output left, Output right) {
+    left.pick(json.numbers("left_projection_map"));
+    right.pick(json.numbers("right_projection_map"));
   }
 
   private static Join.Type type(String kind) {

@@ -1,6 +1,8 @@
 package org.deskfarm.sql.plan;
 
 import com.google.gson.JsonElement;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.deskfarm.format.wire.PlanNode.SetOperation;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.SortKey;
 import org.deskfarm.format.wire.SqlType.Kind;
+import org.deskfarm.query.NeededColumns;
 import org.deskfarm.query.PlanExpressions;
 import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.plan.PlanDraft.Output;
@@ -30,6 +33,9 @@ final class OperatorReader {
    */
   record ReadPlan(QueryPlan plan, Set<Integer> correlated) {}
 
+  private static final PlanExpression FILLER =
+      PlanExpressions.constant(SqlTypes.of(Kind.INTEGER), "42");
+
   private final PlanDraft draft;
   private final LeafReader leaves;
   private final Map<Long, Output> commonTables = new HashMap<>();
@@ -39,6 +45,12 @@ final class OperatorReader {
   private final Set<Long> outerRows = new HashSet<>();
 
   private final Set<Integer> correlated = new HashSet<>();
+
+  /** The common tables that have been read, in that order. */
+  private final List<Long> commonReads = new ArrayList<>();
+
+  /** What DuckDB puts for a key that is given twice. Its alias may wrongly lead there. */
+  private final Set<PlanColumn> fillers = new HashSet<>();
 
   private OperatorReader(QueryPlan.Builder plan) {
     draft = new PlanDraft(plan);
@@ -52,7 +64,24 @@ final class OperatorReader {
     Output root = reader.read(json.objects("plans").getFirst());
     json.refuseUnread();
     plan.addAllResults(root.columns).addAllOrder(root.order);
-    return new ReadPlan(plan.build(), reader.correlated);
+    var read = new ReadPlan(plan.build(), reader.correlated);
+    reader.refuseUsedFillers(read.plan());
+    return read;
+  }
+
+  private void refuseUsedFillers(QueryPlan plan) {
+    if (fillers.isEmpty()) {
+      return;
+    }
+    var needed = new NeededColumns(plan);
+    for (int place = 0; place < plan.getNodesCount(); place++) {
+      if (plan.getNodes(place).getMadeList().stream()
+          .filter(fillers::contains)
+          .anyMatch(needed.above(place))) {
+        throw new RefusedStatementException(
+            "A GROUP BY gives one column twice, by its number and by its name. Give it once.");
+      }
+    }
   }
 
   private Output read(PlanJson json) {
@@ -84,7 +113,8 @@ final class OperatorReader {
       case "ORDER_BY" -> ordered(json, child(json, 0)).pick(json.numbers("projections"));
 
       case "LIMIT" -> LimitReader.read(json, child(json, 0));
-      case "COMPARISON_JOIN", "ASOF_JOIN", "ANY_JOIN", "CROSS_PRODUCT" ->
+      case "ASOF_JOIN" -> asOfJoin(json);
+      case "COMPARISON_JOIN", "ANY_JOIN", "CROSS_PRODUCT" ->
           JoinReader.read(draft, json, child(json, 0), child(json, 1));
       case "UNION", "EXCEPT", "INTERSECT" ->
           named(json, setOperation(json, SetOperation.Type.valueOf(type)));
@@ -93,6 +123,7 @@ final class OperatorReader {
         if (json.text("ctename").startsWith("__duckdb_delim_")) {
           outerRows.add(json.number("table_index"));
         }
+        refuseBareJoin(json.objects("children").getFirst());
         commonTables.put(json.number("table_index"), child(json, 0));
         yield child(json, 1);
       }
@@ -110,6 +141,33 @@ final class OperatorReader {
       default ->
           throw RefusedStatementException.unsupported("the operator that DuckDB calls " + type);
     };
+  }
+
+  /** The optimiser reorders a join's columns, but the table's readers go by their old places. */
+  private static void refuseBareJoin(PlanJson table) {
+    String type = table.text("type");
+    if (type.equals("LOGICAL_FILTER")) {
+      refuseBareJoin(table.objects("children").getFirst());
+    } else if (type.endsWith("_JOIN") || type.equals("LOGICAL_CROSS_PRODUCT")) {
+      throw new RefusedStatementException(
+          "A query can't use this subquery in the ON of an outer join, one side of which is a join"
+              + " itself. Put that side in a WITH.");
+    }
+  }
+
+  /** DuckDB would find the nearest row among those of all the outer rows together. */
+  private Output asOfJoin(PlanJson json) {
+    Set<Long> around = Set.copyOf(outerRows);
+    int first = commonReads.size();
+    Output left = child(json, 0);
+    int second = commonReads.size();
+    Output right = child(json, 1);
+    if (Collections.disjoint(around, commonReads.subList(first, second))
+        && !Collections.disjoint(around, commonReads.subList(second, commonReads.size()))) {
+      throw RefusedStatementException.unsupported(
+          "an ASOF JOIN whose right side names a column of the query around it");
+    }
+    return JoinReader.read(draft, json, left, right);
   }
 
   private Output child(PlanJson json, int place) {
@@ -159,6 +217,12 @@ final class OperatorReader {
         && below.has("cte_index")
         && outerRows.contains(below.number("cte_index"))) {
       groups.forEach(each -> correlated.add(each.getId()));
+    }
+    for (int at = 0; at < keys.size(); at++) {
+      if (keys.get(at).equals(FILLER)
+          && json.objects("groups").get(at).number("query_location") < 0) {
+        fillers.add(groups.get(at));
+      }
     }
     List<PlanColumn> totals = draft.columnsFor(calls);
     List<PlanColumn> groupings =
@@ -268,6 +332,7 @@ final class OperatorReader {
 
   private Output reuse(PlanJson json) {
     json.ignore("chunk_types", "bound_columns");
+    commonReads.add(json.number("cte_index"));
     Output common = commonTables.get(json.number("cte_index"));
     if (common == null) {
       throw RefusedStatementException.unsupported("this WITH clause");

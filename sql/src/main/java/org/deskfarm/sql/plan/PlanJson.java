@@ -61,11 +61,14 @@ final class PlanJson {
   static JsonObject parse(String text) {
     var reader = new JsonReader(new StringReader(text));
     reader.setNestingLimit(DEEPEST);
-    JsonObject root;
+    JsonElement parsed;
     try {
-      root = JsonParser.parseReader(reader).getAsJsonObject();
+      parsed = JsonParser.parseReader(reader);
     } catch (JsonParseException e) {
       throw tooDeep();
+    }
+    if (!(parsed instanceof JsonObject root)) {
+      throw RefusedStatementException.unsupported("a value that DuckDB can't write, such as a BIT");
     }
     if (root.get("error").getAsBoolean()) {
       String message = root.get("error_message").getAsString();

@@ -15,6 +15,8 @@ import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.QueryExplanation;
 import org.deskfarm.query.SqlText;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,11 @@ class QueryPlannerTest {
       quoteCharacter = '`',
       textBlock =
           """
+          SELECT k % 2 x, x + 100 FROM '/a' GROUP BY 1, x          | gives one column twice
+          SELECT k % 2 x FROM '/a' GROUP BY 1, x ORDER BY -x       | gives one column twice
+          SELECT bit_or(v) FROM (VALUES ('10'::BIT)) t(v)          | can't use
+          FROM range(3) a(x) JOIN range(2) b(y) ON true JOIN range(1) c(z) ON true FULL JOIN range(4) d(w) ON EXISTS (FROM '/c' WHERE id = x AND id = y AND id = z AND id = w) | Put that side in a WITH
+          FROM '/c' o, (FROM '/b' p ASOF JOIN (FROM '/a' WHERE id <= o.id) r ON p.id >= r.id) | right side names a column
           SELEC 1                                                  | syntax error
           -- nothing                                               | has 0 statements
           SELECT 1; SELECT 2                                       | has 2 statements
@@ -264,6 +271,81 @@ class QueryPlannerTest {
       })
   void rareFormsAnswerAsInDuckDb(String statement) {
     TWINS.assertEqual(statement);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k % 2 x, 42 y, y + 1, count(*) FROM '/a' GROUP BY 1, x, y",
+        "WITH abc AS (FROM range(3) a(x) JOIN range(2) b(y) ON true JOIN range(1) c(z) ON true)"
+            + " FROM abc FULL JOIN range(4) d(w) ON EXISTS (FROM '/c' WHERE id = x AND id = y AND"
+            + " id = z AND id = w)",
+        "SELECT id FROM '/c' o WHERE EXISTS (FROM '/c' p ASOF JOIN '/c' r ON p.id > r.id WHERE r.id"
+            + " > o.id)"
+      })
+  void formsBesideThoseThatDuckDbGetsWrongAreAnswered(String statement) {
+    TWINS.assertEqual(statement);
+  }
+
+  /** Plain DuckDB may give no rows for it. */
+  @Test
+  void aConditionAboveAJoinWithASubqueryReadsItsOwnColumns() {
+    assertThat(
+            answer(
+                "SELECT count(*) FROM '/c' a RIGHT JOIN '/c' b ON (SELECT 3::BIGINT) = a.id SEMI"
+                    + " JOIN '/c' c ON (b.id + 1 = c.id OR a.id > c.id + 100)",
+                Map.of()))
+        .containsExactly("39");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "subquery_on_list_with_null_loses_rows",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "As in DuckDB, a subquery that joins two unnests of an outer list loses rows if the list"
+              + " holds a NULL.",
+      failsWith = "to contain exactly")
+  void aSubqueryJoinsTheElementsOfAListThatHoldsANull() {
+    assertThat(
+            answer(
+                "SELECT (SELECT count(*) FROM (SELECT unnest(l) x) JOIN (SELECT unnest(l) x) USING"
+                    + " (x)) FROM (SELECT [1, NULL, 1] l)",
+                Map.of()))
+        .containsExactly("4");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "date_of_infinite_time_is_not_found",
+      rank = Rank.WRONG_ANSWER,
+      summary = "A test that a timestamp, cast to a date, equals infinity may miss its rows.",
+      failsWith = "to contain exactly")
+  void anInfiniteTimeHasAnInfiniteDate() {
+    assertThat(
+            answer(
+                "SELECT count(*) FROM (VALUES (TIMESTAMP 'infinity', 1), (TIMESTAMP '2025-01-01',"
+                    + " 2)) v(t, y) WHERE t::DATE = DATE 'infinity' OR (t = TIMESTAMP 'infinity'"
+                    + " AND y = 2)",
+                Map.of()))
+        .containsExactly("1");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "calls_on_signed_zeros_are_merged",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "As in DuckDB, two calls that differ only in the sign of a constant zero may be taken for"
+              + " one.",
+      failsWith = "to contain exactly")
+  void theSignOfAZeroTellsTwoCallsApart() {
+    assertThat(
+            answer(
+                "SELECT atan2(-0.0::DOUBLE, k) < atan2(0.0::DOUBLE, k) FROM (SELECT (id -"
+                    + " 1)::DOUBLE k FROM '/c' WHERE id = 0)",
+                Map.of()))
+        .containsExactly("true");
   }
 
   @Test
