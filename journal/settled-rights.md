@@ -21,6 +21,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | Two syncs mix a folder under `--together folders` | no bug | Read. Such a step isn't whole even with one sync, and [the manual](../docs/sync.md#a-day-is-whole) offers it for loads that no job reads |
 | Colliding marks cost an answer | no bug | Read. An answer that knows its sources goes by those, exactly (`Purges.reads`). A collision costs an ended job's messages |
 | Small files of 0.4.0 share a key | open | Run. `HandedOutKeysTest.norDoesThatOfOneThatAnEarlierReleaseStored`; [the options](bugs/small_files_share_a_key.md) |
+| `put --replace` skips the first file of such a pack | fixed | Run, after a real upgrade. [The page](bugs/replace_skips_first_file_of_old_pack.md) |
 | One key for a whole put | fixed | Earlier. Run: `HandedOutKeysTest` |
 | A refusal names a private output | fixed | Earlier. Run: `WritersTest.aRefusalNamesNoPrivateOutputOfARunningJob`. Its twin now: [the page](bugs/job_status_names_pending_output.md) |
 | A shipped copy fills a quota | fixed | Run, with the fix only. [The page](bugs/idle_job_code_fills_quota.md) |

@@ -104,6 +104,19 @@ public final class Download {
     }
   }
 
+  /** Whether the key of one of these small files opens another, as it could before 0.5.0. */
+  public boolean anySharesItsKey(List<NamedFile> files) throws IOException, InterruptedException {
+    for (ChunkBatch batch : ChunkBatch.of(files)) {
+      SealedChunks chunks = batch.fetch(transfers);
+      for (ChunkBatch.Part part : batch.parts()) {
+        if (chunks.opensOthers(part)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private void write(List<NamedFile> files, List<Target> targets, Progress progress)
       throws IOException, InterruptedException {
     long total = files.stream().mapToLong(file -> file.getManifest().getSize()).sum();

@@ -61,6 +61,12 @@ final class SealedChunks {
     }
   }
 
+  /** Whether the key of a small file's chunk also opens other bytes of its object. */
+  boolean opensOthers(ChunkBatch.Part part) throws IOException, InterruptedException {
+    unseal(part, OutputStream.nullOutputStream());
+    return !part.chunk().getEnclosed() && decodedLength > part.chunk().getLength();
+  }
+
   /** After a frame that fails its seal, it goes on from the same byte of another copy. */
   private void decode(ChunkBatch.Part part, OutputStream out)
       throws IOException, InterruptedException {

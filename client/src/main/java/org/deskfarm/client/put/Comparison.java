@@ -21,7 +21,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.get.Download;
 import org.deskfarm.format.BulkOutputStream;
-import org.deskfarm.format.object.Enclosures;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.text.ReadBack;
 import org.deskfarm.format.wire.Chunk;
@@ -60,21 +59,38 @@ public final class Comparison {
               options.readings().of(local.name()),
               manifest.hasReading() ? manifest.getReading() : null)
           || Judgements.hasOutdatedIndex(manifest)
-          || sharesItsKey(manifest)
           || !checksumsMatch(local, manifest)) {
         return Optional.empty();
       }
       objectsOf(files.get(i)).forEach(objects::add);
     }
     return transfers.checkCopies(objects).soundOn(COPIES).equals(objects)
+            && !anySharesItsKey(files, transfers)
             && bytesMatch(source.files, files, transfers)
         ? Optional.of(new PutResult(files.size(), source.bytes(), 0, true, EmptyRows.NONE))
         : Optional.empty();
   }
 
-  /** As small files did before 0.5.0. Only storing them again can part them. */
-  private static boolean sharesItsKey(Manifest file) {
-    return file.getChunksCount() > 0 && Enclosures.startOfText(file.getChunks(0)) > 0;
+  /**
+   * Only storing such files again can part them. No manifest tells the first of a pack from a lone
+   * file.
+   */
+  private static boolean anySharesItsKey(List<NamedFile> files, Transfers transfers)
+      throws InterruptedException {
+    List<NamedFile> small =
+        files.stream()
+            .filter(file -> file.getManifest().getSize() <= Pack.LARGEST_FILE_BYTES)
+            .filter(
+                file ->
+                    file.getManifest().getChunksCount() == 1
+                        && !file.getManifest().getChunks(0).getEnclosed())
+            .toList();
+    try {
+      return new Download(transfers).anySharesItsKey(small);
+    } catch (IOException _) {
+      // The put that follows mends it.
+      return true;
+    }
   }
 
   /** Those of these files that have just the bytes of their stored ones, three times over. */

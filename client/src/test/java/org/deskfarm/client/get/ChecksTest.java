@@ -78,6 +78,23 @@ class ChecksTest {
     assertThatThrownBy(() -> get(List.of(late, early))).isInstanceOf(ChunkLost.class);
   }
 
+  @Test
+  void theFirstFileOfAnOldPackIsToldFromALoneOne() throws Exception {
+    assertThat(opensOthers()).isFalse();
+    manifest.setSize(2).getChunksBuilder(0).setLength(2).clearChecksum();
+    assertThat(opensOthers()).isTrue();
+  }
+
+  private boolean opensOthers() throws IOException, InterruptedException {
+    ChunkBatch.Part part = part();
+    return new SealedChunks(Map.of(part.piece(), body(object)), (_, _) -> null).opensOthers(part);
+  }
+
+  private ChunkBatch.Part part() throws IOException {
+    var file = NamedFile.newBuilder().setPath("/f").setManifest(manifest).build();
+    return ChunkBatch.of(List.of(file)).getFirst().parts().getFirst();
+  }
+
   private static ByteBuffer altered(ByteBuffer body, int at) {
     ByteBuffer copy = ByteBuffer.allocate(body.limit()).put(body.duplicate()).flip();
     return copy.put(at, (byte) ~copy.get(at));
@@ -95,8 +112,7 @@ class ChecksTest {
   }
 
   private String get(List<ByteBuffer> copies) throws IOException, InterruptedException {
-    var file = NamedFile.newBuilder().setPath("/f").setManifest(manifest).build();
-    ChunkBatch.Part part = ChunkBatch.of(List.of(file)).getFirst().parts().getFirst();
+    ChunkBatch.Part part = part();
     var out = new ByteArrayOutputStream();
     new SealedChunks(
             Map.of(part.piece(), copies.getFirst()),
