@@ -136,13 +136,16 @@ class IncrementalTest {
       failsWith = "stale bytes")
   void aChangeInOneOfManySlowSplitsIsNoticed() {
     // Only a chunk's first record is fickle, so one chunk gives one changed split in 400.
-    var scene = new Scene(1, new Office.Plan(5, 1, 4, 0), 1);
-    run(scene, job(scene, Code.Kind.FICKLE).setMaps(400));
+    // The sample may hit it by luck, but not in every seed.
+    for (long seed = 1; seed <= 5; seed++) {
+      var scene = new Scene(seed, new Office.Plan(5, 1, 4, 0), 1);
+      run(scene, job(scene, Code.Kind.FICKLE).setMaps(400));
 
-    long job = scene.submit(job(scene, Code.Kind.FICKLE).setMaps(400));
-    awaitEnd(scene, job, check -> check.slowness = 600);
+      long job = scene.submit(job(scene, Code.Kind.FICKLE).setMaps(400));
+      awaitEnd(scene, job, check -> check.slowness = 600);
 
-    assertThat(reused(scene.status(job))).as("stale bytes").isZero();
+      assertThat(reused(scene.status(job))).as("stale bytes").isZero();
+    }
   }
 
   @EverySeed
