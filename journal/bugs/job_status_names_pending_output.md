@@ -6,7 +6,7 @@
 
 **Cause.** The rule asked whether a listing would show the name, and overlooked that none does before the commit.
 
-**Fix.** Others see it only once the job has committed.
+**Fix.** Others see it only once the job has committed, unless it is at the top of the store, where no name is secret. The first fix hid those too, which `ErasureIT` caught.
 
 **Test.** `OutputNamesTest.anotherUserLearnsAnOutputsNameOnlyOnceAListingShowsIt`
 

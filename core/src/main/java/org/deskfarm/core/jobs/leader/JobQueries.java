@@ -130,11 +130,15 @@ final class JobQueries {
         && job.view().getSubmittedMillis() >= filter.getSubmittedSinceMillis();
   }
 
-  /** Empty if the caller may not know where it is. Until the commit, no listing has the name. */
+  /**
+   * Empty if the caller may not know where it is. Until the commit no listing has the name, but one
+   * at the top is no secret.
+   */
   private String outputShown(JobHistory job, Identity caller) {
     String output = job.view().getOutput();
     return job.belongsTo(caller)
             || output.isEmpty()
+            || Paths.parent(output).equals(Paths.ROOT)
             || (job.state() == JobState.COMMITTED && storage.shows(output, caller))
         ? output
         : "";
