@@ -44,7 +44,7 @@ final class GuessedDecimals {
   private final DecimalCasts casts;
 
   /** The slots that can bear a label. None can if DuckDB's print gives another plan. */
-  private @Nullable Set<Slot> bearable;
+  private @Nullable List<Slot> bearable;
 
   private GuessedDecimals(
       String written,
@@ -166,13 +166,15 @@ final class GuessedDecimals {
 
   /** The plan with every label that the statement can bear, or else the given one. */
   private GuessedValues withSlots(GuessedValues without) {
-    if (bearable != null) {
-      return trial(bearable).orElse(without);
+    if (bearable == null) {
+      bearable =
+          tried(statement.with(Map.of())).equals(tried(written)) ? statement.slots() : List.of();
     }
-    bearable = new HashSet<>();
-    return tried(statement.with(Map.of())).equals(tried(written))
-        ? label(statement.slots(), bearable).orElse(without)
-        : without;
+    // A cast may make a label unbearable. None comes back, so that the rounds end.
+    Set<Slot> labelled = new HashSet<>();
+    Optional<GuessedValues> values = label(bearable, labelled);
+    bearable = bearable.stream().filter(labelled::contains).toList();
+    return values.orElse(without);
   }
 
   /** Some expressions must stand bare, such as those in GROUPING. Halving finds them. */

@@ -1,6 +1,7 @@
 package org.deskfarm.sql.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.math.BigDecimal;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.QueryPlan;
@@ -15,6 +17,7 @@ import org.deskfarm.query.SqlTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -156,6 +159,18 @@ class GuessedDecimalsTest {
                 "SELECT max((paid * rate) % 0.000000001) = 0, max((paid * paid) % 0.0000001) = 0"
                     + " FROM '/t'"))
         .containsExactly(List.of("true", "true"));
+  }
+
+  /** Its labels fit within a plan's depth until its casts are added. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aStatementThatIsTooDeepForItsCastsIsRefused() {
+    String nested =
+        IntStream.range(0, 15)
+            .mapToObj(at -> "least(sum(paid + " + at + "), ")
+            .collect(
+                Collectors.joining("", "SELECT ", "max(rate)" + ")".repeat(15) + " FROM '/t'"));
+    assertThatThrownBy(() -> plan(nested)).hasMessageContaining("would round");
   }
 
   /** Each claim's payments cancel, which they don't as doubles. */
