@@ -105,17 +105,8 @@ final class JobQueries {
       }
     }
     figures
-        .setDeadlineCommitMillis(lastWithDeadline(JobState.COMMITTED))
-        .setDeadlineFailureMillis(lastWithDeadline(JobState.FAILED));
-  }
-
-  private long lastWithDeadline(JobState state) {
-    return jobs.histories()
-        .all()
-        .filter(job -> job.state() == state && job.view().getDeadlineMillis() != 0)
-        .mapToLong(JobHistory::endedAt)
-        .max()
-        .orElse(0);
+        .setDeadlineCommitMillis(jobs.histories().lastEndWithDeadline(JobState.COMMITTED))
+        .setDeadlineFailureMillis(jobs.histories().lastEndWithDeadline(JobState.FAILED));
   }
 
   private boolean passes(JobHistory job, ListJobs filter, Identity caller) {

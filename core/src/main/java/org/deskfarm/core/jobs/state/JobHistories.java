@@ -9,11 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.format.wire.JobImage;
+import org.deskfarm.format.wire.JobState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +90,13 @@ public final class JobHistories {
     archivedFootprint = writes ? -1 : archivedFootprint;
     List<JobHistory> alike =
         recent.values().stream().filter(job -> hasOutput(job) == writes).toList();
-    List<JobHistory> ended = alike.stream().filter(job -> !inUse.test(job.id())).toList();
+    // Alerts go by these two.
+    List<JobHistory> watched =
+        Stream.of(JobState.COMMITTED, JobState.FAILED)
+            .flatMap(state -> lastWithDeadline(alike.stream(), state).stream())
+            .toList();
+    List<JobHistory> ended =
+        alike.stream().filter(job -> !inUse.test(job.id()) && !watched.contains(job)).toList();
     if (ended.size() > ENDED_KEPT) {
       JobHistory oldest = Collections.min(ended, Comparator.comparingLong(JobHistory::endedAt));
       recent.remove(oldest.id());
@@ -103,6 +111,16 @@ public final class JobHistories {
         && recent.lastKey() / JOBS_PER_SWEEP > previous / JOBS_PER_SWEEP) {
       archived.keySet().retainAll(storage.storedOutputs());
     }
+  }
+
+  /** When the last job with a deadline ended in this state, or 0. */
+  public long lastEndWithDeadline(JobState state) {
+    return lastWithDeadline(all(), state).map(JobHistory::endedAt).orElse(0L);
+  }
+
+  private static Optional<JobHistory> lastWithDeadline(Stream<JobHistory> jobs, JobState state) {
+    return jobs.filter(job -> job.state() == state && job.view().getDeadlineMillis() != 0)
+        .max(Comparator.comparingLong(JobHistory::endedAt));
   }
 
   private static boolean hasOutput(JobHistory job) {

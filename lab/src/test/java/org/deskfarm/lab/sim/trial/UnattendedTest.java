@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.deskfarm.format.wire.StatusRequest;
+import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
@@ -191,6 +194,23 @@ class UnattendedTest {
     }
 
     assertThat(scene.awaitCommit(job).getLeaderChanges()).isEqualTo(3);
+  }
+
+  @Test
+  void aFailureWithADeadlineIsReportedHoweverManyJobsFollow() {
+    var scene = new Scene(1, 6);
+    long job = scene.submit(scene.job(Code.Kind.BROKEN, 10, 1).setDeadlineMillis(50_000));
+    assertThat(scene.awaitEnd(job).getState()).isEqualTo(JobState.FAILED);
+    // Until then, the work that is kept for a retry keeps it too.
+    scene.user.<Reply>await("its work is dropped", done -> scene.user.cancel(job, done));
+    for (int later = 0; later < 620; later++) {
+      long other = scene.submit(scene.generator(10_000, 1));
+      scene.user.<Reply>await("it is cancelled", done -> scene.user.cancel(other, done));
+    }
+
+    var metrics = Request.newBuilder().setStatus(StatusRequest.newBuilder().setForMetrics(true));
+    assertThat(new Rescuer(scene.office).ask(metrics).getStatus().getDeadlineFailureMillis())
+        .isPositive();
   }
 
   @EverySeed
