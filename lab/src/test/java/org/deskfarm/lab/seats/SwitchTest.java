@@ -75,6 +75,28 @@ class SwitchTest {
     office.assertOneHistory();
   }
 
+  /** As in seed 2866. Nobody else has reason to call them. */
+  @Test
+  void configuredPeersThatForgotAllOthersSoonHearFromTheNewLeader() {
+    var office = new Office(2866, 9);
+    office.pcs.forEach(pc -> pc.installed = NEXT);
+    office.timeline.runFor(5_000);
+    List<Pc> configured = office.pcs.subList(0, office.seeds.size());
+    for (Pc pc : configured) {
+      pc.wipe();
+    }
+    office.timeline.runFor(3_000);
+    office.log().switchTo(NEXT.getVersion());
+    office.timeline.runFor(8_000);
+
+    for (Pc pc : configured) {
+      pc.info = pc.info.toBuilder().setRelease(NEXT).build();
+      pc.start();
+    }
+
+    assertThat(clientOfNext(office).await(true, 15_000)).isPresent();
+  }
+
   @Test
   void aSeatThatWasOffMakesAMajorityWithThoseThatSwitched() {
     var office = new Office(1, 3);

@@ -120,6 +120,13 @@ public final class AddressBook {
     return contacts.getOrDefault(remembered.getName(), remembered);
   }
 
+  /** The configured peers, unless one of them answers, and so can tell the others. */
+  public List<Contact> configuredIfAllSilent() {
+    return failing.containsAll(configured.keySet())
+        ? all().stream().filter(peer -> configured.containsKey(peer.getName())).toList()
+        : List.of();
+  }
+
   public List<Contact> all() {
     return List.copyOf(contacts.values());
   }

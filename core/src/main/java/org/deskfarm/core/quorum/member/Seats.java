@@ -1,5 +1,6 @@
 package org.deskfarm.core.quorum.member;
 
+import java.util.List;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class Seats implements Network.Receiver {
   private static final long LEAVE_MILLIS = 700;
   static final long REMINDER_MILLIS = 30_000;
+  private static final long CONFIGURED_REMINDER_MILLIS = 5_000;
 
   private static final String LOST_HISTORY =
       "the coordinator lacks changes that were seen committed, so its seats must have been"
@@ -341,6 +343,7 @@ public final class Seats implements Network.Receiver {
     if (lead != null) {
       directory.addresses().all().forEach(peer -> audience.add(network.to(peer)));
       loop.after(REMINDER_MILLIS, () -> remind(lead));
+      loop.after(CONFIGURED_REMINDER_MILLIS, () -> remindConfigured(lead));
     }
     Message news = Message.newBuilder().setSeating(seating()).build();
     audience.forEach(link -> link.send(news));
@@ -357,8 +360,22 @@ public final class Seats implements Network.Receiver {
   }
 
   private void tellEveryPeer() {
+    tellAll(directory.addresses().all());
+  }
+
+  private void tellAll(List<Contact> peers) {
     Message news = Message.newBuilder().setSeating(seating()).build();
-    directory.addresses().all().forEach(peer -> network.to(peer).send(news));
+    peers.forEach(peer -> network.to(peer).send(news));
+  }
+
+  /** A new client can ask only these, and one that has just returned may know nobody else. */
+  private void remindConfigured(Seat.Lead lead) {
+    if (lead.equals(lead())) {
+      if (lifecycle.lone() == null) {
+        tellAll(directory.addresses().configuredIfAllSilent());
+      }
+      loop.after(CONFIGURED_REMINDER_MILLIS, () -> remindConfigured(lead));
+    }
   }
 
   /** A peer that was off while all the others changed address can't find them, so it is told. */
