@@ -1,5 +1,6 @@
 package org.deskfarm.lab.pc;
 
+import org.deskfarm.core.env.Network;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
@@ -43,6 +44,11 @@ public abstract class ModelPc {
   /** Wraps each coordinator that the peer runs, so that it can be watched. */
   protected Replica watched(Replica replica) {
     return replica;
+  }
+
+  /** Sees each process before it starts, and returns what is to get its messages. */
+  protected Network.Receiver attended(Station station, Node node) {
+    return node;
   }
 
   /** It may have become {@link #awake}, or ceased to be. */
@@ -90,7 +96,7 @@ public abstract class ModelPc {
     node.wakeOthersWith(world::wake);
     process = new Running(station, node);
     station.chooser.complainTo(peer -> tell(StoreEvent.newBuilder().setFailedPeer(peer).build()));
-    station.port.receiveWith(storage.doorman(), node);
+    station.port.receiveWith(storage.doorman(), attended(station, node));
     station.port.listen(info.getContact());
     station.loop.execute(node::start);
     disturb("starts at " + host());

@@ -1,5 +1,6 @@
 package org.deskfarm.lab.pc;
 
+import org.deskfarm.core.env.Releases;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ public final class Station {
     port = world.plugIn(loop, identity, name);
     mount = disk.mount(loop);
     directory = new Directory(loop, port, mount.memory(), world.seeds());
-    caller = new Caller(loop, port, directory);
+    caller = new Caller(loop, port, directory, pc != null && pc.info.hasRelease() ? pc.info.getRelease() : Releases.own());
     String floor = pc == null ? "" : pc.info.getContact().getFloor();
     chooser = new PeerChooser(floor, loop::now, loop.random(), _ -> false);
     storage = pc == null ? null : pc.newStorage(this);

@@ -61,13 +61,13 @@ final class ReusePlanner {
 
   private KeptState usable = KeptState.getDefaultInstance();
 
-  private ReusePlanner(SubmitJob job, FileList files, String user) {
+  private ReusePlanner(SubmitJob job, FileList files, String user, String release) {
     this.job = job;
     this.files = files;
     plan =
         ReusePlan.newBuilder()
             .setPath(Paths.tidy(job.getIncremental().getState()))
-            .setName(StateNames.of(job, user));
+            .setName(StateNames.of(job, user, release));
   }
 
   /**
@@ -80,7 +80,7 @@ final class ReusePlanner {
     }
     KeptStates states = storage.states();
     FileList files = admitted.getMapEmptyFiles() ? input : input.withoutEmptyFiles();
-    var planner = new ReusePlanner(job, files, user.name());
+    var planner = new ReusePlanner(job, files, user.name(), admitted.getRelease());
     String path =
         Spellings.like(job.getOutput(), states.spelling(planner.plan.getPath()), storage::exists);
     planner.plan.setPath(path);

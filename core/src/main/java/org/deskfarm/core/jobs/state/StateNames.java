@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.state;
 
-import org.deskfarm.core.env.Releases;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.ShippedFile;
 import org.deskfarm.format.wire.StateName;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class StateNames {
   private StateNames() {}
 
-  public static StateName of(SubmitJob job, String user) {
+  public static StateName of(SubmitJob job, String user, String release) {
     Program program = forMaps(job.getProgram());
     // Whatever else a program comes to have counts as its code.
     var code =
@@ -34,7 +33,7 @@ public final class StateNames {
             .setLargestSplitBytes(job.getLargestSplitBytes());
     return StateName.newBuilder()
         .setUser(user)
-        .setRelease(Releases.own().getVersion())
+        .setRelease(release)
         .setCode(JobDigests.sha256(code.build()))
         .setParameters(
             JobDigests.sha256(

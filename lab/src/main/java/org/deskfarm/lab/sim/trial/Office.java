@@ -47,6 +47,7 @@ final class Office implements World {
   final List<ModelAttempt> attempts = new ArrayList<>();
 
   int forgetOrders;
+  @Nullable Upgrade upgrade;
 
   /** Starts the PCs, four to a switch. */
   Office(long seed, Plan plan, @Nullable Consumer<String> reader) {

@@ -1,5 +1,7 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.deskfarm.core.node.Node;
+import org.deskfarm.core.env.Network;
 import java.util.List;
 import java.util.function.Function;
 import org.deskfarm.core.node.Work;
@@ -63,6 +65,11 @@ final class Pc extends ModelPc {
   @Override
   protected Work newWork(Station station) {
     return new ModelWork(office, this, station);
+  }
+
+  @Override
+  protected Network.Receiver attended(Station station, Node node) {
+    return office.upgrade == null ? node : office.upgrade.attend(this, station.loop, node);
   }
 
   @Override

@@ -49,6 +49,9 @@ public final class Trial {
   /** From this seed on, they come again under {@code wake=true}, and so with less disk. */
   static final long FIRST_WAKING = 2 * FIRST_SHARING_CORES;
 
+  /** From this seed on, those with a storm of faults come again, with an {@link Upgrade} in it. */
+  static final long FIRST_SWITCHING = 3 * FIRST_SHARING_CORES;
+
   private static final int[] RESTLESS_SIZES = {30, 60, 120};
   private static final int[] BANDED_SIZES = {6, 9, 12, 12, 16, 24};
   private static final int[] CROWDS = {70, 105, 120, 150};
@@ -79,7 +82,11 @@ public final class Trial {
     office.trace.note(plan);
     String failure = null;
     try {
-      if (name >= FIRST_WAKING) {
+      if (name >= FIRST_SWITCHING) {
+        office.pcs.forEach(Pc::crash);
+        office.upgrade = new Upgrade(office, STORM_MILLIS);
+        office.pcs.forEach(Pc::start);
+      } else if (name >= FIRST_WAKING) {
         allowWaking(office);
       }
       if (seed >= FIRST_UNMENDED) {
@@ -185,6 +192,9 @@ public final class Trial {
     office.trace.note("the faults stop");
     traffic.stop();
     faults.mend();
+    if (office.upgrade != null) {
+ office.upgrade.awaitEnd();
+}
     office.await("every user has an answer", 120_000, traffic::finished);
     traffic.afterFaults();
     new Convergence(office).require();

@@ -1,5 +1,7 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -98,6 +100,16 @@ class SeedsTest {
         Seeds.run(Trial.FIRST_SYNCING, Trial.FIRST_SYNCING + 19, THREADS);
 
     assertThat(outcomes).hasSize(20).filteredOn(outcome -> outcome.failure() != null).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, Trial.FIRST_BANDED, Trial.FIRST_NIGHTLY, Trial.FIRST_QUERYING})
+  @Tag("slow")
+  void thePromisesHoldThroughASwitchOfRelease(long story) {
+    long first = Trial.FIRST_SWITCHING + story;
+    List<Trial.Outcome> outcomes = Seeds.run(first, first + 14, THREADS);
+
+    assertThat(outcomes).hasSize(15).filteredOn(outcome -> outcome.failure() != null).isEmpty();
   }
 
   @Test
