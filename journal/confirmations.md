@@ -15,7 +15,7 @@ In 0.3.0 a job committed once every part had three present holders at one instan
 1. One record gives the commit a number and a date. It changes nothing else.
 2. The leader seals the tags that the files would have, marked `prepared`, and sends each to its object's holders. **Any other PC stands in** for a holder that is away, suspected, failing or 250 ms late.
 3. Once three PCs have synced each tag, and each part has a holder that answers, one record publishes.
-4. The tags are sealed again without the mark. Answers wait for one PC to have each, and for half a second at most.
+4. The tags are sealed again without the mark. Answers wait for one PC to have each, for half a second at most. [A put's own answer waits until then](bugs/put_lost_after_prepared_tags.md).
 
 Each part had its three copies when it won, and the log knows it. So steps 1 and 2 need no particular PC and no repair. A new leader begins them again, which costs one round trip: there is no progress worth logging.
 A stand-in keeps its tag until three holders have been seen to have it (`LooseTags`). [One of the three must be a holder](bugs/stand_ins_alone_guard_no_copy.md).
@@ -57,7 +57,7 @@ The first two rows flatter it: those runs happened not to meet the two-minute wa
 
 - A commit takes two records and two rounds of tags, where it took two and one. A small put's time was not measured.
 - An output may commit with one holder of a part present, where it had three. Repair copies it meanwhile, as it would have a moment after the commit.
-- If step 4 reaches nobody, as when the leader falls just then, the next sweep does it. Until then a recovery names the commit as uncertain. And if the seats are put back, unnoticed, to a backup made between steps 1 and 3, it stays an unfinished put. An empty put is then lost.
+- If step 4 reaches nobody, as when the leader falls just then, the next sweep does it. Until then a recovery names the commit as uncertain. A put is not acknowledged meanwhile.
 - If a recovery finds an uncertain commit in one run, and the acknowledged one only in a later run, the first has `/recovered` and the second `/recovered-2`.
 
 ## Before that

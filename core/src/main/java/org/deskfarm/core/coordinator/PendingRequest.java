@@ -250,6 +250,13 @@ final class PendingRequest implements Call {
     Runnable answer = () -> leader.log().whenKept(level, () -> answer(reply));
     if (request.getStore().getOpen().getForPut() && reply.getStore().hasOpened()) {
       leader.store().whenTagged(reply.getStore().getOpened().getBase(), this, answer);
+    } else if (reply.getStore().hasPrepared()) {
+      long preparation = reply.getStore().getPrepared().getNumber();
+      leader
+          .store()
+          .forJobs()
+          .confirmations()
+          .whenAnnounced(() -> leader.store().whenAnnounced(preparation, this, answer));
     } else if (level != DurabilityLevel.CATALOGUE) {
       leader.store().forJobs().confirmations().whenAnnounced(answer);
     } else {

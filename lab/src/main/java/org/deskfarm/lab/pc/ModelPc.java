@@ -1,9 +1,9 @@
 package org.deskfarm.lab.pc;
 
-import org.deskfarm.core.env.Network;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
+import org.deskfarm.core.env.Network;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.core.quorum.log.Replica;

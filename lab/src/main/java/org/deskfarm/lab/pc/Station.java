@@ -1,6 +1,5 @@
 package org.deskfarm.lab.pc;
 
-import org.deskfarm.core.env.Releases;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Releases;
 import org.deskfarm.core.quorum.client.Caller;
 import org.deskfarm.core.quorum.client.Directory;
 import org.deskfarm.core.transfer.PeerChooser;
@@ -68,7 +68,12 @@ public final class Station {
     port = world.plugIn(loop, identity, name);
     mount = disk.mount(loop);
     directory = new Directory(loop, port, mount.memory(), world.seeds());
-    caller = new Caller(loop, port, directory, pc != null && pc.info.hasRelease() ? pc.info.getRelease() : Releases.own());
+    caller =
+        new Caller(
+            loop,
+            port,
+            directory,
+            pc != null && pc.info.hasRelease() ? pc.info.getRelease() : Releases.own());
     String floor = pc == null ? "" : pc.info.getContact().getFloor();
     chooser = new PeerChooser(floor, loop::now, loop.random(), _ -> false);
     storage = pc == null ? null : pc.newStorage(this);

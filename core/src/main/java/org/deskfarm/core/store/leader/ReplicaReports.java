@@ -154,8 +154,8 @@ final class ReplicaReports implements SessionManager.Listener, ObjectLifecycle.W
   }
 
   @Override
-  public void published(CommitDraft commit) {
-    tagger.confirmations.published(commit);
+  public void published(CommitDraft commit, long preparation) {
+    tagger.confirmations.published(commit, preparation);
   }
 
   /** Frees garbage at once on the peers that are here. Reconciling finds all that this misses. */

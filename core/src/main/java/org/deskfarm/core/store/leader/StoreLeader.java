@@ -152,6 +152,11 @@ public final class StoreLeader implements SessionManager.Listener {
     waitingPuts.confirm(path, call, answer);
   }
 
+  /** Holds the answer to the put that was committed after this preparation. */
+  public void whenAnnounced(long preparation, Call call, Runnable answer) {
+    waitingPuts.whenAnnounced(preparation, call, answer);
+  }
+
   /** To be called every 100 ms. */
   public void tick() {
     long now = loop.now();

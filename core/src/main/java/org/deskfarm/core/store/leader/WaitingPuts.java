@@ -26,10 +26,13 @@ final class WaitingPuts {
 
   private record Waiting(Call call, int lease, Consumer<Refused> refuse) {}
 
+  private record Committed(Call call, long preparation, Runnable answer) {}
+
   private final Puts puts;
   private final Confirmations confirmations;
   private final Map<Confirmations.Wait, Waiting> waiting = new LinkedHashMap<>();
   private final List<Runnable> putOff = new ArrayList<>();
+  private final List<Committed> unannounced = new ArrayList<>();
   private long encourageAt = Long.MIN_VALUE;
 
   WaitingPuts(Puts puts, Confirmations confirmations) {
@@ -80,6 +83,15 @@ final class WaitingPuts {
             call, 0, refused -> call.answer(Reply.newBuilder().setRefusal(refused.toMessage()))));
   }
 
+  /** For a put that has its name, and so can no longer be refused. */
+  void whenAnnounced(long preparation, Call call, Runnable answer) {
+    if (confirmations.isAnnounced(preparation)) {
+      answer.run();
+    } else {
+      unannounced.add(new Committed(call, preparation, answer));
+    }
+  }
+
   /** Has a request decided again at the next tick. */
   void putOff(Call call, Runnable again) {
     call.postpone();
@@ -92,6 +104,12 @@ final class WaitingPuts {
     due.forEach(Runnable::run);
     boolean encouraging = now >= encourageAt;
     encourageAt = encouraging ? now + ENCOURAGE_MILLIS : encourageAt;
+    List<Committed> committed = List.copyOf(unannounced);
+    unannounced.clear();
+    committed.forEach(put -> whenAnnounced(put.preparation, put.call, put.answer));
+    if (encouraging) {
+      unannounced.forEach(put -> put.call.encourage());
+    }
     for (Confirmations.Wait wait : List.copyOf(waiting.keySet())) {
       Waiting put = requireNonNull(waiting.get(wait));
       if (wait.idleMillis() > PATIENCE_MILLIS || (wait.isOver() && puts.find(put.lease) == null)) {

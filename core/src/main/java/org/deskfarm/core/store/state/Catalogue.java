@@ -189,7 +189,12 @@ public final class Catalogue implements JobStorage {
     switch (record.getKindCase()) {
       case BEGIN_PUT -> reply.getStoreBuilder().setPutBegun(puts.begin(record.getBeginPut(), user));
       case ADD_CHUNKS -> puts.add(record.getAddChunks(), user);
-      case COMMIT_PUT -> puts.commit(record.getCommitPut(), user, record.getPreparation());
+      case COMMIT_PUT -> {
+        puts.commit(record.getCommitPut(), user, record.getPreparation());
+        if (record.getPreparation().getNumber() != 0) {
+          reply.getStoreBuilder().setPrepared(record.getPreparation());
+        }
+      }
       case ABORT_PUT -> puts.abort(record.getAbortPut().getLease(), user);
       case DROP_CODE -> code.dropIfIdle(record.getDropCode());
       case MOVE -> changes.move(record.getMove(), user);

@@ -32,7 +32,7 @@ public final class ObjectLifecycle {
     void discarded(long object, List<PeerRecord> holders);
 
     /** A commit that was prepared has been made. */
-    void published(CommitDraft commit);
+    void published(CommitDraft commit, long preparation);
   }
 
   private final ObjectTable table;
@@ -91,7 +91,7 @@ public final class ObjectLifecycle {
       node.forEachNode(each -> each.birth = each.isFolder() ? each.birth : number);
     }
     if (watcher != null && preparation.getNumber() != 0) {
-      watcher.published(commit);
+      watcher.published(commit, preparation.getNumber());
     }
   }
 

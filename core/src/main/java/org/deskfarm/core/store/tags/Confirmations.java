@@ -5,6 +5,7 @@ import static org.deskfarm.format.Replication.COPIES;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class Confirmations {
   private static final int NAMED = 10;
 
-  /** A large commit's second round of tags holds no answer up for longer. */
+  /** A large commit's second round of tags holds up no answer but its own put's for longer. */
   private static final long LONGEST_HOLD_MILLIS = 500;
 
   /**
@@ -100,6 +101,10 @@ public final class Confirmations {
   /** The rounds that follow commits, and what is to run as each ends. */
   private final Map<Wait, List<Runnable>> announcing = new LinkedHashMap<>();
 
+  /** By preparation, the rounds that are under way, and all those for earlier leaders' commits. */
+  private final Map<Long, Wait> secondRounds = new HashMap<>();
+
+  private long firstPreparation = Long.MAX_VALUE;
   private boolean advanceDue;
 
   /** {@code eraBegun} says whether this leader has appended the record that begins its era. */
@@ -168,16 +173,42 @@ public final class Confirmations {
   }
 
   /** Tells the holders that a prepared commit was made, sooner than a sweep would. */
-  public void published(CommitDraft commit) {
+  public void published(CommitDraft commit, long preparation) {
+    Wait wait = announce(preparation, NamedFiles.of(commit, catalogue.names));
+    announcing.put(wait, new ArrayList<>());
+    loop.after(LONGEST_HOLD_MILLIS, () -> release(wait));
+  }
+
+  /**
+   * Whether each tag of a commit has reached a peer without the mark {@code prepared}. Until then,
+   * seats that are put back to a backup could take the commit for one that was given up. An earlier
+   * leader may not have got so far, so asking about its commit begins that round again.
+   */
+  public boolean isAnnounced(long preparation) {
+    Wait round = secondRounds.get(preparation);
+    if (round == null && preparation < firstPreparation) {
+      round =
+          announce(
+              preparation,
+              NamedFiles.all(catalogue.names, file -> file.preparation == preparation));
+    }
+    return round == null || round.delivery == null || round.delivery.hasEachOnAPeer();
+  }
+
+  private Wait announce(long preparation, Deque<NamedFiles.Named> files) {
     var wait =
         new Wait(
             over -> {
               over.close();
+              over.delivery = null;
+              if (preparation >= firstPreparation) {
+                secondRounds.remove(preparation);
+              }
               release(over);
             });
-    announcing.put(wait, new ArrayList<>());
-    deliver(wait, NamedFiles.of(commit, catalogue.names), _ -> true, 1);
-    loop.after(LONGEST_HOLD_MILLIS, () -> release(wait));
+    secondRounds.put(preparation, wait);
+    deliver(wait, files, _ -> true, 1);
+    return wait;
   }
 
   /** Holds an answer for a moment, so that a recovery can tell its commit from one that failed. */
@@ -201,6 +232,7 @@ public final class Confirmations {
   public void close() {
     waits.clear();
     announcing.clear();
+    secondRounds.clear();
   }
 
   /** Whether a tag that has no object may be about to get a name. */
@@ -252,6 +284,7 @@ public final class Confirmations {
             return;
           }
           wait.preparation = reply.getStore().getPrepared();
+          firstPreparation = Math.min(firstPreparation, wait.preparation.getNumber());
           try {
             deliver(
                 wait,

@@ -104,6 +104,10 @@ final class TagDelivery {
     return walk.done() && awaited.isEmpty();
   }
 
+  boolean hasEachOnAPeer() {
+    return walk.done() && awaited.values().stream().noneMatch(tag -> tag.synced.isEmpty());
+  }
+
   long progressAt() {
     return progressAt;
   }

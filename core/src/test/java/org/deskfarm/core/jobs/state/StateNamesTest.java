@@ -29,7 +29,9 @@ class StateNamesTest {
   @Test
   void anotherUsersJobMakesAnotherState() {
     SubmitJob job = job().build();
-    assertThat(StateNames.difference(StateNames.of(job, "ann", "0.5.0"), StateNames.of(job, "bob", "0.5.0")))
+    assertThat(
+            StateNames.difference(
+                StateNames.of(job, "ann", "0.5.0"), StateNames.of(job, "bob", "0.5.0")))
         .contains("ann");
   }
 
@@ -45,7 +47,8 @@ class StateNamesTest {
     SubmitJob.Builder changed = job();
     change.accept(changed);
     return StateNames.difference(
-        StateNames.of(job().build(), "ann", "0.5.0"), StateNames.of(changed.build(), "ann", "0.5.0"));
+        StateNames.of(job().build(), "ann", "0.5.0"),
+        StateNames.of(changed.build(), "ann", "0.5.0"));
   }
 
   private static SubmitJob.Builder job() {

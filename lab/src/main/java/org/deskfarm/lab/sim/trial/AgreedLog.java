@@ -105,8 +105,8 @@ final class AgreedLog {
     office.trace.note(seat, "leads in term", term);
     office.trace.require(terms.add(term) || forks, "term", term, "has two leaders");
     if (office.upgrade != null && term > seating().getTerm()) {
- office.upgrade.leads(log.release());
-}
+      office.upgrade.leads(log.release());
+    }
     if (term > seating().getTerm() || forks) {
       leading = forks ? replica : null;
       seating = log::seating;
@@ -148,8 +148,8 @@ final class AgreedLog {
     steps.add(new Step(record, reply, state));
     office.ledger.committed(record, reply);
     if (office.upgrade != null) {
- office.upgrade.committed(record.getJob());
-}
+      office.upgrade.committed(record.getJob());
+    }
     office.fences.requireStanding(record.getJob().getJob(), incumbents);
   }
 

@@ -1,9 +1,9 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.core.node.Node;
-import org.deskfarm.core.env.Network;
 import java.util.List;
 import java.util.function.Function;
+import org.deskfarm.core.env.Network;
+import org.deskfarm.core.node.Node;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.format.wire.PeerInfo;

@@ -193,8 +193,8 @@ public final class Trial {
     traffic.stop();
     faults.mend();
     if (office.upgrade != null) {
- office.upgrade.awaitEnd();
-}
+      office.upgrade.awaitEnd();
+    }
     office.await("every user has an answer", 120_000, traffic::finished);
     traffic.afterFaults();
     new Convergence(office).require();

@@ -36,7 +36,8 @@ final class Upgrade {
     this.office = office;
     random = office.timeline.random().split();
     admin = new User(office, new Identity(Identity.Role.ADMIN, "it"));
-    office.pcs.forEach(pc -> pc.info = pc.info.toBuilder().addInstalledReleases(NEXT.getVersion()).build());
+    office.pcs.forEach(
+        pc -> pc.info = pc.info.toBuilder().addInstalledReleases(NEXT.getVersion()).build());
     admin.station.loop.after(random.nextLong(millis), this::order);
   }
 

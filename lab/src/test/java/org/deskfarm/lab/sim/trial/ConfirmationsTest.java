@@ -14,6 +14,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.wire.AbortPut;
 import org.deskfarm.format.wire.JobRequest;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -25,6 +27,8 @@ import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.lab.pc.ObjectDisk;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing gets its name until three PCs have each of its tags. */
 @Tag("slow")
@@ -282,6 +286,44 @@ class ConfirmationsTest {
     var admin = new Rescuer(office);
     admin.salvage(false);
     assertThat(chunks(admin, "/recovered/output0")).isEqualTo(acknowledged);
+  }
+
+  /** The seats go back to between the put's preparation and its commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPutWhoseLastTagsAreLateOutlivesSeatsThatArePutBack(boolean leaderFalls) {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    office.pcs.forEach(pc -> pc.disk.failsTags = true);
+    List<Long> put = new ArrayList<>();
+    List<Reply> answer = new ArrayList<>();
+    scene.user.station.loop.execute(() -> scene.user.put("/put", 1, put, answer::add));
+    office.runFor(2_000);
+    var backups = Salvaging.backUp(office);
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+    office.await("it has its name", 60_000, () -> !office.ledger.names.chunks("/put").isEmpty());
+    office.pcs.forEach(pc -> pc.disk.failsTags = true);
+    if (leaderFalls) {
+      office.leader().crash();
+    }
+    office.runFor(CALM_MILLIS);
+    if (answer.isEmpty()) {
+      office.pcs.forEach(pc -> pc.disk.failsTags = false);
+      office.await("it is acknowledged", 60_000, () -> !answer.isEmpty());
+    }
+    assertThat(answer.getFirst().hasRefusal()).isFalse();
+
+    Salvaging.putBack(office, backups, List.of());
+    office.pcs.forEach(pc -> pc.disk.failsTags = false);
+    var admin = new Rescuer(office);
+    office.runFor(CALM_MILLIS);
+    var abort = AbortPut.newBuilder().setLease(ObjectIds.lease(put.getFirst()));
+    Salvaging.change(admin.user, StoreRequest.newBuilder().setAbortPut(abort));
+    office.runFor(CALM_MILLIS);
+
+    assertThat(office.contents.holders(put.getFirst())).as("its holders").isNotEmpty();
+    admin.salvage(false);
+    assertThat(chunks(admin, "/recovered/put")).isEqualTo(put);
   }
 
   @Test

@@ -4,18 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.deskfarm.format.wire.StatusRequest;
-import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.AccessRequest;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.QuarantineChange;
 import org.deskfarm.format.wire.Reply;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** Retries, chains, priorities and forecasts: what lets a job be left alone. */
 @Tag("slow")
