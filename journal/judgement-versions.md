@@ -13,10 +13,10 @@ A job uses only the verdict, which can refuse a row but never changes one. The n
 | Treat an old verdict as absent | No. Readers would go by looks, which refuse large claims with no first value |
 | Survey everything at each submit | No. The first night would be late, and a user who may only read would pay every night |
 | Survey a few gigabytes each night | No. 60 TB would take decades |
-| Survey at submit if it is at most 4 GB that the user may write; give up after a minute, or five idle seconds | Chosen |
+| Survey at submit if it is at most 4 GB that the user may write; give up after a minute, or five idle seconds | Chosen at first |
 | Have the map judge a file of one chunk and up to 4 MB | Chosen too, for users who may only read. No catalogue holds 60 TB of such files |
 
-The first three were reasoned about, not built. So a job on a larger input goes by 0.4.0's totals until somebody queries or describes it. That is the gap.
+The first three were reasoned about, not built. That left a job on a larger input with 0.4.0's totals, so the limits of size and time [were later dropped](bugs/old_verdict_hides_total.md), at the cost of a late first night.
 
 ## One map for each file
 

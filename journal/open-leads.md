@@ -7,7 +7,6 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 - The notices of `rm` and `unshare` are made inside `apply`, outside the guard. A new leader cuts all waiting queries in one turn.
 - `Inode.revise` changes a verdict under running jobs.
-- Jobs on over 4 GB of 0.4.0's files go by that release's totals until a writer queries or describes them.
 - `Peer.close` stops no running attempt, and the old and new folder objects number their arrivals alike.
 
 ## Scripts and clients

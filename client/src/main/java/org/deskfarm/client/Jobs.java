@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.deskfarm.client.put.PutOptions;
 import org.deskfarm.client.put.PutSource;
 import org.deskfarm.client.table.OutdatedVerdicts;
@@ -84,6 +85,12 @@ public final class Jobs {
    * it is refused as CHANGED, the caller may read again what it has {@code read}.
    */
   public JobStatus submit(SubmitJob job) throws IOException, InterruptedException {
+    return submit(job, _ -> {});
+  }
+
+  /** The same, with a notice if the submit must first wait for another job. */
+  public JobStatus submit(SubmitJob job, Consumer<String> notices)
+      throws IOException, InterruptedException {
     ShippedScripts.check(job);
     SubmitJob.Builder submit = job.toBuilder().setKey(Secrets.newKey());
     if (MapsByLines.linesPerMap(job.getProgram()) > 0) {
@@ -92,7 +99,7 @@ public final class Jobs {
     if (job.hasIncremental()) {
       submit.setPureMap(true).getIncrementalBuilder().setKey(Secrets.newKey());
     }
-    new OutdatedVerdicts(new Names(requests), store, this).renewFor(job);
+    new OutdatedVerdicts(new Names(requests), store, this).renewFor(job, notices);
     submit.putAllMapsByFile(MapsByLines.count(job, new Names(requests), store));
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file, file.getCopiedFromCount() > 0 ? job.getReadMap() : Map.of());

@@ -221,7 +221,9 @@ abstract class SubmitCommand extends Subcommand {
       JobStatus submitted =
           cluster
               .jobs()
-              .submit(splitSafely(job).toBuilder().putAllRead(shipping.versions()).build());
+              .submit(
+                  splitSafely(job).toBuilder().putAllRead(shipping.versions()).build(),
+                  terminal()::message);
       // The wait may be long, and a command that is killed in it could not clean up.
       shipping.close();
       if (job.getReducers() == 1

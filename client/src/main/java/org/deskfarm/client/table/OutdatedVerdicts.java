@@ -2,9 +2,12 @@ package org.deskfarm.client.table;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
@@ -20,28 +23,29 @@ import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.SubmitJob;
 
 /**
- * Before a job reads rows, renews the verdicts that an earlier release gave its files, if that is
- * quick. The job can run on the old ones, so nothing here may stop it.
+ * Before a job reads rows, renews the verdicts that an earlier release gave its files, since those
+ * may lack a total. The job can run on the old ones, so no failure here may stop it.
  */
 public final class OutdatedVerdicts {
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  /**
+   * For a survey's first task. By day none starts, and a job must be left to wait for the night.
+   */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  /** With no task running, as by day or while holders are away. */
-  private static final Duration IDLE_PATIENCE = Duration.ofSeconds(5);
-
-  private static final int MOST_FILES = 10_000;
+  /** They run one after another. */
+  private static final int MOST_SURVEYS = 20;
 
   private final Names names;
   private final Surveys surveys;
-  private final long began = System.nanoTime();
-  private long lastBusy = began;
 
   public OutdatedVerdicts(Names names, Store store, Jobs jobs) {
     this.names = names;
     surveys = new Surveys(names, store, jobs);
   }
 
-  public void renewFor(SubmitJob job) throws Unreachable, InterruptedException {
+  /** Gives a notice if that takes a job. */
+  public void renewFor(SubmitJob job, Consumer<String> notices)
+      throws Unreachable, InterruptedException {
     if (job.getProgram().getRecords() != RecordKind.CSV_ROWS
         || job.getProgram().hasSurvey()
         || job.getProgram().hasQuery()
@@ -49,20 +53,16 @@ public final class OutdatedVerdicts {
       return;
     }
     try {
-      List<NamedFile> outdated = names.outdated(job.getInputsList()).getFilesList();
-      if (outdated.isEmpty() || !areFew(outdated)) {
-        return;
-      }
-      Set<String> paths = outdated.stream().map(NamedFile::getPath).collect(Collectors.toSet());
+      Set<String> outdated =
+          names.outdated(job.getInputsList()).getFilesList().stream()
+              // No survey sees all of a larger one.
+              .filter(file -> sizeOf(List.of(file)) <= SurveyJob.WHOLE_FILE_BYTES)
+              .map(NamedFile::getPath)
+              .collect(Collectors.toCollection(HashSet::new));
       for (String input : job.getInputsList()) {
-        OpenedFiles opened = names.outline(input);
-        List<NamedFile> files =
-            InputFiles.of(opened).files().stream()
-                .filter(file -> paths.contains(file.getPath()))
-                // A survey of more would read all the input. Later jobs renew the rest.
-                .limit(areFew(opened.getFilesList()) ? MOST_FILES : SurveyJob.MOST_NAMED)
-                .toList();
-        var _ = surveys.judge(input, OpenedVersion.of(opened), files, new Impatience());
+        if (!outdated.isEmpty()) {
+          renew(input, outdated, notices);
+        }
       }
     } catch (Unreachable e) {
       throw e;
@@ -71,19 +71,58 @@ public final class OutdatedVerdicts {
     }
   }
 
-  private static boolean areFew(List<NamedFile> files) {
-    return files.size() <= MOST_FILES
-        && files.stream().mapToLong(file -> TableSchema.asRead(file).getSize()).sum()
-            <= SurveyJob.WHOLE_FILE_BYTES;
+  private void renew(String input, Set<String> outdated, Consumer<String> notices)
+      throws IOException, InterruptedException {
+    OpenedFiles opened = names.outline(input);
+    List<NamedFile> all = InputFiles.of(opened).files();
+    List<NamedFile> files = all.stream().filter(file -> outdated.contains(file.getPath())).toList();
+    files.forEach(file -> outdated.remove(file.getPath()));
+    for (List<NamedFile> some : inSurveys(files, all)) {
+      var _ = surveys.judge(input, OpenedVersion.of(opened), some, new Impatience(input, notices));
+    }
   }
 
-  private final class Impatience implements Jobs.Watcher {
+  /** A survey of many files reads all the input, which is a waste if most of that is current. */
+  static List<List<NamedFile>> inSurveys(List<NamedFile> outdated, List<NamedFile> all) {
+    boolean areMost =
+        2 * sizeOf(outdated) >= sizeOf(all)
+            || outdated.size() > MOST_SURVEYS * SurveyJob.MOST_NAMED;
+    return outdated.stream()
+        .gather(
+            Gatherers.windowFixed(areMost ? Math.max(1, outdated.size()) : SurveyJob.MOST_NAMED))
+        .toList();
+  }
+
+  private static long sizeOf(List<NamedFile> files) {
+    return files.stream().mapToLong(file -> TableSchema.asRead(file).getSize()).sum();
+  }
+
+  /** A survey that has begun is awaited, or else each night would begin it again. */
+  private static final class Impatience implements Jobs.Watcher {
+    private final String input;
+    private final Consumer<String> notices;
+    private long deadline;
+    private boolean begun;
+
+    Impatience(String input, Consumer<String> notices) {
+      this.input = input;
+      this.notices = notices;
+    }
+
     @Override
     public void running(JobStatus survey) throws IOException {
-      long now = System.nanoTime();
-      lastBusy = survey.getRunningAttempts() > 0 ? now : lastBusy;
-      if (now - began > PATIENCE.toNanos() || now - lastBusy > IDLE_PATIENCE.toNanos()) {
-        throw new IOException("the survey is too slow to wait for");
+      if (begun) {
+        return;
+      }
+      begun = survey.getRunningAttempts() > 0 || survey.getMapsDone() > 0;
+      if (begun) {
+        notices.accept(
+            "job %d first looks for totals in the files of %s that an earlier release stored; this happens once"
+                .formatted(survey.getJob(), input));
+      } else if (deadline == 0) {
+        deadline = System.nanoTime() + PATIENCE.toNanos();
+      } else if (System.nanoTime() - deadline > 0) {
+        throw new IOException("no PC is free for the survey");
       }
     }
 
