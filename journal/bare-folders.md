@@ -10,7 +10,7 @@ A folder that lacks stored files needs a witness: a stored file, not empty, whos
 
 Without one, what is there must be able to stand for what is gone: as many days, and for undated files as many files or half their bytes. The half is a choice: it lets an export come in fewer parts and shrink somewhat.
 
-A sync without `--delete` judges folders too, and notes on each file from a bare one that it is a stray. Strays count for nothing later. The note is a bit folded into the stamp, so no format changes. It is cleared, after a comparison of bytes, once the folder passes or `--mounted` vouches for it.
+A sync without `--delete` judges folders too, and notes on each file from a bare one that it is a stray. Strays count for nothing later. The note is a bit that is folded into the stamp, so no format changes. It is cleared, after a comparison of bytes, once the folder passes or `--mounted` vouches for it.
 
 | Weighed | Why not |
 |---|---|

@@ -6,8 +6,10 @@
 
 **Cause.** [The first fix](nightly_sync_overwrites_days_own_options.md) asked whether any stored file, of any part, had all the options. It looked only at files of the same name.
 
-**Fix.** `OwnOptions` asks that of each option, and of this part's files unless they are one day. A file that `--delete` would remove is asked too, if its day has a new one.
+**Fix.** A file's stamp notes how far below the sync's top it lay. `OwnOptions` lets a value be overwritten only if all stored files are read alike, or if stamps show that syncs of this whole folder gave them their options. A file from a sync of a smaller folder always keeps its own. One that `--delete` would remove speaks for the new files of its day, or of its folder if it has no date.
 
-**Test.** `WholeDaysIT.alsoIfTheSyncGainsAnOptionOrTheDayANewName` and `aFoldersOptionsMayBeCorrectedInParts`, which failed before.
+**Test.** In `WholeDaysIT`, from `alsoIfTheSyncGainsAnOptionOrTheDayANewName` to `anUndatedFolderKeepsItsOptionsUnderANewName`.
 
-**Cost.** A correction that was interrupted, or whose part has one day, still needs `--drop-options`. A part in which every day has its own format is taken for a correction.
+**Cost.** A correction needs `--drop-options` if the days were synced one by one, or if some have other options. So does its second part, or its repeat, if the files have changed or were stored by `put` or by 0.4.0. A release up to 0.4.0 doesn't know such a stamp, and compares the bytes.
+
+**Wrong turns.** Asking option by option, of one part's files, overwrote a part whose days all had their own format, a day that was stored before the rest, and a type in a list that had grown. Going by which files were stored first fails once an added option has had the others stored again.

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.Test;
 /** Each day that {@code sync} stores is one whole export of it. */
 final class WholeDaysIT extends InOwnFolders {
   private static final String ROW = "policy,premium\nP1,640\n";
+  private static final String BRITISH = "--date-format=dd/MM/yyyy";
+  private static final String AMERICAN = "--date-format=MM/dd/yyyy";
 
   @Test
   void aSyncThatIsOvertakenDoesNotMixItsDayWithTheOther() throws Exception {
@@ -390,6 +392,78 @@ final class WholeDaysIT extends InOwnFolders {
   }
 
   @Test
+  void evenIfEachPartHasOneDay() throws Exception {
+    exportLosses(1, 2);
+    sync(BRITISH);
+    sync(AMERICAN, "--part=1/2");
+    sync(AMERICAN, "--part=2/2");
+    assertAnswer("SELECT count(*) FROM '~/t' WHERE month(loss_date) = 3", "2");
+  }
+
+  @Test
+  void aPartWhoseDaysAllHaveTheirOwnOptionsIsNoCorrection() throws Exception {
+    exportLosses(1, 2, 3, 4);
+    sync(BRITISH);
+    syncAlone(2, AMERICAN);
+    syncAlone(4, AMERICAN);
+    for (String part : List.of("--part=1/2", "--part=2/2")) {
+      rightOrRefused("options of its own", () -> sync(BRITISH, part));
+    }
+    assertAnswer("SELECT count(*) FROM '~/t' WHERE month(loss_date) = 3", "2");
+  }
+
+  @Test
+  void aDayKeepsItsOptionsThoughNoOtherHasTheGivenOnesYet() throws Exception {
+    exportLosses(1, 2);
+    syncAlone(2, AMERICAN);
+    assertThatThrownBy(() -> sync(BRITISH)).hasMessageContaining("options of its own");
+    assertAnswer("SELECT count(*) FROM '~/t' WHERE month(loss_date) = 3", "1");
+  }
+
+  @Test
+  void aDayKeepsItsTypeWhenTheListGrows() throws Exception {
+    exportLosses(1, 2);
+    sync("--types=paid BIGINT");
+    syncAlone(2, "--types=paid DOUBLE");
+    // Its stamp then tells nothing.
+    exportLosses(2);
+    assertThatThrownBy(() -> sync("--types=paid BIGINT, loss_date VARCHAR"))
+        .hasMessageContaining("options of its own");
+  }
+
+  @Test
+  void aDayThatWasAllOfTheSourceKeepsItsOptions() throws Exception {
+    exportLosses(1);
+    sync(BRITISH);
+    Files.move(local("export"), local("loaded"));
+    exportLosses(2);
+    sync(AMERICAN);
+    assertThatThrownBy(() -> sync(BRITISH)).hasMessageContaining("options of its own");
+  }
+
+  @Test
+  void anUndatedFolderKeepsItsOptionsUnderANewName() throws Exception {
+    exportLosses(1);
+    sync(BRITISH);
+    Path own = file("export/ohio/claims.csv", "loss_date,paid\n03/04/2023,5\n");
+    run("sync", own.getParent(), "~/t/ohio", "--settle=0s", AMERICAN);
+    Files.move(own, own.resolveSibling("signed.csv"));
+    assertThatThrownBy(() -> sync(BRITISH, "--delete", "--together=none"))
+        .hasMessageContaining("options of its own");
+    assertAnswer("SELECT month(loss_date) FROM '~/t' ORDER BY 1", "3; 4");
+  }
+
+  private void exportLosses(int... days) throws IOException {
+    for (int day : days) {
+      file("export/2023-03-0" + day + "/claims.csv", "loss_date,paid\n03/04/2023," + day + "\n");
+    }
+  }
+
+  private void syncAlone(int day, String option) {
+    run("sync", local("export/2023-03-0" + day), "~/t/2023-03-0" + day, "--settle=0s", option);
+  }
+
+  @Test
   void aLinkWithNoDateIntoAHiddenFolderIsARepeat() throws Exception {
     file("export/2023-03-01/policies.csv", ROW);
     Path copy = file("export/.snapshot/0/2023-03-01/policies.csv", ROW).getParent().getParent();
@@ -423,6 +497,16 @@ final class WholeDaysIT extends InOwnFolders {
     Files.createSymbolicLink(local("export/latest"), version);
     sync("--links=skip");
     assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
+  void aLinkToASnapshotIsSkippedAndNamed() throws Exception {
+    file("export/2023-03-01.csv", ROW);
+    Path snapshot = file("export/.snapshot/0/2023-03-01.csv", ROW).getParent();
+    Files.createSymbolicLink(local("export/yesterday"), snapshot);
+    assertThat(farm.ok("sync", local("export").toString(), "/" + own + "/t", "--links=skip").err())
+        .contains("skipped the link " + local("export/yesterday"));
+    assertAnswer("SELECT count(*) FROM '~/t'", "1");
   }
 
   @Test

@@ -122,6 +122,7 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
               .run(progress, fault -> terminal().message("deskfarm: " + Causes.of(fault)));
       tally.lostOptions.forEach(
           (lost, names) -> names.forEach(name -> terminal().message(name + " has lost " + lost)));
+      tally.skippedLinks.forEach(link -> terminal().message("skipped the link " + link));
       StoringOptions.tell(terminal(), tally.emptyRows);
       terminal().message("sync " + remote + ": " + describe(tally));
       return tally.faults == 0 ? ExitStatus.DONE : ExitStatus.FAILED;

@@ -37,8 +37,17 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
    *
    * @param real its path without links
    * @param link the last link on the way to it, if any
+   * @param claim that of the first link on the way, so that a folder comes before its files
    */
-  private record Met(Path path, Path real, @Nullable Path link) {}
+  private record Met(Path path, Path real, @Nullable Path link, Claim claim) {}
+
+  /** Of several paths to one file, the earliest of these kinds is kept. */
+  private enum Claim {
+    /** It stays when `current` moves on. */
+    DATED,
+    UNDATED,
+    HIDDEN
+  }
 
   /** Holds a folder's picture on macOS. */
   private static final String ICON = "Icon\r";
@@ -48,7 +57,7 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
 
   public final List<SourceFile.Rereadable> files = new ArrayList<>();
   public final SortedSet<String> emptyFolders = new TreeSet<>();
-  final SortedSet<Path> skippedLinks = new TreeSet<>();
+  public final SortedSet<Path> skippedLinks = new TreeSet<>();
 
   /** The links that lead to nothing new, whether they are skipped or faults. */
   public final Set<Path> repeats = new HashSet<>();
@@ -71,7 +80,7 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
     this.root = root;
     this.links = links;
     Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, this);
-    linked.sort(Comparator.comparing(Met::path));
+    linked.sort(Comparator.comparing(Met::claim).thenComparing(Met::path));
     Path realRoot = root.toRealPath();
     Map<Path, Path> firstPaths = new HashMap<>();
     Set<Path> leftOut = new HashSet<>();
@@ -143,9 +152,14 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
 
   /** Without a date, a link into a hidden folder may as well lead to a backup of the rest. */
   private boolean isOnlyNameOfDay(Met met, Path first) {
-    return isInput(met.path)
-        && !isInput(first)
-        && Days.of(slashed(root.relativize(requireNonNull(met.link)))) != Days.UNDATED;
+    return isInput(met.path) && !isInput(first) && claimOf(requireNonNull(met.link)) == Claim.DATED;
+  }
+
+  private Claim claimOf(Path path) {
+    if (!isInput(path)) {
+      return Claim.HIDDEN;
+    }
+    return Days.of(slashed(root.relativize(path))) == Days.UNDATED ? Claim.UNDATED : Claim.DATED;
   }
 
   private boolean isInput(Path path) {
@@ -166,7 +180,11 @@ public final class FolderWalk extends SimpleFileVisitor<Path> {
 
   private Met meet(Path path, Path real, boolean folder) throws IOException {
     Path link = above.isEmpty() ? null : real.equals(unlinked(path)) ? above.element().link : path;
-    var met = new Met(path, real, link);
+    Claim claim =
+        link == null
+            ? Claim.UNDATED
+            : above.element().link == null ? claimOf(path) : above.element().claim;
+    var met = new Met(path, real, link, claim);
     if (link == null) {
       add(path, folder);
     } else {

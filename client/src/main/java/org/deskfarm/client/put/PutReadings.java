@@ -52,14 +52,10 @@ public final class PutReadings {
     return given;
   }
 
-  /** Each option that was given, as if it were the only one. */
-  public List<PutReadings> oneByOne() {
-    return given == null
-        ? List.of()
-        : given.getAllFields().entrySet().stream()
-            .map(one -> TextOptions.newBuilder().setField(one.getKey(), one.getValue()).build())
-            .map(one -> new PutReadings(one, earlier))
-            .toList();
+  /** Whether the successor of a file that is read so has the given options, and no others. */
+  public boolean aloneReplace(TextOptions stored) {
+    return given != null
+        && (earlier == Earlier.DROP || OptionMerge.areAlike(underGiven(stored), given));
   }
 
   /** Whether a file that is read so has all the options that were given. */

@@ -39,6 +39,7 @@ public record LocalFolder(Path root, Links links) implements SyncSource {
             });
     listing.files.addAll(walk.files);
     listing.folders.addAll(walk.emptyFolders);
+    listing.skippedLinks.addAll(walk.skippedLinks);
     var repeats = new HashSet<>(walk.repeats.stream().map(Path::toFile).toList());
     for (String name : listing.faults.keySet()) {
       // Unlike a Path, a File takes a name that isn't valid in this locale.

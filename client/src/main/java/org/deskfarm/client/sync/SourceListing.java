@@ -1,6 +1,7 @@
 package org.deskfarm.client.sync;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,8 @@ public final class SourceListing {
 
   /** Those of the faults that may be folders, with files that haven't been seen. */
   final Set<String> unseen = new HashSet<>();
+
+  final List<Path> skippedLinks = new ArrayList<>();
 
   Set<String> allFolders() {
     return foldersOf(

@@ -1,6 +1,7 @@
 package org.deskfarm.client.sync;
 
 import org.deskfarm.client.put.SourceFile;
+import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.StampedFile;
 import org.jspecify.annotations.Nullable;
@@ -10,19 +11,30 @@ import org.jspecify.annotations.Nullable;
  * so it can be read only while the source has that version. A bare digest notes nothing.
  *
  * @param stray it was found in one of the {@link BareFolders}
+ * @param depth how far it lay below the top of the sync that gave it all its options, or 0
  */
-record Stamp(boolean stray) {
+record Stamp(boolean stray, int depth) {
+  private static final int MOST_DEPTH = 63;
+
+  Stamp {
+    depth = depth > MOST_DEPTH ? 0 : depth;
+  }
+
+  static int depthOf(String name) {
+    return Paths.names(name).size();
+  }
+
   /** Null unless the source's file is still the one that was stamped. */
   static @Nullable Stamp on(@Nullable StampedFile stored, SourceFile.Rereadable file) {
     if (stored == null) {
       return null;
     }
     long notes = stored.getStamp() ^ Digests.of(file.version());
-    return notes >>> 1 == 0 ? new Stamp(notes == 1) : null;
+    return notes >>> 1 <= MOST_DEPTH ? new Stamp((notes & 1) == 1, (int) (notes >>> 1)) : null;
   }
 
   /** For {@code StampedFile.stamp}. */
   long of(SourceFile.Rereadable file) {
-    return Digests.of(file.version()) ^ (stray ? 1 : 0);
+    return Digests.of(file.version()) ^ (2L * depth + (stray ? 1 : 0));
   }
 }

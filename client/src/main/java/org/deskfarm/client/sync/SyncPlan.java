@@ -3,6 +3,7 @@ package org.deskfarm.client.sync;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +21,6 @@ import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.engine.input.Ending;
 import org.deskfarm.format.text.InputNames;
-import org.deskfarm.format.text.OptionWords;
 import org.deskfarm.format.wire.StampedFile;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +34,8 @@ final class SyncPlan {
 
   /** By name: the folders that weren't seen whole, and that may have files of any day. */
   final Map<String, IOException> faultsOfEveryDay = new TreeMap<>();
+
+  final List<Path> skippedLinks;
 
   private record Likeness(int day, long size) {}
 
@@ -53,9 +55,9 @@ final class SyncPlan {
   SyncPlan(SyncSource source, StoredFolder stored, SyncOptions options) throws IOException {
     this.stored = stored;
     this.options = options;
-    ownOptions = new OwnOptions(stored, options);
     Set<String> composed = new HashSet<>();
     SourceListing listing = source.list();
+    skippedLinks = listing.skippedLinks;
     listing.faults.forEach(
         (name, why) -> {
           if (listing.unseen.contains(name) && mayBeFolder(stored.spelling(name))) {
@@ -86,11 +88,16 @@ final class SyncPlan {
     if (options.missing() == SyncOptions.Missing.DELETE && !mounted.contains("")) {
       holdBack(bare, source);
     }
+    gone.keySet().removeIf(name -> !isGone(name));
+    ownOptions = new OwnOptions(stored, files, options.put().readings());
+    if (options.missing() == SyncOptions.Missing.DELETE) {
+      gone.values().forEach(ownOptions::leaves);
+    }
     files.values().forEach(file -> add(file, bare.hold(file.name())));
     for (StampedFile file : stored.files.values()) {
       stepOf(file.getName()).storedDigest += Days.digest(file.getName(), file.getStart());
     }
-    gone.values().stream().filter(file -> isGone(file.getName())).forEach(this::addMissing);
+    gone.values().forEach(this::addMissing);
     SyncStep undated = steps.get(SyncUnit.UNDATED);
     undatedElsewhere = undated == null || options.part().has(undated.key) ? 0 : undated.due.size();
     steps.keySet().removeIf(key -> !options.part().has(key));
@@ -111,24 +118,15 @@ final class SyncPlan {
   private void add(SourceFile.Rereadable file, boolean stray) {
     SyncStep step = stepOf(file.name());
     step.listed.add(file);
-    StampedFile old = stored.files.get(file.name());
-    if (old != null) {
-      keepOwnOptions(step, old);
+    IOException objection = ownOptions.objection(file.name());
+    if (objection != null) {
+      step.faults.put(file.name(), objection);
     }
     Stamp stamp = Stamp.on(possibleTwin(file), file);
     if (stamp == null || (stamp.stray() && !stray) || options.verify() || file.mayChangeUnseen()) {
-      step.addDue(file, new Stamp(stray));
-    }
-  }
-
-  private void keepOwnOptions(SyncStep step, StampedFile old) {
-    if (ownOptions.wouldBeLostBy(old.getReading())) {
-      step.faults.put(
-          old.getName(),
-          new IOException(
-              "%s has options of its own, %s. To keep them, leave it out of this sync; to give it these instead, add --drop-options"
-                  .formatted(
-                      Paths.join(stored.path, old.getName()), OptionWords.of(old.getReading()))));
+      StampedFile old = stored.files.getOrDefault(file.name(), StampedFile.getDefaultInstance());
+      boolean asGiven = options.put().readings().aloneReplace(old.getReading());
+      step.addDue(file, new Stamp(stray, asGiven ? Stamp.depthOf(file.name()) : 0));
     }
   }
 
@@ -136,9 +134,6 @@ final class SyncPlan {
     SyncStep step = stepOf(file.getName());
     if (options.missing() == SyncOptions.Missing.DELETE) {
       step.removed.add(file);
-      if (isDated(file.getName()) && isData(file.getName()) && hasNewFileOfDay(step, file)) {
-        keepOwnOptions(step, file);
-      }
     } else if (options.missing() == SyncOptions.Missing.KEEP_WHOLE_DAYS
         && step.isDay()
         && isData(file.getName())
@@ -158,15 +153,6 @@ final class SyncPlan {
             .add(file);
       }
     }
-  }
-
-  /** If so, the day may have been exported again under another name. */
-  private boolean hasNewFileOfDay(SyncStep step, StampedFile old) {
-    return ownOptions.wouldBeLostBy(old.getReading())
-        && step.due.stream()
-            .map(SourceFile::name)
-            .filter(name -> isData(name) && !stored.files.containsKey(name))
-            .anyMatch(name -> stored.dayOf(name) == stored.dayOf(old.getName()));
   }
 
   /** The stored files that this may be, renamed. Two days may well have equal bytes. */

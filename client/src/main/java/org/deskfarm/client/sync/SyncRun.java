@@ -114,6 +114,7 @@ public final class SyncRun {
     }
     tally.heldBack -= tally.removed;
     tally.undatedElsewhere = plan.undatedElsewhere;
+    tally.skippedLinks = plan.skippedLinks;
     return tally;
   }
 

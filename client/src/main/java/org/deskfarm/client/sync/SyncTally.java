@@ -1,5 +1,7 @@
 package org.deskfarm.client.sync;
 
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -16,6 +18,7 @@ public final class SyncTally {
   /** The names of the files that have lost options, by those options. */
   public final Map<String, SortedSet<String>> lostOptions = new TreeMap<>();
 
+  public List<Path> skippedLinks = List.of();
   public EmptyRows emptyRows = EmptyRows.NONE;
   public long unchanged;
   public long removed;

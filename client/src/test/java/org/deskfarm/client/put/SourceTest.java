@@ -153,6 +153,37 @@ final class SourceTest {
   }
 
   @Test
+  void aLinkToAHiddenCopyIsFollowedOnlyOnRequest() throws IOException {
+    Path snapshot = Files.createDirectories(folder.resolve(".snapshot/0"));
+    Files.createFile(snapshot.resolve("2026-05-01.csv"));
+    Files.createFile(folder.resolve("2026-05-01.csv"));
+    Path link = Files.createSymbolicLink(folder.resolve("yesterday"), snapshot);
+
+    assertThat(PutSource.of(folder, Links.SKIP).skippedLinks()).containsExactly(link);
+    assertThatThrownBy(() -> PutSource.of(folder, Links.REFUSE))
+        .hasMessageContaining("jobs leave out");
+    assertThat(PutSource.of(folder, Links.FOLLOW).files)
+        .extracting(SourceFile::name)
+        .contains("yesterday/2026-05-01.csv");
+  }
+
+  @Test
+  void ofSeveralLinksToOneFolderTheDatedOneIsKept() throws IOException {
+    Path put = Files.createDirectories(folder.resolve("put/days")).getParent();
+    for (String place : List.of("put/_versions/1", "outside/2")) {
+      Path version = Files.createDirectories(folder.resolve(place));
+      Files.createFile(version.resolve("claims.csv"));
+      for (String name : List.of(".last-", "current-", "days/2026-05-0")) {
+        Files.createSymbolicLink(put.resolve(name + version.getFileName()), version);
+      }
+    }
+    assertThat(PutSource.of(put, Links.SKIP).files)
+        .extracting(SourceFile::name)
+        .containsExactly(
+            "_versions/1/claims.csv", "days/2026-05-01/claims.csv", "days/2026-05-02/claims.csv");
+  }
+
+  @Test
   void aSlashMeansAFolder() throws IOException {
     PutSource file = PutSource.of(Files.createFile(folder.resolve("may")));
     assertThat(file.nameAt("/claims/", true)).isEqualTo("/claims/may");
