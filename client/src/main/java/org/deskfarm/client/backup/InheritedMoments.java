@@ -67,13 +67,13 @@ final class InheritedMoments {
     }
   }
 
-  /** A damaged one says nothing. */
-  private Inheritance read() throws IOException {
+  /** One that is damaged or unreadable says nothing. */
+  private Inheritance read() {
     try {
       ByteString all = ByteString.copyFrom(share.read(file));
       ByteString content = all.substring(0, Math.max(0, all.size() - CHECKSUM_BYTES));
       return Inheritance.parseFrom(withChecksum(content).equals(all) ? content : ByteString.EMPTY);
-    } catch (NoSuchFileException _) {
+    } catch (IOException _) {
       return Inheritance.getDefaultInstance();
     }
   }

@@ -115,6 +115,16 @@ class BackupRunTest {
   }
 
   @Test
+  void anUnreadableNoteOnMomentsOfVersion1FailsNoBackup() throws Exception {
+    site.rewriteAsVersion1(first);
+    var _ = site.backUp(cluster, VERIFY);
+    var share = new FaultyShare();
+    share.unreadable.add(site.folder().resolve("inherited"));
+
+    assertThat(site.backUp(cluster, share).damage()).isEmpty();
+  }
+
+  @Test
   void aFullShareIsNamed() throws Exception {
     var full =
         new Share() {
