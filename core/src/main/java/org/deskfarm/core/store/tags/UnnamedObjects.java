@@ -2,6 +2,7 @@ package org.deskfarm.core.store.tags;
 
 import static org.deskfarm.format.wire.Refusal.Reason.UNAVAILABLE;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -84,6 +85,7 @@ public final class UnnamedObjects {
             .map(catalogue.peers::named)
             .anyMatch(peer -> peer != null && !members.counts(peer));
     if (elsewhere.values().stream().anyMatch(holders -> holders.size() < copies)
+        || hasScarceTag(present, others, copies)
         || (anyAbsent && catalogue.leases.anyUndecided())) {
       throw new Refused(
           UNAVAILABLE,
@@ -91,6 +93,22 @@ public final class UnnamedObjects {
               .formatted(leaving.size() == 1 ? "peer " + leaving.getFirst() : "these PCs"));
     }
     return elsewhere;
+  }
+
+  /** No copy can be read without its tag, which alone has the key. */
+  private boolean hasScarceTag(List<Member> leaving, List<Member> others, int copies) {
+    var elsewhere = new Long2IntOpenHashMap();
+    leaving.stream()
+        .flatMapToLong(peer -> peer.unnamedTags.longStream())
+        .filter(catalogue.leases::isUndecided)
+        .forEach(id -> elsewhere.put(id, 0));
+    if (!elsewhere.isEmpty()) {
+      others.stream()
+          .flatMapToLong(
+              peer -> peer.unnamedTags.longStream().filter(elsewhere::containsKey).distinct())
+          .forEach(id -> elsewhere.addTo(id, 1));
+    }
+    return elsewhere.values().intStream().anyMatch(count -> count < copies);
   }
 
   public void list(ListUnnamed request, Call call) {

@@ -153,6 +153,30 @@ class SalvageTest {
     }
   }
 
+  @Test
+  void noPcIsGivenUpThatHasTheOnlyTagOfAnUnnamedObject() {
+    var scene = new Scene(1, PCS);
+    Office office = scene.office;
+    long chunk = put(scene, "/put", 1).getFirst();
+    office.runFor(CALM_MILLIS);
+    List<Pc> late = office.contents.holders(chunk);
+    Rescuer admin = loseCatalogue(office, late);
+    List<Pc> others = office.pcs.stream().filter(pc -> !pc.equals(late.getFirst())).toList();
+    others.forEach(pc -> pc.disk.tags.remove(chunk));
+    others.forEach(pc -> pc.disk.failsTags = true);
+    late.forEach(Pc::start);
+    office.runFor(CALM_MILLIS);
+    var drain =
+        Request.newBuilder()
+            .setAccess(AccessRequest.newBuilder().setRelianceOn(late.getFirst().name()));
+
+    assertThatThrownBy(() -> mayGo(office, admin, drain)).hasMessageContaining("admin recover");
+
+    others.forEach(pc -> pc.disk.failsTags = false);
+    office.runFor(4 * CALM_MILLIS);
+    assertThat(mayGo(office, admin, drain)).isTrue();
+  }
+
   private static boolean mayGo(Office office, Rescuer admin, Request.Builder question) {
     for (int second = 0; second < 30; second++) {
       Reliance reliance = admin.ask(question).getAccess().getReliance();
