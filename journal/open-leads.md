@@ -23,5 +23,5 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 Models, as testers and fixers, showed these. Drafts for most are the patches in `drafts/` at 384227e1; each has tests that fail or were never run.
 
-- In simulation: a job waits for ever for a PC that never reconciles, and a leader never recovers from a backlog of heartbeats. Their fixes, and others to scripts and clients, were held back by b3d5da08. Three of 60 seeds that switch release under nightly jobs fail.
+- In simulation: a job waits for ever for a PC that never reconciles, and a leader never recovers from a backlog of heartbeats. Their fixes, and others to scripts and clients, were held back by b3d5da08.
 - `JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` failed once with those fixes, as its job committed. Repair probably outran the test, but the output wasn't checked.

@@ -21,11 +21,6 @@ A model, as fixer, went through these leads. "Run" and "Read" say what each row 
 | `recovery_undoes_dark_seats_changes` | **fixed** | Earlier. Run: `SourceChoiceTest` |
 | `change_on_too_few_pcs` | **fixed** | Earlier, [for snapshots only](bugs/change_on_too_few_pcs.md). Read: `DurabilityLevelTest` |
 | `unnoticed_restore_collects_objects` | **fixed** | Earlier, by tags. Read: `LostHistoriesTest.seatsThatAreAllPutBackToABackupDeleteNoLaterFile` |
-| `put_lost_after_prepared_tags` | **not tried** | Read, and it looks real: a prepared tag's number is in the restored history, so the tag isn't foreign |
-| `failed_folder_sync_believed` | **not tried** | Read: `LogFile.install` still syncs again with no new rename |
-| `three_rotten_copies_after_parity_made_way`, `put_behind_narrow_link_lost_with_building`, `recovery_from_tags_is_silently_short`, `wrong_parity_counts_until_audited`, `keepers_get_unconfirmed_snapshot`, `recovery_brings_back_unmade_commit` | **not tried** | |
-| `switch_seed_2866` | **open** | Run. The seed is back and passes, as do 1 to 2,999, but by chance: if all configured peers forget the others, a new client finds no leader until its reminder, every 30 s. It has no `@KnownBug` test yet |
-| No seed switches release under jobs and faults | **open** | Run. In a draft, 57 of 60 seeds passed. Three nightly ones mixed both releases' work, probably since `StateNames.of` takes the build's release, which the simulator can't change. It has no `@KnownBug` test yet |
 | A backup after `--allow-damaged` trusts the damaged chunk | **fixed** | Earlier. Run: `BackupRunTest.aRestoredClusterTrustsNoChunkThatItHasNotRead` |
 | A recovered cluster is refused a restore for a false reason | **fixed** | Read. The message now names a recovery. No test |
 | An unfinished restore bars every backup | **fixed** | Run. [A new folder is accepted](bugs/unfinished_restore_bars_every_backup.md) |
@@ -33,4 +28,27 @@ A model, as fixer, went through these leads. "Run" and "Read" say what each row 
 | A prune during a restore passes for damage | **fixed** | Earlier. Read: `OpenBackup.read`. Run for a dropped share: `BackupFaultsTest` |
 | A handover rereads a pipe | **fixed** | Earlier. Run: `SwitchIT` |
 | `admin recover` doesn't hand over | **fixed** | Earlier. Read: [it does](bugs/dashboard_stays_in_wrong_release.md) |
-| `fsck` and a trashed file's lost chunk; `share` inside a snapshot; the expiry in `metrics` after a renewal; `␊` in outputs of 0.3.0; `sync` over files of 0.1.0; `--holder-wait` and a kept base | **not tried** | Read: the metric still goes by the session |
+| `put_lost_after_prepared_tags` | **fixed** | Run, in the simulator. [It lost an acknowledged put](bugs/put_lost_after_prepared_tags.md) |
+| `failed_folder_sync_believed` | **fixed** | Run, with a sync that is made to fail. [The log is renamed again](bugs/failed_folder_sync_believed.md) |
+| `switch_seed_2866` | **fixed** | Run. [Configured peers are reminded sooner](bugs/switch_seed_2866.md) |
+| No seed switches release under jobs and faults | **fixed** | Run: `SeedsTest.thePromisesHoldThroughASwitchOfRelease`, 60 seeds. Three failed in a draft, where kept states took the build's release. In a real process that is the leader's |
+| `three_rotten_copies_after_parity_made_way` | **no bug** | Read. All three holders' copies are lost before repair, which is [the promise's limit](../docs/promises.md). [The manual](../docs/store.md) says that full disks leave three copies |
+| `put_behind_narrow_link_lost_with_building` | **no bug** | Read. Likewise all three holders are lost. [The manual](../docs/places.md) has the time, and `fsck` counts such chunks |
+| `wrong_parity_counts_until_audited` | **no bug** | Read. Parity never takes the place of one of the three copies, and a rebuild from wrong parity fails its checks. See [the promise's limit](../docs/promises.md) |
+| `recovery_from_tags_is_silently_short` | **no fix possible** | Read. With no catalogue and none of a put's tags, the disks are those of an office that never had it. See [the manual](../docs/recovery.md) |
+| `recovery_brings_back_unmade_commit` | **no fix possible** | Read. The disks just before a commit are those just after it. It is named as uncertain: see [the manual](../docs/recovery.md) |
+| `keepers_get_unconfirmed_snapshot` | **no fix possible** | Read. With no agreement and no majority, nothing shows whose state is right. The wait grows with the snapshot, and a copy that can be continued stays. See [the manual](../docs/bad-memory.md) |
+| A recovery takes a keeper's old copy with only a warning | **no bug** | Read. `SourceChoice` refuses while a PC that may have a better one is silent. Otherwise it is the best that is left: see [the manual](../docs/recovery.md) |
+| The log of a seat that was off at a switch can't serve a recovery | **fixed** | Earlier. Read: [the converter replays it](bugs/keepers_copies_useless_after_switch.md) |
+| A failed job's alert clears after 500 later jobs | **fixed** | Run. [It is remembered](bugs/deadline_failure_is_forgotten.md) |
+| `fsck` and a trashed file's lost chunk | **no bug** | Read. It counts the copies of files that have names, as [the manual](../docs/commands.md) now says |
+| `--holder-wait` and a kept base | **fixed** | Earlier. Read: `BaseReach.lost` |
+| `sync` over files of 0.1.0 stores them again | **only slow** | Read. They have no checksums to compare. It happens once |
+| `␊` in outputs of 0.3.0 | **no fix possible** | Read. The stored bytes don't say whether the sign was real. Such jobs must be run again: see [the changelog](../CHANGELOG.md) |
+| `put --replace` skips the first file of an old shared object | **fixed** | By another fix. [It is stored again](bugs/replace_skips_first_file_of_old_pack.md) |
+| A drain doesn't count unnamed objects' tags | **fixed** | Run. [It does](bugs/drain_gives_up_last_tag.md), once a new leader has swept twice |
+| An unreadable `inherited` fails every backup | **fixed** | Run. [It counts as damaged](bugs/unreadable_inherited_note_fails_backup.md) |
+| A damaged header of 0.4.0 stops the first `--prune` | **no fix possible** | Read. With no checksum it can't be told from another cluster's moment. The refusal names the file, and changes nothing |
+| A stray backup under a bare mount point becomes known | **no fix possible** | Read. On a profile's first night, a folder with this cluster's moments looks just like the share |
+| `share` inside a snapshot says that the folder doesn't exist; `metrics` gives the old expiry after a renewal | **not tried** | Read, and both look real: `Rights.report` looks only in the tree, and the metric goes by the connection |
+| A large restore may fill the leader's heap; a restore that is killed while it awaits its tags; a recovery from a copy made in mid-restore | **not tried** | Read: `Footprint.ofRestore` counts the logged parts once |
