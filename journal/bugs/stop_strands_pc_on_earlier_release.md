@@ -6,7 +6,7 @@
 
 **Fix.** The leader of every established epoch announces its own release as the latest switch, which 0.4.0 follows too. A peer that is ahead goes back to that release, but only on the leader's own word. A void epoch's announcement counts for nothing.
 
-**Test.** The five `SwitchTest.aPcThat...` tests.
+**Test.** The five `SwitchTest.aPcThat...` tests, one of them with kills as the PC goes back, and `SeatsTest.aSeatOfAnotherReleaseThatHasTheClustersTooGoesToItAndCounts`.
 
 **Cost.** None measured. A later release that converts a peer's folder as it starts must not go back like this.
 

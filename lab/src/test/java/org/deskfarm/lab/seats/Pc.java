@@ -33,6 +33,9 @@ final class Pc {
   /** The later release that it has, if any. */
   Release installed;
 
+  /** So many times, it is killed as it goes back a release, before it has saved its directory. */
+  int killsOnGoingBack;
+
   private Seats seats;
   private ReleaseSwitch latestSwitch;
 
@@ -75,11 +78,7 @@ final class Pc {
     seats.onHandover(
         heard -> {
           latestSwitch = heard;
-          if (Releases.isAfter(info.getRelease().getVersion(), heard.getRelease())) {
-            // A real peer always does so as it makes way. Going forward must work without.
-            mount.saveDirectory();
-          }
-          switchOnceInstalled(own, heard);
+          switchOnceInstalled(own, heard, mount::saveDirectory);
         });
     own.execute(seats::start);
     own.execute(() -> beat(own, directory, network));
@@ -89,7 +88,7 @@ final class Pc {
     stop(true);
   }
 
-  private void switchOnceInstalled(Loop own, ReleaseSwitch heard) {
+  private void switchOnceInstalled(Loop own, ReleaseSwitch heard, Runnable saveDirectory) {
     if (!heard.equals(latestSwitch) || Releases.admits(heard, info.getRelease().getVersion())) {
       return;
     }
@@ -98,11 +97,19 @@ final class Pc {
         .findFirst()
         .ifPresentOrElse(
             release -> {
+              // A real peer saves it as it makes way. Going forward must work without.
+              if (Releases.isAfter(info.getRelease().getVersion(), release.getVersion())) {
+                if (killsOnGoingBack > 0) {
+                  killsOnGoingBack--;
+                } else {
+                  saveDirectory.run();
+                }
+              }
               crash();
               info = info.toBuilder().setRelease(release).build();
               office.timeline.after(500, this::start);
             },
-            () -> own.after(1_000, () -> switchOnceInstalled(own, heard)));
+            () -> own.after(1_000, () -> switchOnceInstalled(own, heard, saveDirectory)));
   }
 
   /** Nobody is told, as when the plug is pulled. */

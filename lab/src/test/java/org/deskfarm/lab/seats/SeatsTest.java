@@ -144,6 +144,27 @@ class SeatsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"0.0.1", "99.0.0"})
+  void aSeatOfAnotherReleaseThatHasTheClustersTooGoesToItAndCounts(String version) {
+    var office = new Office(1, 3);
+    Client client = office.client();
+    long count = client.change();
+    List<Pc> followers = office.followers();
+    Pc other = followers.getFirst();
+    PeerInfo usual = other.info;
+    other.crash();
+    other.info = usual.toBuilder().setRelease(Release.newBuilder().setVersion(version)).build();
+    other.start();
+    office.timeline.runFor(3_000);
+    assertThat(other.info).isEqualTo(usual);
+
+    followers.getLast().crash();
+
+    assertThat(client.change()).isEqualTo(count + 1);
+    office.assertOneHistory();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {3, 5, 12})
   void aLeaderThatTakesNoNewConnectionsIsReplacedWhenAClientComplains(int peers) {
     var office = new Office(1, peers);

@@ -317,8 +317,9 @@ class SwitchTest {
     office.awaitFullSeats();
   }
 
-  @Test
-  void aPcThatWasOffWhenAStopWasCalledOffComesBackToTheOfficesRelease() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void aPcThatWasOffWhenAStopWasCalledOffComesBackToTheOfficesRelease(int kills) {
     var office = new Office(1, 3);
     Pc off = office.followers().getFirst();
     office.log().stopForLaterRelease();
@@ -330,10 +331,13 @@ class SwitchTest {
     office.timeline.runFor(10_000);
 
     off.installed = NEXT;
+    off.killsOnGoingBack = kills;
     off.start();
     office.timeline.runFor(20_000);
 
     assertThat(off.info.getRelease()).isEqualTo(Releases.own());
+    assertThat(off.killsOnGoingBack).as("kills that never came").isLessThan(Math.max(kills, 1));
+    office.assertOneHistory();
     office.awaitFullSeats();
   }
 
