@@ -39,4 +39,4 @@ Only the first two, which keep every digit, may reach another expression. If the
 
 **Cost.** A statement on guessed decimals is planned at least twice on the client, and three or four times more for each round of casts. On a busy machine, small statements with casts took 0.1 to 0.8 s to plan.
 
-**Limits.** A column that needs to be a double has no place of its own behind a `*` or in `paid.median()`. If the same scan's column is also read elsewhere, the statement is refused, and a cast cures that. So is one that needs casts 15 calls deep, where the labels no longer fit.
+**Limits.** A column that needs to be a double has no place of its own behind a `*` in a `UNION`, or in `paid.median()`. If the same scan's column is also read elsewhere, the statement is refused, and a cast cures that. So is one that needs casts 15 calls deep, where the labels no longer fit.

@@ -10,6 +10,10 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | [product_cast_reaches_namesake](bugs/product_cast_reaches_namesake.md) | fixed | Run. Earlier, and it still holds: `GuessedDecimalsTest` |
 | [star_replace_renames_every_column](bugs/star_replace_renames_every_column.md) | fixed | Run. Earlier, and it still holds: `GuessedDecimalsTest` |
 | [list_median_is_cut_short](bugs/list_median_is_cut_short.md) | fixed | Run. Earlier, and it still holds: `GuessedDecimalsTest` |
+| [alias_carries_double_into_having](bugs/alias_carries_double_into_having.md) | fixed | Run. `GuessedDecimalsTest` |
+| [long_quotients_overflow_their_sum](bugs/long_quotients_overflow_their_sum.md) | fixed | Run. `GuessedDecimalsTest` |
+| [union_with_empty_column_sorts_by_alphabet](bugs/union_with_empty_column_sorts_by_alphabet.md) | fixed | Run. `QueryEdgesIT` |
+| A product of two large amounts, with 24 decimals between them, overflows | not tried | It fails loudly, as in 0.4.0 |
 | `%` of a widened product is a double | fixed | Run. `GuessedDecimalsTest.aRemainderOfAProductIsExact` |
 | `fill()` and `lag`'s default are cut to a guessed scale | fixed | Run. `GuessedDecimalsTest.answersAsDoublesDo` |
 | `median(COLUMNS(...))` and `paid.median()` are refused | fixed | Run. The same test. Beside another use of the column, `paid.median()` is still refused; `median(paid)` is not |

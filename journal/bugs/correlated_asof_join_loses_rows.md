@@ -6,7 +6,7 @@
 
 **Cause.** DuckDB runs the subquery for all outer rows at once, and leaves the outer column out of the join's comparisons.
 
-**Fix.** It is refused.
+**Fix.** It is refused. My first check missed an outer `VALUES`, which DuckDB copies and keeps in no common table.
 
 **Test.** `QueryPlannerTest.refusesWithTheReason` and `formsBesideThoseThatDuckDbGetsWrongAreAnswered`.
 

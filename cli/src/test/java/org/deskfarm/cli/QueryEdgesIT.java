@@ -65,6 +65,15 @@ final class QueryEdgesIT extends InOwnFolders {
   }
 
   @Test
+  void aColumnWithNoValuesDoesNotMakeTextOfAUnion() throws Exception {
+    put("may.csv", "claim,recovered,closed\nA1,200.00,2024-05-07\nB2,9.00,2024-05-08\n");
+    put("june.csv", "claim,recovered,closed\nC3,,\nD4,,\n", "--has-header");
+    assertAnswer(
+        "SELECT max(recovered) FROM (FROM '~/may.csv' UNION ALL FROM '~/june.csv')", "200.00");
+    assertAnswer("SELECT count(year(closed)) FROM '~/june.csv'", "0");
+  }
+
+  @Test
   void cancellingAQueryThatIsBeingPrintedSaysThatItsAnswerIsGone() {
     var said = new AtomicReference<String>();
     var screen =

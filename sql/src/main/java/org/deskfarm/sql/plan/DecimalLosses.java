@@ -32,6 +32,9 @@ final class DecimalLosses {
   private static final Set<String> INTERPOLATIONS =
       Set.of("median", "quantile_cont", "mad", "fill");
 
+  /** They add up in 38 digits. */
+  private static final Set<String> TOTALS = Set.of("sum", "avg", "mean");
+
   /** They take a list, and the name of an aggregate. */
   private static final Set<String> BY_NAME =
       Set.of("aggregate", "array_aggr", "array_aggregate", "list_aggr", "list_aggregate");
@@ -45,13 +48,16 @@ final class DecimalLosses {
   /** A recursion's decimals may grow for ever. */
   private static final int MOST_EXACT_ROUNDS = 3;
 
+  private static final Set<Kind> LONG_WHOLES = Set.of(Kind.BIGINT, Kind.UBIGINT, Kind.HUGEINT);
+
   private record Conversion(SqlType from, SqlType to) {
     boolean rounds() {
       return from.getKind() == Kind.DECIMAL ? from.getScale() > to.getScale() : isFractional(from);
     }
 
     boolean mayOverflow() {
-      return isCramped(to) && wholeDigits(to) < wholeDigits(from);
+      return isCramped(to)
+          && (wholeDigits(to) < wholeDigits(from) || LONG_WHOLES.contains(from.getKind()));
     }
   }
 
@@ -113,6 +119,9 @@ final class DecimalLosses {
           .map(each -> each.arguments().getFirst())
           .filter(each -> each.guessed() && wholeDigits(each.type()) > SHORT_PRECISION)
           .forEach(remainders::add);
+    } else if (TOTALS.contains(name)
+        && call.arguments().stream().anyMatch(DecimalLosses::isTooFineToAdd)) {
+      cures.add(() -> makeDoubles(call.arguments()));
     } else if (call.guessed() && interpolates(call.expression())) {
       cures.add(() -> makeDoubles(call.arguments()));
     } else if (call.guessed() && PRODUCTS.contains(name)) {
@@ -133,7 +142,8 @@ final class DecimalLosses {
     for (Value operand : operands) {
       List<Conversion> own = conversions(values.resolved(operand).expression()).toList();
       own.stream().filter(Conversion::rounds).forEach(roundings::add);
-      if (operand.guessed() && own.stream().anyMatch(Conversion::mayOverflow)) {
+      boolean wide = operand.type().getPrecision() == LONG_PRECISION;
+      if ((operand.guessed() || wide) && own.stream().anyMatch(Conversion::mayOverflow)) {
         if (operand.type().getPrecision() == SHORT_PRECISION) {
           narrow.add(operand);
         }
@@ -208,6 +218,10 @@ final class DecimalLosses {
     return IntStream.range(0, Math.min(from.getMembersCount(), to.getMembersCount()))
         .boxed()
         .flatMap(at -> conversions(from.getMembers(at).getType(), to.getMembers(at).getType()));
+  }
+
+  private static boolean isTooFineToAdd(Value value) {
+    return value.guessed() && LONG_PRECISION - value.type().getScale() < FEWEST_WHOLE_DIGITS;
   }
 
   private static boolean interpolates(PlanExpression call) {

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
@@ -53,7 +55,15 @@ final class GuessedDecimals {
       Consumer<List<QueryTable>> viewMaker,
       Function<String, QueryPlan> planner) {
     this.written = written;
-    statement = new LabelledStatement(trees, written);
+    statement =
+        new LabelledStatement(
+            trees,
+            written,
+            tables.stream()
+                .flatMap(each -> each.getColumnsList().stream())
+                .filter(SqlColumn::getGuessed)
+                .map(SqlColumn::getName)
+                .collect(Collectors.toCollection(TreeSet::new)));
     this.tables = tables;
     this.viewMaker = viewMaker;
     this.planner = planner;

@@ -3,9 +3,12 @@ package org.deskfarm.sql.plan;
 import static org.deskfarm.sql.plan.ParsedStatement.word;
 
 import com.google.gson.JsonObject;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.deskfarm.sql.plan.Site.Slot;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class LabelledStatement {
   private final SyntaxTrees trees;
   private final JsonObject tree;
+  private final Set<String> guessedNames;
   private @Nullable Slots slots;
 
-  LabelledStatement(SyntaxTrees trees, String statement) {
+  /**
+   * @param guessedNames of the columns for which a {@code *} may stand
+   */
+  LabelledStatement(SyntaxTrees trees, String statement, Set<String> guessedNames) {
+    this.guessedNames = guessedNames;
     this.trees = trees;
     tree = trees.parse(statement);
   }
@@ -42,33 +50,45 @@ final class LabelledStatement {
   }
 
   private String print(Map<Slot, String> casts, Set<Slot> labelled, boolean trial) {
-    return StatementText.withBareValues(
-        trees.print(
-            trees.edit(
-                tree,
-                (written, copy) -> {
-                  JsonObject node = copy;
-                  if (trial
-                      && word(written, "class").equals("cast")
-                      && Slots.readsColumns(written)) {
-                    node = trees.wrap(node, inStruct(GuessedValues.CHOSEN));
-                  }
-                  Slot slot =
-                      casts.isEmpty() && labelled.isEmpty() ? null : foundSlots().of(written);
-                  if (slot == null) {
-                    return node;
-                  }
-                  if (labelled.contains(slot)) {
-                    node = trees.wrap(node, inStruct(slot.label()));
-                  }
-                  String cast = casts.get(slot);
-                  return cast != null ? trees.wrap(node, cast) : node;
-                })));
+    BiFunction<JsonObject, Slot, JsonObject> fill =
+        (value, slot) -> {
+          JsonObject node =
+              labelled.contains(slot) ? trees.wrap(value, inStruct(slot.label())) : value;
+          String cast = casts.get(slot);
+          return cast == null ? node : trees.wrap(node, cast);
+        };
+    JsonObject edited =
+        trees.edit(
+            tree,
+            (written, copy) -> {
+              JsonObject node = copy;
+              if (trial && word(written, "class").equals("cast") && Slots.readsColumns(written)) {
+                node = trees.wrap(node, inStruct(GuessedValues.CHOSEN));
+              }
+              if (casts.isEmpty() && labelled.isEmpty()) {
+                return node;
+              }
+              Map<String, UnaryOperator<JsonObject>> columns = new HashMap<>();
+              foundSlots()
+                  .outside(written)
+                  .forEach(
+                      (name, slot) -> {
+                        if (labelled.contains(slot) || casts.containsKey(slot)) {
+                          columns.put(name, value -> fill.apply(value, slot));
+                        }
+                      });
+              if (!columns.isEmpty()) {
+                return trees.around(node, columns);
+              }
+              Slot slot = foundSlots().of(written);
+              return slot == null ? node : fill.apply(node, slot);
+            });
+    return StatementText.withBareValues(trees.print(edited));
   }
 
   private Slots foundSlots() {
     if (slots == null) {
-      slots = new Slots(tree);
+      slots = new Slots(tree, guessedNames);
     }
     return slots;
   }

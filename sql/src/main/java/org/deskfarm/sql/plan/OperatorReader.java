@@ -162,12 +162,18 @@ final class OperatorReader {
     Output left = child(json, 0);
     int second = commonReads.size();
     Output right = child(json, 1);
-    if (Collections.disjoint(around, commonReads.subList(first, second))
-        && !Collections.disjoint(around, commonReads.subList(second, commonReads.size()))) {
+    if (!isCorrelated(left, around, commonReads.subList(first, second))
+        && isCorrelated(right, around, commonReads.subList(second, commonReads.size()))) {
       throw RefusedStatementException.unsupported(
           "an ASOF JOIN whose right side names a column of the query around it");
     }
     return JoinReader.read(draft, json, left, right);
+  }
+
+  /** Outer rows that are few are copied, and not kept in a common table. */
+  private boolean isCorrelated(Output side, Set<Long> around, List<Long> reads) {
+    return !Collections.disjoint(around, reads)
+        || side.columns.stream().anyMatch(each -> correlated.contains(each.getId()));
   }
 
   private Output child(PlanJson json, int place) {
@@ -212,10 +218,10 @@ final class OperatorReader {
       aggregate.addAllSets(sets);
     }
     List<PlanColumn> groups = draft.columnsFor(keys);
-    PlanJson below = json.objects("children").getFirst();
+    // Only the keys that DuckDB adds for a subquery's outer values have names such as #[2.0].
     if (calls.isEmpty()
-        && below.has("cte_index")
-        && outerRows.contains(below.number("cte_index"))) {
+        && json.objects("groups").stream()
+            .allMatch(each -> each.text("alias").matches("#\\[\\d+\\.\\d+]"))) {
       groups.forEach(each -> correlated.add(each.getId()));
     }
     for (int at = 0; at < keys.size(); at++) {

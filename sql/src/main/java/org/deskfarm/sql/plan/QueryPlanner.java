@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.CutLimits;
@@ -18,9 +19,11 @@ import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlColumn;
+import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.RecursiveSteps;
 import org.deskfarm.query.SqlText;
+import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.TextDatabase;
 import org.deskfarm.sql.plan.OperatorReader.ReadPlan;
 
@@ -105,7 +108,7 @@ public final class QueryPlanner implements AutoCloseable {
           statement,
           () ->
               read(
-                  new LabelledStatement(trees(), bound).trial(Map.of(), Set.of()),
+                  new LabelledStatement(trees(), bound, Set.of()).trial(Map.of(), Set.of()),
                   bare.toBuilder()));
       refuseNestedRounds(plan.build());
       return plan.build();
@@ -117,7 +120,8 @@ public final class QueryPlanner implements AutoCloseable {
   /** A cast column is named as the statement spells it, and any other as its table does. */
   private List<String> names(String written, String withCasts, QueryPlan.Builder plan) {
     // It may need its casts, and a DESCRIBE that fails can end the transaction.
-    return names(written.equals(withCasts) || canPlan(written, plan) ? written : withCasts);
+    return names(
+        written.equals(withCasts) || tried(written, plan).isPresent() ? written : withCasts);
   }
 
   private List<String> names(String statement) {
@@ -157,16 +161,41 @@ public final class QueryPlanner implements AutoCloseable {
   }
 
   /**
-   * A column with no type is text, as in DuckDB, unless the statement can't be planned that way.
+   * A column with no type is text, as in DuckDB, unless the statement can't be planned that way, or
+   * has a UNION, which would make text of whatever meets the column.
    */
   private void makeViews(String statement, QueryPlan.Builder plan) {
     List<QueryTable> given = plan.build().getTablesList();
-    plan.getTablesBuilderList()
-        .forEach(table -> table.getColumnsBuilderList().forEach(SqlColumn.Builder::clearUntyped));
-    makeViews(plan.getTablesList());
-    if (!given.equals(plan.getTablesList()) && !canPlan(statement, plan)) {
-      makeViews(plan.clearTables().addAllTables(given).getTablesList());
+    List<QueryTable> asText = withUntyped(given, SqlColumn.Builder::clearUntyped);
+    makeViews(plan.clearTables().addAllTables(asText).getTablesList());
+    if (given.equals(asText) || tried(statement, plan).filter(own -> !unites(own)).isPresent()) {
+      return;
     }
+    // For year(x), a bare NULL is too vague.
+    List<QueryTable> asDates = withUntyped(given, each -> each.setOriginal(SqlTypes.of(Kind.DATE)));
+    for (List<QueryTable> tables : List.of(given, asDates, asText)) {
+      makeViews(plan.clearTables().addAllTables(tables).getTablesList());
+      if (tried(statement, plan).isPresent()) {
+        return;
+      }
+    }
+    // Their refusal is the likeliest to be about something else.
+    makeViews(plan.clearTables().addAllTables(given).getTablesList());
+  }
+
+  private static boolean unites(QueryPlan plan) {
+    return plan.getNodesList().stream()
+        .anyMatch(each -> each.hasSetOperation() || each.hasRecursion());
+  }
+
+  private static List<QueryTable> withUntyped(
+      List<QueryTable> tables, Consumer<SqlColumn.Builder> change) {
+    List<QueryTable.Builder> changed = tables.stream().map(QueryTable::toBuilder).toList();
+    changed.stream()
+        .flatMap(each -> each.getColumnsBuilderList().stream())
+        .filter(SqlColumn.Builder::getUntyped)
+        .forEach(change);
+    return changed.stream().map(QueryTable.Builder::build).toList();
   }
 
   private void makeViews(List<QueryTable> tables) {
@@ -175,12 +204,11 @@ public final class QueryPlanner implements AutoCloseable {
     }
   }
 
-  private boolean canPlan(String statement, QueryPlan.Builder plan) {
+  private Optional<QueryPlan> tried(String statement, QueryPlan.Builder plan) {
     try {
-      var _ = read(statement, plan.clone());
-      return true;
+      return Optional.of(read(statement, plan.clone()).plan());
     } catch (RefusedStatementException _) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.sql.plan.Site.Slot;
 import org.jspecify.annotations.Nullable;
 
@@ -35,18 +38,18 @@ final class Slots {
   /** By a column's name, the tables that it is written with. */
   private final Map<String, Set<String>> qualifiers = new HashMap<>();
 
+  /** By SELECT and name, the columns that are cast only once they have left it. */
+  private final IdentityHashMap<JsonObject, Map<String, Slot>> outside = new IdentityHashMap<>();
+
+  private final Set<String> guessedNames;
   private int selects;
 
-  Slots(JsonObject tree) {
-    var _ =
-        SyntaxTrees.copy(
-            tree,
-            (_, node) -> {
-              if (node.get("column_names") instanceof JsonArray path && path.size() > 1) {
-                qualifiers.computeIfAbsent(name(path), _ -> new HashSet<>()).add(lower(path));
-              }
-              return node;
-            });
+  Slots(JsonObject tree, Set<String> guessedNames) {
+    this.guessedNames = guessedNames;
+    paths(tree)
+        .filter(path -> path.size() > 1)
+        .forEach(
+            path -> qualifiers.computeIfAbsent(name(path), _ -> new HashSet<>()).add(lower(path)));
     visit(tree, 0);
   }
 
@@ -59,6 +62,10 @@ final class Slots {
     return byNode.get(node);
   }
 
+  Map<String, Slot> outside(JsonObject select) {
+    return outside.getOrDefault(select, Map.of());
+  }
+
   static boolean readsColumns(JsonObject expression) {
     return READ.matcher(expression.toString()).find();
   }
@@ -68,7 +75,13 @@ final class Slots {
     if (element instanceof JsonObject node) {
       if (node.get("select_list") instanceof JsonArray items) {
         select = ++selects;
-        add(Slot.ITEM, List.of(select), items.asList());
+        addItems(node, select, items.asList());
+      } else if (word(node, "type").equals("recursive_cte_node")
+          && node.get("left") instanceof JsonObject first
+          && first.get("select_list") instanceof JsonArray items
+          && items.asList().stream().anyMatch(each -> isStar(each.getAsJsonObject()))) {
+        // Its first rows give a recursion its types. Names that they lack will bear no label.
+        guessedNames.forEach(name -> addOutside(first, name));
       } else if (node.has("class")) {
         List<JsonElement> operands = new ArrayList<>();
         findOperands(node, operands);
@@ -82,13 +95,53 @@ final class Slots {
     }
   }
 
+  /** DuckDB copies an item, with any cast on it, to wherever its SELECT uses its alias. */
+  private void addItems(JsonObject select, int number, List<JsonElement> items) {
+    Map<String, Long> uses = names(select);
+    List<JsonElement> inside = new ArrayList<>();
+    for (JsonElement each : items) {
+      JsonElement alias = each.getAsJsonObject().get("alias");
+      if (uses.getOrDefault(lower(alias), 0L) > names(each).getOrDefault(lower(alias), 0L)) {
+        addOutside(select, alias.getAsString());
+      } else {
+        inside.add(each);
+      }
+    }
+    add(Slot.ITEM, List.of(number), inside);
+  }
+
+  private void addOutside(JsonObject select, String name) {
+    Map<String, Slot> own =
+        outside.computeIfAbsent(select, _ -> new TreeMap<>(String.CASE_INSENSITIVE_ORDER));
+    own.computeIfAbsent(name, _ -> slot(Slot.ITEM, List.of(byKey.size())));
+  }
+
+  private Slot slot(String kind, List<Object> key) {
+    return byKey.computeIfAbsent(key, _ -> new Slot(kind + byKey.size()));
+  }
+
+  /** How often each name of a column is used. */
+  private static Map<String, Long> names(JsonElement element) {
+    return paths(element).collect(Collectors.groupingBy(Slots::name, Collectors.counting()));
+  }
+
+  private static Stream<JsonArray> paths(JsonElement element) {
+    return element instanceof JsonObject node
+            && node.get("column_names") instanceof JsonArray path
+            && !path.isEmpty()
+        ? Stream.of(path)
+        : children(element).stream().flatMap(Slots::paths);
+  }
+
+  private static boolean isStar(JsonObject node) {
+    return word(node, "class").equals("star") && !node.get("columns").getAsBoolean();
+  }
+
   private void add(String kind, List<Object> owner, List<JsonElement> expressions) {
     for (int at = 0; at < expressions.size(); at++) {
       JsonObject node = expressions.get(at).getAsJsonObject();
-      boolean star = word(node, "class").equals("star") && !node.get("columns").getAsBoolean();
-      if (!star && !UNCAST.contains(word(node, "class")) && readsColumns(node)) {
-        byNode.put(
-            node, byKey.computeIfAbsent(List.of(owner, at), _ -> new Slot(kind + byKey.size())));
+      if (!isStar(node) && !UNCAST.contains(word(node, "class")) && readsColumns(node)) {
+        byNode.put(node, slot(kind, List.of(owner, at)));
       }
     }
   }

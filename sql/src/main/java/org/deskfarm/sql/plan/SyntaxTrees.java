@@ -1,5 +1,7 @@
 package org.deskfarm.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -7,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.deskfarm.query.SqlText;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,24 @@ final class SyntaxTrees {
                     ParsedStatement.word(node, "class").equals("column_ref") ? inner : node)
             .getAsJsonObject();
     outer.add("alias", value.get("alias"));
+    return outer;
+  }
+
+  /** A SELECT of all that the given one gives, in which the editors change the named columns. */
+  JsonObject around(JsonObject select, Map<String, UnaryOperator<JsonObject>> editors) {
+    String columns =
+        editors.keySet().stream()
+            .map(name -> "%s AS %1$s".formatted(SqlText.identifier(name)))
+            .collect(Collectors.joining(", "));
+    JsonObject tree = parse("SELECT * REPLACE (" + columns + ") FROM (SELECT 1)");
+    for (JsonElement each : items(tree).get(0).getAsJsonObject().getAsJsonArray("replace_list")) {
+      JsonObject entry = each.getAsJsonObject();
+      UnaryOperator<JsonObject> editor =
+          requireNonNull(editors.get(entry.get("key").getAsString()));
+      entry.add("value", editor.apply(entry.getAsJsonObject("value")));
+    }
+    JsonObject outer = query(tree);
+    outer.getAsJsonObject("from_table").getAsJsonObject("subquery").add("node", select);
     return outer;
   }
 
@@ -109,7 +130,10 @@ final class SyntaxTrees {
   }
 
   private static JsonArray items(JsonObject select) {
-    JsonObject statement = select.getAsJsonArray("statements").get(0).getAsJsonObject();
-    return statement.getAsJsonObject("node").getAsJsonArray("select_list");
+    return query(select).getAsJsonArray("select_list");
+  }
+
+  private static JsonObject query(JsonObject tree) {
+    return tree.getAsJsonArray("statements").get(0).getAsJsonObject().getAsJsonObject("node");
   }
 }

@@ -45,6 +45,11 @@ class GuessedDecimalsTest {
                 (1234567890123456.00 + id * 0.01)::DECIMAL(18,2) ref FROM range(30) t(id)
               """,
               true)
+          .with(
+              "/quotients",
+              "SELECT '5000000000.3333333333333333333333333333'::DECIMAL(38,28) earned FROM"
+                  + " range(10)",
+              true)
           .with("/declared", DECIMALS)
           .with("/doubles", ROWS.formatted("DOUBLE", "DOUBLE"));
 
@@ -72,6 +77,9 @@ class GuessedDecimalsTest {
         "SELECT count(*) FROM '/t' WHERE rate * rate * paid > 2 * 14000",
         "SELECT t.paid * rate * rate FROM '/t' t GROUP BY paid * RATE * rate ORDER BY ALL",
         "SELECT sum(x * rate) FROM (SELECT paid * rate x, rate FROM '/t' UNION ALL SELECT 1, 1)",
+        "WITH RECURSIVE r AS (SELECT *, 0 k FROM '/t' WHERE rate > 1.05 AND paid > 0 UNION ALL"
+            + " SELECT id, paid, rate * 1.03, due, k + 1 FROM r WHERE k < 9) SELECT sum(rate),"
+            + " sum(paid) FROM r",
         "SELECT paid.median() FROM '/t'",
         "SELECT paid, rate FROM (SELECT median(COLUMNS(*)) FROM '/t')",
         "SELECT * EXCLUDE (due) REPLACE (paid * rate AS paid) FROM '/t' ORDER BY paid",
@@ -171,6 +179,30 @@ class GuessedDecimalsTest {
             .collect(
                 Collectors.joining("", "SELECT ", "max(rate)" + ")".repeat(15) + " FROM '/t'"));
     assertThatThrownBy(() -> plan(nested)).hasMessageContaining("would round");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH RECURSIVE r AS (%s UNION ALL SELECT claim, bal * 1.03, k + 1 FROM r WHERE k < 2)"
+            + " SELECT count(DISTINCT claim) FROM r",
+        "SELECT count(bal) - 1 FROM (%s UNION ALL SELECT 0, sum(rate * rate * rate * rate), 0 FROM"
+            + " '/claims')"
+      })
+  void anAliasDoesNotCarryADoubleBackIntoItsSelect(String form) {
+    String open =
+        "SELECT claim, sum(paid) FILTER (paid > 0) AS bal, 0 k FROM '/claims' GROUP BY 1 HAVING"
+            + " claim = 0 OR bal - max(paid) - min(paid) FILTER (paid > 0) <> 0";
+    assertThat(answer(form.formatted(open))).containsExactly(List.of("1"));
+  }
+
+  @Test
+  void quotientsOf28DecimalsMayBeAddedUpAndComparedWithLargeNumbers() {
+    assertThat(
+            answer(
+                "SELECT round(sum(earned)), round(avg(earned)), count(*) FILTER (earned <"
+                    + " 99999999999), round(max(least(earned, 10000000000))) FROM '/quotients'"))
+        .containsExactly(List.of("50000000003.0", "5000000000.0", "10", "5000000000.0"));
   }
 
   /** Each claim's payments cancel, which they don't as doubles. */

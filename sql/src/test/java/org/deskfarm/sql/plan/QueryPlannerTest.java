@@ -43,6 +43,7 @@ class QueryPlannerTest {
           SELECT bit_or(v) FROM (VALUES ('10'::BIT)) t(v)          | can't use
           FROM range(3) a(x) JOIN range(2) b(y) ON true JOIN range(1) c(z) ON true FULL JOIN range(4) d(w) ON EXISTS (FROM '/c' WHERE id = x AND id = y AND id = z AND id = w) | Put that side in a WITH
           FROM '/c' o, (FROM '/b' p ASOF JOIN (FROM '/a' WHERE id <= o.id) r ON p.id >= r.id) | right side names a column
+          FROM (VALUES (5), (9)) o(n), (FROM '/b' p ASOF JOIN (FROM '/a' WHERE id <= o.n) r ON p.id >= r.id) | right side names a column
           SELEC 1                                                  | syntax error
           -- nothing                                               | has 0 statements
           SELECT 1; SELECT 2                                       | has 2 statements
@@ -276,6 +277,8 @@ class QueryPlannerTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT p.id, r.id FROM '/c' p ASOF JOIN (FROM '/c' o WHERE EXISTS (FROM '/c' WHERE id >"
+            + " o.id * 2)) r ON p.id > r.id",
         "SELECT k % 2 x, 42 y, y + 1, count(*) FROM '/a' GROUP BY 1, x, y",
         "WITH abc AS (FROM range(3) a(x) JOIN range(2) b(y) ON true JOIN range(1) c(z) ON true)"
             + " FROM abc FULL JOIN range(4) d(w) ON EXISTS (FROM '/c' WHERE id = x AND id = y AND"
