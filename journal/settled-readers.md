@@ -12,6 +12,10 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | Names hide their decimals | fixed | Run. [The page](bugs/names_hide_their_decimals.md) |
 | `origin,12,24,36`, `respondent,1,2,3` and `year,1` are refused | fixed | Run. [The page](bugs/triangle_of_counts_needs_has_header.md) |
 | `9.5%`, `Jan-24`, `EUR 900.00`, `-000500.00` and `2024.9.5` sort as text | fixed | Run. [The page](bugs/percentages_sort_as_text.md) |
+| `Prior year` passes for a header | fixed | Run. [The page](bugs/record_ending_in_key_word_is_lost.md) |
+| Long decimals beside an exponent are text | fixed | Run. [The page](bugs/long_decimals_beside_exponent_become_text.md) |
+| `band,250,500,1000` above such premiums, and an open end of `3000/01/01`, need an option | no bug | Read. The first has the form of the record `new,250,500,1000`, and the second that of an account |
+| One `50%` or `12a` stops a sort, or a download as Parquet | no bug | Read. Such a column is [in doubt](../docs/types.md#doubtful-columns), and `--types` settles it |
 | Jobs on over 4 GB go by 0.4.0's totals | open | Run. Cured for a user who may write the files. `TotalsTest.soIsOneOfSeveralChunks`; [the page](bugs/old_verdict_hides_total.md) |
 | `FLOAT` takes 1e50, and `DECIMAL(38,0)` a rounded id | fixed | Run. [The page](bugs/declared_types_lose_values.md) |
 | `--number-columns` leaves `-00950` as text | fixed | Run. [The page](bugs/number_columns_ignore_padded_amounts.md) |

@@ -7,8 +7,9 @@
 **Fix.** `HeaderCheck` also asks what the word stands above. A record may lack an amount, but seldom the year or number that the rows are listed by. Above such a column:
 
 - even steps are a header, unless most records have them;
-- so are multiples, such as 12 and 24, beside a usual subject such as `origin`;
-- so is any figure beside a usual name of a key, such as `year`.
+- so are multiples, such as 12 and 24, or a lone 1, beside one usual word such as `origin` or `year`.
+
+The first version took any figures beside a key's name, and [lost records](record_ending_in_key_word_is_lost.md).
 
 No word was added to those lists. `Prior,10,20` above `2019,11,25` is still refused, and so is `unknown,1,2,3` above ages in no order.
 

@@ -29,6 +29,9 @@ final class ColumnSurvey {
   /** Programs write a double with up to so many digits. */
   private static final int MOST_DOUBLE_DIGITS = 17;
 
+  /** With more, a DECIMAL has under 18 whole digits, and its sums would overflow. */
+  private static final int MOST_EXACT_DECIMALS = 20;
+
   private static final long LEAST_LONG_NUMBER = Math.powExact(10L, ColumnFacts.DOUBLE_DIGITS - 1);
 
   private static final Set<ColumnType> WITH_TIME =
@@ -312,19 +315,25 @@ final class ColumnSurvey {
       facts.add(ValueTrait.SURE_DECIMALS);
       hasSureDecimals = true;
     }
+    if (value.scale > MOST_EXACT_DECIMALS) {
+      facts.add(ValueTrait.ENDLESS_FRACTION);
+    }
     if (size < LEAST_LONG_NUMBER) {
       return;
     }
     BigDecimal number = value.decimal();
     boolean fraction = value.scale > ColumnFacts.MOST_AMOUNT_DECIMALS;
+    // A database pads an amount with zeros to its column's scale.
+    BigDecimal unpadded = number.stripTrailingZeros();
+    if (fraction
+        && unpadded.precision() - Math.min(0, unpadded.scale()) < ColumnFacts.DOUBLE_DIGITS) {
+      return;
+    }
     if (fraction && number.precision() >= ColumnFacts.DOUBLE_DIGITS) {
       facts.add(ValueTrait.LONG_FRACTION);
     }
     boolean keepsWholePart =
         fraction && number.precision() - value.scale <= ColumnFacts.DOUBLE_DIGITS;
-    if (keepsWholePart && number.precision() >= ColumnTypes.LONG_PRECISION) {
-      facts.add(ValueTrait.ENDLESS_FRACTION);
-    }
     ValueTrait loss = keepsWholePart ? ValueTrait.FINER_THAN_DOUBLE : ValueTrait.BEYOND_DOUBLE;
     if (!facts.has(loss)
         && number.precision() > (fraction ? MOST_DOUBLE_DIGITS : ColumnFacts.DOUBLE_DIGITS)

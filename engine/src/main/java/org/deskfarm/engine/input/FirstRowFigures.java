@@ -45,10 +45,14 @@ final class FirstRowFigures {
     return areEvenlySpaced(Stream.concat(Stream.of("0"), figures.stream()).toList());
   }
 
-  /** Whether a column's values go up or down by one, or are many whole numbers in order. */
+  /**
+   * Whether a column's values all differ, and go up or down by one, or are many whole numbers in
+   * order.
+   */
   static boolean countRows(List<String> values) {
     List<BigDecimal> steps = steps(values);
-    return steps.stream().map(BigDecimal::signum).distinct().count() == 1
+    return steps.size() == values.size() - 1
+        && steps.stream().map(BigDecimal::signum).distinct().count() == 1
         && steps.stream().allMatch(step -> step.scale() <= 0)
         && (steps.size() >= MANY_ROWS
             || steps.stream().allMatch(step -> step.abs().compareTo(BigDecimal.ONE) == 0));

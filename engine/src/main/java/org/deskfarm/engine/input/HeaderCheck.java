@@ -103,9 +103,8 @@ final class HeaderCheck {
             .filter(c -> FirstRowFigures.countRows(values(c, 0)))
             .mapToObj(names::get)
             .toList();
-    if (keys.stream().anyMatch(UsualNames::isKey)
-        || (keys.stream().anyMatch(UsualNames::isSubject)
-            && FirstRowFigures.areMultiples(figures))) {
+    if (keys.stream().anyMatch(UsualNames::isKeyOrSubjectAlone)
+        && (figures.equals(List.of("1")) || FirstRowFigures.areMultiples(figures))) {
       return true;
     } else if (!FirstRowFigures.areSeries(figures)) {
       return false;

@@ -105,7 +105,12 @@ final class UsualNames {
     return names.size() > 1 && names.stream().allMatch(UsualNames::isSubject);
   }
 
-  static boolean isSubject(String name) {
+  /** With more words it may be a record's label, as "Prior year" and "Same day" are. */
+  static boolean isKeyOrSubjectAlone(String name) {
+    return name.chars().allMatch(Character::isLetter) && (isKey(name) || isSubject(name));
+  }
+
+  private static boolean isSubject(String name) {
     return SUBJECTS.contains(lastWord(name));
   }
 

@@ -57,11 +57,28 @@ final class UsualValues {
         && aboveFigures.stream().map(first::get).allMatch(UsualValues::mayBeUnit);
   }
 
-  /** The same with several words. One alone may stand for a figure that isn't known yet. */
+  /**
+   * Whether the first row has several words above figures or codes. One alone may stand for a value
+   * that isn't known yet.
+   */
   boolean startsWithNames() {
-    return startsWithUnits()
-        && rows.getFirst().stream().filter(value -> !HeaderCheck.isNull(value)).distinct().count()
+    return rows.size() > LEAST_ROWS
+        && columns().filter(this::startsWithName).mapToObj(rows.getFirst()::get).distinct().count()
             > 1;
+  }
+
+  private boolean startsWithName(int column) {
+    String first = rows.getFirst().get(column);
+    List<List<String>> beneath = rows.subList(1, rows.size());
+    return !HeaderCheck.isNull(first)
+        && mayBeUnit(first)
+        && first.chars().anyMatch(Character::isLetter)
+        && (holdsFigures(beneath, column)
+            || (!hasDigit(first) && beneath.stream().allMatch(row -> hasDigit(row.get(column)))));
+  }
+
+  private static boolean hasDigit(String value) {
+    return value.chars().anyMatch(Character::isDigit);
   }
 
   private static boolean mayBeUnit(String value) {

@@ -68,6 +68,11 @@ class HeadersTest {
         "unknown,100,200,300\n17,150,300,450\n",
         "unknown,1,2,3\n17,2,3,4\n45,1,1,5\n23,2,2,1\n",
         "Prior,10,20,30\n2019,11,22,33\n2020,12,24,36\n",
+        "<1 year,0.0041,0.0035\n1,0.0032,0.0051\n2,0.0027,0.0022\n",
+        "Prior year,10,20\n2019,11,25\n2020,12,21\n",
+        "day,310.25\n1,120.50\n2,95.10\n",
+        "no,10,20\n1,11,25\n2,12,21\n1,9,30\n",
+        "100231,no,523.10\n100232,1,310.25\n100233,2,95.10\n",
         "Prior,10,20\n2019,11,25\n2020,12,21\n",
         "new,1000,2500\n1,1200,2600\n2,900,3100\n",
         "no,2500\n100,1200\n250,3100\n100,900\n"
@@ -129,6 +134,16 @@ class HeadersTest {
     assertThat(plainRows(ID_AND_PAID, fetched("/a", "id,paid\n" + rows))).hasSize(3);
     assertThat(plainRows(ID_AND_PAID, fetched("/a", ",unknown\n" + rows))).hasSize(4);
     assertThat(plainRows(ID_AND_PAID, fetched("/a", "7,unknown\n" + rows))).hasSize(4);
+  }
+
+  @Test
+  void wordsAboveCodesCountAsThoseAboveFiguresDo() throws IOException {
+    var columns = DEFAULTS.toBuilder().addAllColumns(List.of("id", "line", "paid", "open")).build();
+    String sas = "C0,motor,.,.\nC1,home,10,5\nC2,pet,20,7\nC3,home,35,1\n";
+    assertThat(plainRows(columns, fetched("/a", sas))).hasSize(4);
+    String german = "Schaden,Sparte,Betrag,Offen\nC1,home,10,ja\nC2,pet,20,ja\nC3,home,35,nein\n";
+    assertThatThrownBy(() -> plainRows(columns, fetched("/a", german)))
+        .hasMessageContaining("--skip-rows 1");
   }
 
   @Test

@@ -200,7 +200,7 @@ public final class ColumnFacts {
       return of(Collections.max(types, Comparator.comparingInt(ColumnTypes::bits)));
     } else if (types.equals(Set.of(ColumnType.FLOAT))) {
       return of(ColumnType.FLOAT);
-    } else if ((areReal() && fitDouble) || !exact || tooLong) {
+    } else if (((areReal() || quotients) && fitDouble) || !exact || tooLong) {
       return fitDouble ? of(ColumnType.DOUBLE).setScale(exact ? scale : 0) : of(ColumnType.VARCHAR);
     }
     // A sum's type has room for 38 digits, and uses few. A value that doesn't fit fails its query.
