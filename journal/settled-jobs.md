@@ -38,7 +38,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | The gateway: CRLF in `.tables` | fixed | Run. [The page](bugs/gateway_table_has_other_line_ends.md) |
 | The gateway: hidden folders | fixed | Run. [The page](bugs/gateway_table_hides_what_it_leaves_out.md) |
 | The gateway: composed accents | fixed | Run. [The page](bugs/gateway_lists_nothing_for_other_accents.md) |
-| Rows that all end in a tab are split at commas | fixed | Run. [The page](bugs/empty_values_split_keys_at_commas.md) |
+| Rows that all end in a tab are split at commas | no fix possible | Run. `Smith,J<TAB>` is also how Streaming passes on a line of CSV. A refusal where no reducer ran was tried and undone, since it refused the sound chain of `TablesIT.rowsThatAreOnlyCopiedKeepTheirLineBreaks`; [the manual](../docs/input-files.md#a-jobs-output) |
 | A faulty PC wins by fewer doubts | fixed | Run. [The page](bugs/faulty_pc_wins_by_fewer_doubts.md) |
 | A script that one PC lacks | fixed | Run. [The page](bugs/missing_script_on_one_pc_commits_short.md) |
 | `sync`: an added option or a new name costs a day its format; a correction in parts | fixed | Run. [The page](bugs/added_option_overwrites_days_own_format.md) |
@@ -81,4 +81,5 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | A backup's message if a folder can't be synced | fixed | Run. [The page](bugs/unsyncable_backup_folder_is_not_named.md) |
 | `list_zip` with NULL | fixed | Read: `QueryPlannerTest.rareFormsAnswerAsInDuckDb`; [the page](bugs/list_zip_of_null_fails.md) |
 | `DivisibleGroups` with a random map that runs again; two jobs in `LastingMemory.free` | not tried | |
-| The unsteady `PolicyIT`, `WorkersTest`, `ControlTest` and `IncrementalTest` | not tried | |
+| `IncrementalTest`'s known bug doesn't always show | fixed | Run. Its one seed's sample hit the changed split, so it now tries five |
+| The unsteady `PolicyIT`, `WorkersTest` and `ControlTest` | not tried | |

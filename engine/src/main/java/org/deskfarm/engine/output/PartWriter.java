@@ -63,7 +63,9 @@ public final class PartWriter extends BulkOutputStream {
     scratch = Path.of(workload.getScratch());
     attempt = workload.getTask().getAttempt();
     key = workload.getTask().getKey().toByteArray();
-    misfits = workload.getTask().getOutputColumns() == 0 ? null : Misfits.of(workload.getTask());
+    int columns = workload.getTask().getOutputColumns();
+    misfits =
+        columns == 0 ? null : new Misfits(columns, workload.getTask().getProgram().hasStreaming());
     tables = new TableCutter(chunkSize, key, new Files());
     cutter = new ChunkCutter(chunkSize, buffers, this::store);
   }

@@ -20,7 +20,6 @@ import org.deskfarm.format.text.Misfits;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.Quoting;
-import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
@@ -269,22 +268,5 @@ class NamedOutputTest {
     return parts.stream()
         .map(part -> Records.fetched("/part", part, reading))
         .toArray(Source[]::new);
-  }
-
-  @Test
-  void lastTabsThatNoReducerWasGivenMayComeBeforeEmptyValues() throws IOException {
-    byte[] part = "Smith,J\t\nJones,K\t\n".getBytes(UTF_8);
-    var task = Task.newBuilder().setOutputColumns(2);
-    task.getProgramBuilder().getStreamingBuilder().addMapper("cat");
-    var misfits = Misfits.of(task);
-    misfits.feed(part, 0, part.length);
-    var output = TaskOutput.newBuilder().setMisfits(misfits.finish()).build();
-    TextOptions reading = Misfits.reading(List.of("c", "d"), List.of(output));
-
-    assertThatThrownBy(() -> Records.plainRows(DEFAULTS, Records.fetched("/part", part, reading)))
-        .hasMessageContaining("--delimiter");
-    var tabs = TextOptions.newBuilder().setDelimiter("\t").build();
-    assertThat(Records.plainRows(tabs, Records.fetched("/part", part, reading)))
-        .containsExactly("Smith,J|", "Jones,K|");
   }
 }

@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.Quoting;
-import org.deskfarm.format.wire.TaskOrBuilder;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TextOptions;
 
@@ -45,9 +43,6 @@ public final class Misfits {
   /** From this bit on are those of {@link PlainRows}. */
   private static final int PLAIN = TABBED + WAYS;
 
-  /** No reducer ran, so a tab that ends a line is the script's own. It is above all other bits. */
-  private static final int OWN_TABS = 1 << 30;
-
   private final PlainRows plain = new PlainRows();
   private final int columns;
   private final List<Way> fitting = new ArrayList<>();
@@ -62,17 +57,6 @@ public final class Misfits {
         fitting.add(new Way(way));
       }
     }
-  }
-
-  /** For a task whose output has named columns. */
-  public static Misfits of(TaskOrBuilder task) {
-    Program program = task.getProgram();
-    var misfits = new Misfits(task.getOutputColumns(), program.hasStreaming());
-    if (program.hasStreaming()
-        && (task.getReducers() == 0 || program.getStreaming().getReducerCount() == 0)) {
-      misfits.bits |= OWN_TABS;
-    }
-    return misfits;
   }
 
   /** Text may come in pieces of any size. */
@@ -140,8 +124,7 @@ public final class Misfits {
       likely = "\t";
     } else if (tabsFit && !tabbed && !has(fit, 0) && !has(fit, BARE)) {
       // Tabs fit only by those at the lines' ends, as they do in CSV that a reducer passed on.
-      boolean passedOn = (bits & OWN_TABS) == 0 && !(spaced && has(fit, COMMAS));
-      likely = others.length() == 1 && passedOn ? others : candidates;
+      likely = others.length() == 1 && !(spaced && has(fit, COMMAS)) ? others : candidates;
     } else if (tabsFit || !tabbed) {
       likely = Delimiters.likeliest(candidates, spaced);
     }
@@ -153,9 +136,7 @@ public final class Misfits {
       options.setQuoting(has(tabs, BARE) ? Quoting.UNQUOTED : Quoting.DOUBLED);
     }
     options.setDelimiter(likely.length() == 1 ? likely : "");
-    options
-        .getOutputBuilder()
-        .setTabInCsv(PlainRows.tabInCsv((bits & ~OWN_TABS) >> PLAIN, options));
+    options.getOutputBuilder().setTabInCsv(PlainRows.tabInCsv(bits >> PLAIN, options));
     return options.build();
   }
 
