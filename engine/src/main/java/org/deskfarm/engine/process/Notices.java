@@ -61,7 +61,7 @@ public final class Notices {
     noRoom = noRoom || NO_ROOM.matcher(line).find();
     if (missing.size() < MOST_KEPT && !line.isEmpty()) {
       String text = line.toString();
-      if (MISSING.matcher(text).find() || SystemTexts.OF_FAULTS.stream().anyMatch(text::contains)) {
+      if (MISSING.matcher(text).find() || SystemTexts.anyIn(text)) {
         missing.add(text);
       }
     }

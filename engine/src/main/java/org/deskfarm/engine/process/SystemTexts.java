@@ -10,6 +10,8 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The C library's texts for errors and crashes, which nearly all programs and shells pass on. */
 final class SystemTexts {
@@ -19,9 +21,30 @@ final class SystemTexts {
   private static final List<Integer> CRASHES = List.of(4, 5, 6, 7, 8, 9, 11, 24, 25, 31);
 
   /** Without that of a broken pipe, by which every writer to a {@code head} ends. */
-  static final List<String> OF_FAULTS = Platform.LINUX ? ask() : List.of();
+  private static final Map<Character, List<String>> BY_FIRST_LETTER =
+      (Platform.LINUX ? ask() : List.<String>of())
+          .stream().collect(Collectors.groupingBy(text -> text.charAt(0)));
 
   private SystemTexts() {}
+
+  /** Not one that only begins a sentence of the program's own, as in "Bad address in claim 7". */
+  static boolean anyIn(String line) {
+    for (int at = 0; at < line.length(); at++) {
+      for (String text : BY_FIRST_LETTER.getOrDefault(line.charAt(at), List.of())) {
+        if (line.startsWith(text, at)
+            && (line.startsWith(": ", at - 2) || !isWord(line, at + text.length()))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isWord(String line, int at) {
+    return at + 1 < line.length()
+        && line.charAt(at) == ' '
+        && Character.isLetterOrDigit(line.charAt(at + 1));
+  }
 
   private static List<String> ask() {
     List<String> texts = new ArrayList<>();

@@ -231,9 +231,10 @@ public final class Workers implements AutoCloseable {
   /** Adds what the task's programs and native code printed. */
   private static TaskResult withOutput(TaskResult result, String output) {
     LogTail log = new LogTail();
-    log.append(output + result.getLog());
+    log.append(output);
     Set<String> doubts = new LinkedHashSet<>(result.getDoubtsList());
     doubts.addAll(log.notices().missing());
+    log.append(result.getLog());
     return result.toBuilder().setLog(log.text()).clearDoubts().addAllDoubts(doubts).build();
   }
 

@@ -123,8 +123,8 @@ class DisturbancesTest {
     TaskResult result =
         run(
             script(
-                "echo 'P17: not found' >&2; command -v absent; (yes; exit $?) | head -0; echo"
-                    + " whole"));
+                "echo 'P17: not found' >&2; echo Bad address in claim 7 >&2; command -v absent;"
+                    + " (yes; exit $?) | head -0; echo whole"));
 
     assertThat(result.getDoubtsList()).isEmpty();
     assertThat(output(result)).isEqualTo("whole");

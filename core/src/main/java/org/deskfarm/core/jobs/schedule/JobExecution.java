@@ -327,13 +327,13 @@ public final class JobExecution implements Winners.Listener {
 
   private boolean isBelieved(Attempt attempt, TaskResult result) {
     String peer = attempt.worker.name();
-    if (result.getDoubtsCount() == 0) {
-      return true;
-    }
-    String objection = planner.opinions.objection(attempt.task, result);
+    String objection = planner.opinions.objection(attempt.task, peer, result);
     if (objection != null) {
       records.append(JobRecord.newBuilder().setStop(objection), () -> {});
       return false;
+    }
+    if (result.getDoubtsCount() == 0) {
+      return planner.opinions.accept(attempt.task, peer, result);
     }
     List<String> working =
         attempts.all().stream()

@@ -12,9 +12,11 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.format.wire.MapOutput;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,12 @@ final class SecondOpinions {
      */
     final Set<String> better = new HashSet<>();
 
+    /** For a task, the PC whose output had no doubt, but was shorter than a doubted one. */
+    final Map<Integer, String> dissenters = new HashMap<>();
+
+    /** One of those gave another output too, so the others' doubts are not harmless. */
+    boolean doubtsMatter;
+
     boolean awaitsUnprovenPcs;
     boolean probed;
 
@@ -61,6 +69,13 @@ final class SecondOpinions {
 
     boolean isAwaited(String peer) {
       return !hasHeard(peer) && vainTries.getOrDefault(peer, 0) < VAIN_TRIES;
+    }
+
+    void compare(Case one, Case other) {
+      if (one.count() != other.count()) {
+        better.add(one.count() < other.count() ? one.peer : other.peer);
+        doubtsMatter |= one.differs(other);
+      }
     }
 
     boolean isWitness(String peer, Case against) {
@@ -74,16 +89,30 @@ final class SecondOpinions {
    * @param awaited some of the PCs without which it can't be decided
    */
   private record Case(
-      Set<String> doubting, Set<String> awaited, List<String> doubts, long records) {
+      Set<String> doubting,
+      Set<String> awaited,
+      String peer,
+      List<String> doubts,
+      long records,
+      long digest) {
     int count() {
       return doubts.size();
     }
 
     /** A PC that stops short for lack of one tool never gets to miss the script's optional ones. */
     boolean contradicts(Case other) {
-      return records != other.records
-          && !doubts.equals(other.doubts)
-          && Integer.signum(count() - other.count()) != Long.signum(other.records - records);
+      return differs(other) && !doubts.equals(other.doubts) && !beats(other) && !other.beats(this);
+    }
+
+    boolean differs(Case other) {
+      return digest != other.digest || records != other.records;
+    }
+
+    private boolean beats(Case other) {
+      return count() < other.count()
+          && (records == other.records
+              ? other.doubts.containsAll(doubts)
+              : records > other.records);
     }
   }
 
@@ -109,10 +138,8 @@ final class SecondOpinions {
   void counted(TaskName task, String peer, int doubts) {
     Kind kind = kindOf(task);
     hear(kind, peer, doubts);
-    Case closed = kind.cases.remove(Tasks.key(task));
-    if (closed != null && doubts < closed.count()) {
-      kind.better.add(peer);
-    }
+    kind.dissenters.remove(Tasks.key(task));
+    kind.cases.remove(Tasks.key(task));
   }
 
   void madeNoOutput(TaskName task, String peer, TaskResult result) {
@@ -120,25 +147,69 @@ final class SecondOpinions {
     kindOf(task).vainTries.merge(peer, tries, Integer::sum);
   }
 
-  /** Why the job must stop, if neither this doubted output nor the last is plainly the better. */
-  @Nullable String objection(TaskName task, TaskResult result) {
-    Case before = kindOf(task).cases.get(Tasks.key(task));
-    if (before == null || !caseOf(result, before).contradicts(before)) {
+  /**
+   * Why the job must stop: neither this output nor the last is plainly the better, or the PCs that
+   * did better will never run a task again.
+   */
+  @Nullable String objection(TaskName task, String peer, TaskResult result) {
+    Kind kind = kindOf(task);
+    Case before = kind.cases.get(Tasks.key(task));
+    if (before == null) {
+      return null;
+    }
+    Case latest = caseOf(peer, result, before);
+    boolean unsettled =
+        latest.count() == 0
+            ? isShort(task, result) && peer.equals(kind.dissenters.get(Tasks.key(task)))
+            : latest.contradicts(before) || hasLostItsBetters(kind, latest);
+    if (!unsettled) {
       return null;
     }
     var doubts = new TreeSet<>(before.doubts);
-    doubts.addAll(result.getDoubtsList());
-    return "PCs give different outputs for one task, and each seems to lack something. Install it"
-        + " on all, or test for an optional tool with `command -v`: "
+    doubts.addAll(latest.doubts);
+    return "PCs give different outputs for one task, and it isn't clear which is sound. See `job"
+        + " logs`, give all the same tools, and test for optional ones with `command -v`: "
         + String.join("; ", doubts);
   }
 
-  private static Case caseOf(TaskResult result, @Nullable Case before) {
+  /**
+   * Whether an output with no doubt counts. Harmless doubts would otherwise send each task on until
+   * it meets a PC that fails in silence.
+   */
+  boolean accept(TaskName task, String peer, TaskResult result) {
+    Kind kind = kindOf(task);
+    if (isShort(task, result) && kind.dissenters.putIfAbsent(Tasks.key(task), peer) == null) {
+      return false;
+    }
+    Case before = kind.cases.get(Tasks.key(task));
+    if (before != null) {
+      kind.compare(caseOf(peer, result, before), before);
+    }
+    return true;
+  }
+
+  private boolean hasLostItsBetters(Kind kind, Case latest) {
+    return kind.doubtsMatter
+        && kind.better.stream().anyMatch(any -> kind.isWitness(any, latest))
+        && members.get().noneMatch(kind.better::contains);
+  }
+
+  private boolean isShort(TaskName task, TaskResult result) {
+    Case before = kindOf(task).cases.get(Tasks.key(task));
+    return before != null && result.getOutput().getOutputRecords() < before.records;
+  }
+
+  private static Case caseOf(String peer, TaskResult result, @Nullable Case before) {
+    TaskOutput output = result.getOutput();
     return new Case(
         before == null ? new HashSet<>() : before.doubting,
         before == null ? new HashSet<>() : before.awaited,
-        result.getDoubtsList().stream().sorted().toList(),
-        result.getOutput().getOutputRecords());
+        peer,
+        // Times and numbers of processes differ from run to run.
+        result.getDoubtsList().stream().map(any -> any.replaceAll("\\d+", "#")).sorted().toList(),
+        output.getOutputRecords(),
+        output.getLinesDigest()
+            + output.getRunsList().stream().mapToLong(MapOutput::getDigest).sum());
   }
 
   /**
@@ -149,17 +220,19 @@ final class SecondOpinions {
       TaskName task, String peer, TaskResult result, Collection<String> working, long now) {
     Kind kind = kindOf(task);
     Case before = kind.cases.get(Tasks.key(task));
-    Case latest = caseOf(result, before);
+    Case latest = caseOf(peer, result, before);
     hear(kind, peer, latest.count());
-    if (before != null && latest.count() < before.count()) {
-      kind.better.add(peer);
+    if (before != null) {
+      kind.compare(latest, before);
     }
     latest.doubting.add(peer);
     latest.awaited.clear();
     Set<String> all = withASay(kind, now);
     List<String> witnesses = witnesses(kind, latest, all, now);
     // Or a second worse output would be measured against the first.
-    if (before == null || latest.count() <= before.count() || witnesses.isEmpty()) {
+    if (before == null
+        || latest.count() <= before.count()
+        || (!all.contains(before.peer) && !latest.differs(before))) {
       kind.cases.put(Tasks.key(task), latest);
     }
     if (before == null || latest.count() > before.count() || latest.records < before.records) {

@@ -213,4 +213,18 @@ class DoubtedOutputsTest {
 
     scene.awaitCommit(job);
   }
+
+  @EverySeed
+  void aHarmlessDoubtDoesNotHandEveryTaskToAPcThatFailsInSilence(long seed) {
+    var scene = new Scene(seed, 4);
+    Pc silent = scene.office.pcs.get((int) (seed % 4));
+    for (Pc pc : scene.office.pcs) {
+      pc.doubts = _ -> pc.equals(silent) ? List.of() : List.of("Bad address");
+      pc.extraRecords = pc.equals(silent) ? 0 : 5;
+    }
+    long job = scene.submit(scene.generator(500, 8));
+    scene.office.ledger.jobs.mayFail.add(job);
+
+    assertThat(scene.awaitEnd(job).toString()).contains("FAILED", "different outputs");
+  }
 }
