@@ -19,7 +19,7 @@ Nor does it see a name open as one file follows another, or an administrator's c
 | `Arrival` | `mv` and `trash restore`: carries limits and closures, compares readers, and gives a writer's files to the folder's owner |
 | `Withdrawal` | `unshare` and a group's end, over the tree, the trash, snapshots and reservations |
 | `OwnerChange` | `chown`, with the trash and the snapshots |
-| `MissingParts` | The owner and rights of parts that a replacement or a sync lacks for a while |
+| `MissingParts` | Closed or shared parts that a replacement or a sync lacks for a while |
 | `Audience.isGuest` | An output in another's folder |
 
 ## An output in another's folder

@@ -8,10 +8,17 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | `unshare` of a part that was shared by name | fixed | Run, on real peers too. [The page](bugs/unshare_of_shared_part_does_not_close_it.md) |
 | `put --replace` takes back a given part | fixed | Run, on real peers too. [The page](bugs/replace_takes_back_given_part.md) |
 | A restore opens a missing part | fixed | Run, on real peers too. [The page](bugs/restore_wipes_closure_of_missing_part.md) |
-| A guest's output stops the owner's loads, or leaves its limits on them | fixed | Run, on real peers too. [The page](bugs/guests_output_stops_owners_sync.md) |
+| A guest's output stops the owner's loads | fixed | Run, on real peers too. [The page](bugs/guests_output_stops_owners_sync.md) |
 | A kept state gives a removed folder back | fixed | Run, on real peers too. [The page](bugs/state_gives_removed_folder_back.md) |
 | A purge ends the retry of a job on a snapshot | fixed | Run, on real peers too. [The page](bugs/purge_ends_retry_of_job_on_snapshot.md) |
 | A missing part loses its grants and its owner | fixed | Run, on real peers too. [The page](bugs/missing_part_loses_grants_and_owner.md) |
+| A put in place of a private output opens it, or keeps its limits | fixed | Run, on real peers too. It keeps them. [The page](bugs/replace_opens_guests_output.md) |
+| A missing part's grant escapes `unshare` | fixed | Run, on real peers too. [The page](bugs/missing_part_loses_grants_and_owner.md) |
+| A restore under a new name escapes `unshare` | fixed | Run, on real peers too. [The page](bugs/restore_under_new_name_escapes_unshare.md) |
+| An owner is shut out of a snapshot for good | fixed | Run, on real peers too. [The page](bugs/admins_snapshot_shuts_owner_out_for_good.md) |
+| A recovery opens a snapshot's private output | fixed | Run, on real peers too. [The page](bugs/recovered_snapshot_opens_private_output.md) |
+| A failed job's code fills a quota | fixed | Run, on real peers. [The page](bugs/failed_jobs_code_fills_quota.md) |
+| A single file's grants end if one load lacks it; one writer's output stops another's `put --replace` | not tried | Both fail closed |
 | A lowered right comes back from the trash | fixed | Run, on real peers too. [The page](bugs/lowered_right_returns_from_trash.md) |
 | The trash of a renamed folder comes back open | fixed | Run, on real peers too. [The page](bugs/trash_of_renamed_folder_comes_back_open.md) |
 | A closed folder is moved above a running job | fixed | Run. [The page](bugs/moved_folder_opens_running_jobs_output.md) |

@@ -6,10 +6,10 @@
 
 **Cause.** The folder's note of a missing part had only the names that it was closed to.
 
-**Fix.** The note also has its grants and its owner. `unshare`, `chown` and a group's end reach it, and it can be unshared by its own name. An output gets neither from it. A writer can't move another's file to such a name, and the notes in a folder that he moves in open nothing.
+**Fix.** A shared or given folder stays, empty, as it does under `sync --delete`.
 
-**Test.** `AbsentPartsTest`
+**Test.** `AbsentPartsTest`, `ClosedPartsTest`
 
-**Cost.** `share` doesn't list a missing part's rights. Of 100 notes, those that close nothing are forgotten first.
+**Cost.** Such a replacement is not just its source, and is never called unchanged while the part is missing. A single file's grants still end when it is missing.
 
-**Passed over.** Leaving an empty folder, as `sync --delete` does. It serves no file with rights of its own, and a replacement would no longer be just its source.
+**What failed.** The first fix put grants and the owner in the note. A tester broke it within the hour. A note in a trashed version kept a grant that `unshare` had taken away, and a rollback opened the part (`unshared_right_returns_with_rollback`). `unshare` of the missing name overlooked groups and snapshots, and refused a given part's owner (`unshare_of_missing_part_leaves_it_open`). And `share` didn't list it. A right outside the tree needs every rule a second time, so the notes again only close.

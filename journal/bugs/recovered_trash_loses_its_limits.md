@@ -6,7 +6,7 @@
 
 **Cause.** Both are kept beside the trash's item or the snapshot, and tags had only each node's own rights.
 
-**Fix.** They go into the tag as the rights of the item's top.
+**Fix.** They go into the tag as the rights of the item's top, or [of the snapshot's files](recovered_snapshot_opens_private_output.md).
 
 **Test.** `TaggedRightsTest`. It reads the tags; no recovery was run for it.
 

@@ -57,8 +57,7 @@ final class Arrival {
     Spot before = clearance.wayTo(from).getLast();
     boolean changesHands =
         !clearance.ownersOnWayTo(from).containsAll(clearance.ownersOnWayTo(to))
-            || (there.isCommon() && isAnothers(before.audience()))
-            || names.missingParts.opensAt(to);
+            || (there.isCommon() && isAnothers(before.audience()));
     checkNoWider(before, there.below(node), changesHands);
   }
 
@@ -129,7 +128,6 @@ final class Arrival {
           each -> {
             if (each.owner.equals(writer)) {
               each.setSharing(each.sharing().toBuilder().clearGrants().clearGivenIn());
-              MissingParts.rewrite(each, part -> part.clearGrants().clearGivenIn());
             }
           });
       node.changeOwner(writer, there.owner(), staysHis);

@@ -97,7 +97,7 @@ final class FolderMerge {
         tree -> {
           corrected.forEach(tree::countCorrection);
           for (Spot spot : removed.values()) {
-            tree.keepRights(spot);
+            tree.keepClosed(spot);
             tree.moveToTrash(spot);
           }
           added.forEach((path, node) -> tree.attach(path, node, node.owner, false));

@@ -164,6 +164,11 @@ public final class Inode {
     return origin != null || sharing().getInputReadersCount() > 0;
   }
 
+  /** A put of his can replace it as a guest's, since its limits still mark it as an output. */
+  boolean isPrivateOutputOf(String user) {
+    return owner.equals(user) && sharing().getInputReadersCount() > 0;
+  }
+
   public boolean hasSharing() {
     return sharing != null;
   }
@@ -275,20 +280,23 @@ public final class Inode {
     }
   }
 
-  /** For a put's draft. Each part that was given away in what it replaces stays that owner's. */
-  void ownedLike(Inode old, Audience audience) {
+  /**
+   * For a put's draft. Each part that was given away in what it replaces stays that owner's. So
+   * does the putter's own private output.
+   */
+  void ownedLike(Inode old, Audience audience, String putter) {
     var lookup = new Spellings.Lookup(children.keySet());
     for (String name : old.childrenWithOtherRights()) {
       String same = lookup.find(name);
       Audience part = audience.below(old.child(name));
-      if (same != null && !part.isGuest()) {
+      if (same != null && (!part.isGuest() || old.child(name).isPrivateOutputOf(putter))) {
         edit(
             List.of(same),
             child -> {
               if (!part.owner().equals(audience.owner())) {
                 child.changeOwner(child.owner, part.owner(), _ -> false);
               }
-              child.ownedLike(old.child(name), part);
+              child.ownedLike(old.child(name), part, putter);
             });
       }
     }
@@ -296,7 +304,7 @@ public final class Inode {
 
   /**
    * For a draft. Each name in it keeps the rights that it has in what the draft replaces, but for
-   * those that another owner gave, and the limits of their output.
+   * those that another owner gave.
    */
   Inode sharedLike(@Nullable Inode old) {
     if (hasSharing() || !isUniform()) {
@@ -304,8 +312,7 @@ public final class Inode {
     }
     if (old != null && (old.hasSharing() || !old.isUniform())) {
       Sharing.Builder kept = old.sharing().toBuilder().clearMissing();
-      setSharing(
-          old.owner.equals(owner) ? kept : kept.clearGrants().clearGivenIn().clearInputReaders());
+      setSharing(old.owner.equals(owner) ? kept : kept.clearGrants().clearGivenIn());
       var lookup = new Spellings.Lookup(children.keySet());
       for (String name : old.childrenWithOtherRights()) {
         String same = lookup.find(name);

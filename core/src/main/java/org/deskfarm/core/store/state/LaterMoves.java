@@ -16,7 +16,10 @@ record LaterMoves(List<Move> moves) {
 
   /** Returns this very instance if the move doesn't concern the item. */
   LaterMoves after(Trash.Item item, String from, String to) {
-    if (moves.isEmpty() && !Paths.within(item.path(), from) && !Paths.within(from, item.path())) {
+    if (from.equals(to)
+        || (moves.isEmpty()
+            && !Paths.within(item.path(), from)
+            && !Paths.within(from, item.path()))) {
       return this;
     }
     List<Move> before = moves.isEmpty() ? List.of(move(item.path(), item.path())) : moves;

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.store.state.FolderSnapshots.Kept;
-import org.deskfarm.format.wire.MissingPart;
 import org.deskfarm.format.wire.Naming;
 
 /**
@@ -35,7 +34,6 @@ record OwnerChange(Namespace names, Clearance clearance, String path, String fro
     tree.changeOwner(from, to, _ -> false);
     tree.rewriteRights(
         node -> {
-          MissingParts.rewrite(node, this::give);
           if (!node.equals(tree)
               && !from.equals(Inode.SHARED)
               && node.sharing().getGivenIn().equals(from)) {
@@ -46,15 +44,6 @@ record OwnerChange(Namespace names, Clearance clearance, String path, String fro
       ledger.recount(
           tree,
           _ -> tree.files().filter(file -> file.owner.equals(to)).forEach(file -> file.payer = to));
-    }
-  }
-
-  private void give(MissingPart.Builder part) {
-    if (part.getOwner().equals(from)) {
-      part.setOwner(to);
-    }
-    if (!from.equals(Inode.SHARED) && part.getGivenIn().equals(from)) {
-      part.setGivenIn(to);
     }
   }
 

@@ -187,9 +187,13 @@ public final class Puts {
       return new Assembly(whole, merge.draft(), merge::apply);
     }
     names.checkNewNames(put.path(), node);
-    node.draftedAs(names.ownerAt(put.path(), put.owner), date, preparation.getNumber());
+    String owner =
+        old != null && old.isPrivateOutputOf(put.owner)
+            ? put.owner
+            : names.ownerAt(put.path(), put.owner);
+    node.draftedAs(owner, date, preparation.getNumber());
     if (old != null) {
-      node.ownedLike(old, names.spot(put.path()).audience());
+      node.ownedLike(old, names.spot(put.path()).audience(), put.owner);
     }
     node.sharedLike(old);
     return new Assembly(

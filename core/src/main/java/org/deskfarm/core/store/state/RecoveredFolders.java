@@ -12,7 +12,6 @@ import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Entry;
-import org.deskfarm.format.wire.MissingPart;
 import org.deskfarm.format.wire.SalvagedFiles;
 import org.deskfarm.format.wire.Sharing;
 import org.deskfarm.format.wire.TaggedFile;
@@ -142,9 +141,6 @@ public final class RecoveredFolders {
           // What left a folder before it was shared and removed would come back inside it.
           Sharing.Builder sharing = folder.getSharing().toBuilder();
           made.setSharing(tree.isRemoved(file) ? sharing.clearGrants() : sharing);
-          if (tree.isRemoved(file)) {
-            MissingParts.rewrite(made, MissingPart.Builder::clearGrants);
-          }
           attach(tops, above, made);
         }
       }

@@ -43,11 +43,6 @@ public final class Rights {
     }
     clearance.requireSight(path);
     names.snapshots.requireOutside(path);
-    if (change.getKind() == RightsChange.Kind.UNSHARE
-        && names.find(path) == null
-        && new Withdrawal(names, change.getName()).unshareMissing(path, clearance)) {
-      return path + " is missing now, and will be closed when it comes back.";
-    }
     Inode node = names.get(path);
     String owner = clearance.audienceAt(path).owner();
     requireOwner(path, owner, clearance);

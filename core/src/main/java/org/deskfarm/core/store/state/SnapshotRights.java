@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Clearance.Spot;
 import org.deskfarm.core.store.state.FolderSnapshots.Kept;
@@ -113,9 +114,12 @@ final class SnapshotRights {
     if (change.getKind() == RightsChange.Kind.SHARE && !change.getWrite()) {
       Rights.requireRoom(snapshot.readAs(), grants.size());
       grants.add(principal);
-      names.snapshots.put(
-          snapshot.fact().toBuilder().clearGrants().addAllGrants(grants), snapshot.node());
-      return isLimitedAgainst(snapshot, principal)
+      SnapshotFact.Builder shared = snapshot.fact().toBuilder().clearGrants().addAllGrants(grants);
+      // Nobody else can let its owner in, once the outputs that shut her out have left the folder.
+      boolean clears =
+          principal.equals(snapshot.owner()) && clearance.user.role() == Identity.Role.ADMIN;
+      names.snapshots.put(clears ? shared.setOwnerCleared(true) : shared, snapshot.node());
+      return !clears && isLimitedAgainst(snapshot, principal)
           ? "%s stays closed to %s: it has another user's files, which that user has not shared so widely."
               .formatted(snapshot.readAs(), Principals.name(principal))
           : "";

@@ -104,6 +104,7 @@ final class TreeChanges {
     String parentOwner = parentOwner(to, item.node(), user);
     checkFits(to, item.node(), user, parentOwner);
     names.trash.take(item);
+    names.trash.follow(path, to);
     Inode node = to.equals(path) ? item.node() : renamed(item.node());
     var arrival = new Arrival(names, names.clearance(user), to, node);
     if (to.equals(path)

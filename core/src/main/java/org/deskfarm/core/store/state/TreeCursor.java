@@ -69,7 +69,8 @@ final class TreeCursor {
   private final List<Inode> above = new ArrayList<>();
 
   // These change rights, so they wait until the levels are no longer needed.
-  private final List<MissingParts.Part> leavingParts = new ArrayList<>();
+  private final List<MissingParts.Closure> lostClosures = new ArrayList<>();
+  private final List<Spot> lostPlaces = new ArrayList<>();
   private final Set<String> awaitingParts = new LinkedHashSet<>();
 
   /** One that only finds. */
@@ -82,7 +83,8 @@ final class TreeCursor {
     var cursor = new TreeCursor(names);
     changes.accept(cursor);
     cursor.awaitingParts.forEach(names.missingParts::arrivedIn);
-    names.missingParts.uphold(cursor.leavingParts);
+    names.missingParts.leaveEmpty(cursor.lostPlaces);
+    names.missingParts.uphold(cursor.lostClosures);
   }
 
   /** The nearest folder above a path. */
@@ -115,7 +117,8 @@ final class TreeCursor {
   void attach(String path, Inode node, String parentOwner, boolean output) {
     Spot old = find(path);
     if (old != null) {
-      keepRights(old);
+      keepClosed(old);
+      lostPlaces.addAll(MissingParts.openedIn(old));
       names.trash.add(path, detach(old), output, level.closures(), names.namings.serial() + 1);
     }
     node.named(names.namings.give(names.clock.date));
@@ -129,9 +132,9 @@ final class TreeCursor {
     }
   }
 
-  /** For what is about to go. Whatever comes under the names of its parts has their rights. */
-  void keepRights(Spot spot) {
-    leavingParts.addAll(MissingParts.partsIn(spot));
+  /** For what is about to go. Whatever comes under the names of its closed parts is closed too. */
+  void keepClosed(Spot spot) {
+    lostClosures.addAll(MissingParts.closuresIn(spot.path(), spot.node()));
   }
 
   Inode detach(Spot spot) {

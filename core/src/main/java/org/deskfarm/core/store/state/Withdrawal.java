@@ -26,11 +26,7 @@ final class Withdrawal {
   }
 
   void fromAllGrants() {
-    everywhere(
-        node -> {
-          node.setSharing(Sharings.withoutGrant(node.sharing(), principal));
-          MissingParts.rewrite(node, part -> MissingParts.revoke(part, principal));
-        });
+    everywhere(node -> node.setSharing(Sharings.withoutGrant(node.sharing(), principal)));
     ofSnapshots.revoke(names.snapshots.overlapping(Paths.ROOT), principal);
   }
 
@@ -81,15 +77,6 @@ final class Withdrawal {
         .strip();
   }
 
-  /** Returns false unless this is the path of one of the user's {@link MissingParts}. */
-  boolean unshareMissing(String path, Clearance clearance) {
-    boolean missing = names.missingParts.unshare(path, principal, clearance);
-    if (missing) {
-      inTrash(path, clearance.user.name(), true, clearance);
-    }
-    return missing;
-  }
-
   /** For a right that is lowered to reading. */
   void writingInTrash(String path, Clearance clearance) {
     Consumer<Inode> lower =
@@ -119,13 +106,6 @@ final class Withdrawal {
             sharers.add(node.owner);
             node.setSharing(Sharings.withoutGrant(node.sharing(), principal));
           }
-          MissingParts.rewrite(
-              node,
-              part -> {
-                if (clearance.governs(part.getOwner())) {
-                  MissingParts.revoke(part, principal);
-                }
-              });
           if (sharers.contains(node.owner)) {
             node.setSharing(Sharings.narrowed(node.sharing(), principal));
           }

@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * that can wait. Kept states are left out, since they can be made again.
  */
 final class NamedFiles {
-  /** {@code closures} are those that it has from where it was, if it is at the top of the trash. */
+  /**
+   * {@code closures} are those that it has from where it was, if it is at the top of the trash or
+   * only in a snapshot.
+   */
   record Named(Folder folder, String name, Inode file, Sharing closures) {
     Sharing sharing() {
       return closed(file, closures);
@@ -106,6 +109,13 @@ final class NamedFiles {
   static final Sharing OPEN = Sharing.getDefaultInstance();
 
   private final Predicate<Inode> wanted;
+
+  /**
+   * Of the snapshot that is being walked. Its folders are all its owner's, who would pass limits
+   * that lay on them.
+   */
+  private Sharing limitsOfOthers = OPEN;
+
   private final Deque<Named> files = new ArrayDeque<>();
 
   private NamedFiles(Predicate<Inode> wanted) {
@@ -171,7 +181,10 @@ final class NamedFiles {
     Set<Inode> seen = new HashSet<>();
     var kept = new NamedFiles(file -> file.onlyInSnapshots && wanted.test(file) && seen.add(file));
     names.snapshots.forEach(
-        (path, node) -> kept.add(trash, path, node, names.snapshots.limitsOf(path)));
+        (path, node) -> {
+          kept.limitsOfOthers = names.snapshots.limitsOf(path);
+          kept.add(trash, path, node, OPEN);
+        });
     found.files.addAll(kept.files);
     return found.files;
   }
@@ -182,7 +195,8 @@ final class NamedFiles {
       folder.closures = closures;
       addChildren(folder);
     } else if (!node.isKeptState() && wanted.test(node)) {
-      files.add(new Named(parent, name, node, closures));
+      boolean limited = !limitsOfOthers.equals(OPEN) && !node.owner.equals(parent.node.owner);
+      files.add(new Named(parent, name, node, limited ? limitsOfOthers : closures));
     }
   }
 

@@ -152,11 +152,7 @@ final class TagWalk {
         return;
       }
       Stream.concat(
-              Stream.concat(
-                      sharing.getGrantsList().stream(),
-                      sharing.getMissingList().stream()
-                          .flatMap(part -> part.getGrantsList().stream()))
-                  .map(Grant::getPrincipal),
+              sharing.getGrantsList().stream().map(Grant::getPrincipal),
               sharing.getInputReadersList().stream()
                   .flatMap(set -> set.getPrincipalsList().stream()))
           .filter(Principals::isGroup)

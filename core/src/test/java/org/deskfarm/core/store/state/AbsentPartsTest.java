@@ -3,7 +3,6 @@ package org.deskfarm.core.store.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,33 +52,38 @@ final class AbsentPartsTest {
   }
 
   @Test
+  void norDoesItComeBackWithAnEarlierVersionThatLackedThePart() {
+    store.run("ann share /c/m nurse", WITHOUT, WITH, "ann unshare /c/m nurse");
+    store.run("ann mv /c /bad", "ann restore /c", WITH);
+    assertThat(readers("/c/m/a")).containsExactly("ann");
+  }
+
+  @Test
+  void aMissingPartsOwnerCanUnshareIt() {
+    store.run(
+        "ann chown /c/m bob", "bob share /c/m nurse", WITHOUT, "bob unshare /c/m nurse", WITH);
+    assertThat(readers("/c/m/a")).containsExactly("ann", "bob");
+  }
+
+  @Test
+  void aRestoreUnderANewNameIsFollowedAsAMoveIs() {
+    store.run("ann share /c/m nurse", "ann rm /c/m", "ann rm /c", "ann restore /c /kept");
+    store.run("ann unshare /kept nurse", "ann restore /c/m /kept/m");
+    assertThat(readers("/kept/m/a")).containsExactly("ann");
+  }
+
+  @Test
   void aWriterCannotOpenAFileByMovingItToAMissingPart() {
     store.run("ann share-write /c bob", "ann share /c/m nurse", WITHOUT);
-    assertThat(store.refusal("bob mv /c/o /c/m")).contains("alone may move it");
+    assertThat(store.refusal("bob mv /c/o /c/m")).contains("exists already");
     assertThat(store.refusal("bob mv /c/o/a /c/m/a")).contains("alone may move it");
     store.run("bob mv /c/o /c/p");
   }
 
   @Test
-  void norByMovingInAFolderThatLacksAPart() {
-    store.run("ann share-write /c bob", "bob put /his x/a y/a", "bob share /his/x nurse");
-    store.run("bob put /his y/a", "bob mv /his /c/his", "ann put /c/his/x/a");
-    assertThat(readers("/c/his/x/a")).containsExactly("ann", "bob");
-  }
-
-  @Test
-  void anOutputInAMissingPartsPlaceKeepsItsLimits() {
-    store.run("ann share /c/m nurse", WITHOUT, "ann put /private a", "ann job /c/m /private");
-    assertThat(readers("/c/m/a")).containsExactly("ann");
-  }
-
-  @Test
-  void sharedPartsPushNoClosedOneOutOfTheFoldersMemory() {
-    store.run("ann share /c bob", "ann unshare /c/m bob");
-    IntStream.range(0, 120)
-        .forEach(i -> store.run("ann put /c/z" + i, "ann share /c/z" + i + " nurse"));
-    store.run(WITHOUT, WITH);
-    assertThat(readers("/c/m/a")).containsExactly("ann");
+  void anOutputInAMissingPartKeepsItsLimits() {
+    store.run("ann share /c/m nurse", WITHOUT, "ann put /private a", "ann job /c/m/out /private");
+    assertThat(readers("/c/m/out/a")).containsExactly("ann");
   }
 
   @ParameterizedTest

@@ -31,10 +31,16 @@ final class ClosedPartsTest {
           "share /c/m dee",
           "unshare /c/m dee",
           "job /c/m/out /c/o",
-          "empty /");
+          "empty /",
+          "put /c m/a",
+          "put /c/m x/a",
+          "share /c/m/x dee");
 
   @ParameterizedTest
   @CsvSource({
+    "dan, ann share /c/m dan;ann put /c o/a;ann put /c m/a;ann unshare /c/m dan;ann mv /c /bad;ann"
+        + " restore /c, put /c o/a",
+    "ann, it chown /c/m cy;cy unshare /c/m ann, put /c o/a",
     "bob, ann unshare /c/m bob, put /c o/a",
     "bob, ann put /c/m/a;ann unshare /c/m bob, put /c o/a",
     "bob, ann share /c/m bob;ann unshare /c/m bob, put /c o/a",

@@ -37,10 +37,32 @@ final class ClosuresTest {
   }
 
   @Test
-  void anOwnersPutInPlaceOfAGuestsOutputHasNoneOfItsLimits() {
+  void aPutInPlaceOfAGuestsOutputKeepsItsLimits() {
     store.run("ann share-write /team bob", "ann share /team cat", "bob put /his a");
-    store.run("bob job /team/out /his", "ann put /team/out a");
+    store.run("bob job /team/out /his", "ann put /team out/a");
+    assertThat(store.reads("cat", "/team/out")).isFalse();
+    store.run("ann share /team/out cat");
     assertThat(store.reads("cat", "/team/out")).isTrue();
+  }
+
+  @Test
+  void andItStaysHisIfHePutsIt() {
+    store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
+    for (String put : List.of("bob put /team/out a", "bob put /team out/a")) {
+      store.run(put);
+      assertThat(store.reads("ann", "/team/out")).isFalse();
+    }
+    store.run("ann unshare /team bob");
+    assertThat(store.refusal("bob put /team/out/more")).contains("may not write");
+  }
+
+  @Test
+  void anAdministratorCanLetAnOwnerIntoHerSnapshot() {
+    store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
+    store.run("it snapshot /team", "ann rm /team/out");
+    assertThat(store.refusal("ann share /team@q ann")).isNotEmpty();
+    store.run("it share /team@q ann");
+    assertThat(store.reads("ann", "/team@q")).isTrue();
   }
 
   @Test

@@ -30,7 +30,12 @@ final class TaggedRightsTest {
   void aSnapshotKeepsTheLimitOfAColleaguesOutput() throws IOException {
     store.run("bob put /in a", "bob share /in ann", "ann put /team a", "ann share-write /team bob");
     store.run("bob job /team/out /in", "ann snapshot /team", "ann purge /team/out");
-    assertThat(ofRemoved().getInputReadersList())
+    // On the file, since the folders above it come back as Ann's, and she would pass theirs.
+    assertThat(
+            tags().stream()
+                .flatMap(tag -> tag.getFilesList().stream())
+                .filter(file -> file.getOwner().equals("bob"))
+                .flatMap(file -> file.getSharing().getInputReadersList().stream()))
         .singleElement()
         .satisfies(set -> assertThat(set.getPrincipalsList()).containsExactly("ann", "bob"));
   }
