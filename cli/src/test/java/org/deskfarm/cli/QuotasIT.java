@@ -115,6 +115,20 @@ class QuotasIT {
   }
 
   @Test
+  void soDoesOneThatFailedJobsShipped() throws Exception {
+    addUser("mender", "1.5MB");
+    as("mender", 0, "put small.csv /mender/in");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      as(
+          "mender",
+          1,
+          "stream --input /mender/in --output /mender/out --mapper false --files one/mb");
+    }
+    as("mender", 0, "put one/mb /mender/mb");
+    Farm.eventually("the copy has gone", () -> used("mender") < 1_100_000);
+  }
+
+  @Test
   void aWriterIsToldWhoCanEmptyTheTrashThatHeIsChargedFor() throws Exception {
     addUser("writer", "1.5MB");
     farm.ok("put", "small.csv", "/written/small.csv");

@@ -1,5 +1,8 @@
 package org.deskfarm.core.store.leader;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -47,7 +51,8 @@ public final class QuotaKeeper {
   private final Consumer<String> dropCode;
   private Predicate<String> ordinary = _ -> false;
   private Function<Predicate<String>, Map<String, Usage>> work = _ -> Map.of();
-  private Function<String, Stream<Leftover>> failedWork = _ -> Stream.of();
+  private Function<String, List<LoggedJob>> failedJobs = _ -> List.of();
+  private BiConsumer<LoggedJob, String> abandon = (_, _) -> {};
 
   QuotaKeeper(
       Loop loop,
@@ -69,11 +74,9 @@ public final class QuotaKeeper {
 
   /** Lets it give up the work that failed jobs keep for a retry, with a reason. */
   public void mayAbandon(JobTable jobs, BiConsumer<LoggedJob, String> abandon) {
-    failedWork =
-        user ->
-            jobs.suspended().stream()
-                .filter(job -> job.history.user().equals(user))
-                .map(job -> new Leftover(job.winners.usage(), why -> abandon.accept(job, why)));
+    failedJobs =
+        user -> jobs.suspended().stream().filter(job -> job.history.user().equals(user)).toList();
+    this.abandon = abandon;
   }
 
   /** For people: why the user may not have so much more. Null if they may. */
@@ -92,8 +95,8 @@ public final class QuotaKeeper {
   }
 
   /**
-   * Idle job code gives way, then silent puts, and then failed jobs' work, but only those that
-   * must, and only if that is enough. Otherwise it returns the objection.
+   * Idle job code gives way, then silent puts, and then failed jobs' work and code, but only those
+   * that must, and only if that is enough. Otherwise it returns the objection.
    */
   private @Nullable String makeRoom(String user, Usage more, @Nullable Put own, LongSupplier room) {
     String objection = excess(user, more, room);
@@ -116,7 +119,7 @@ public final class QuotaKeeper {
   }
 
   private List<Leftover> leftovers(String user, @Nullable Put own) {
-    return Stream.of(idleCode(user), silentPuts(user, own), failedWork.apply(user))
+    return Stream.of(idleCode(user), silentPuts(user, own), failedWork(user))
         .flatMap(each -> each)
         .toList();
   }
@@ -134,8 +137,51 @@ public final class QuotaKeeper {
                     .map(put -> new Leftover(put.usage(), _ -> abortPut.accept(lease))));
   }
 
+  /** Each job's winners, and then the code that only such jobs hold, which takes them with it. */
+  private Stream<Leftover> failedWork(String user) {
+    List<LoggedJob> failed = failedJobs.apply(user);
+    Set<Long> abandoned = new HashSet<>();
+    BiConsumer<LoggedJob, String> giveUp =
+        (job, why) -> {
+          if (abandoned.add(job.id())) {
+            abandon.accept(job, why);
+          }
+        };
+    Map<Long, List<LoggedJob>> holders = new HashMap<>();
+    failed.forEach(
+        job ->
+            job.code()
+                .forEach(
+                    chunk ->
+                        holders
+                            .computeIfAbsent(chunk.getObject().getId(), _ -> new ArrayList<>())
+                            .add(job)));
+    LongFunction<List<LoggedJob>> holdersOf = object -> holders.getOrDefault(object, List.of());
+    List<Leftover> leftovers = new ArrayList<>();
+    failed.forEach(
+        job -> leftovers.add(new Leftover(job.winners.usage(), why -> giveUp.accept(job, why))));
+    catalogue
+        .code
+        .idle(user, object -> holdersOf.apply(object).size())
+        .forEach(
+            (path, usage) -> {
+              List<LoggedJob> jobs =
+                  catalogue.code.objects(path).mapToObj(holdersOf).flatMap(List::stream).toList();
+              if (!jobs.isEmpty()) {
+                leftovers.add(
+                    new Leftover(
+                        usage,
+                        why -> {
+                          jobs.forEach(job -> giveUp.accept(job, why));
+                          dropCode.accept(path);
+                        }));
+              }
+            });
+    return leftovers.stream();
+  }
+
   private Stream<Leftover> idleCode(String user) {
-    return catalogue.code.idle(user).entrySet().stream()
+    return catalogue.code.idle(user, _ -> 0).entrySet().stream()
         .map(code -> new Leftover(code.getValue(), _ -> dropCode.accept(code.getKey())));
   }
 

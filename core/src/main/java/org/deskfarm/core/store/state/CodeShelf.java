@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Checksummed;
@@ -73,7 +74,7 @@ public final class CodeShelf {
     }
   }
 
-  LongStream objects(String path) {
+  public LongStream objects(String path) {
     CodeFact file = find(path);
     return file == null
         ? LongStream.empty()
@@ -105,22 +106,27 @@ public final class CodeShelf {
     forget(file -> clock.elapsed - file.getUsed() >= KEPT_MILLIS);
   }
 
-  /** By path, what each piece of a user's code takes that no job needs. */
-  public Map<String, Usage> idle(String user) {
+  /**
+   * By path, what each piece of a user's code takes that no job needs, but for so many pins on each
+   * object.
+   */
+  public Map<String, Usage> idle(String user, LongToIntFunction spared) {
     Map<String, Usage> idle = new TreeMap<>();
     all().stream()
-        .filter(file -> userOf(file.getPath()).equals(user) && isIdle(file))
+        .filter(file -> userOf(file.getPath()).equals(user) && isIdle(file, spared))
         .forEach(file -> idle.put(file.getPath(), Usage.of(file.getManifest().getChunksList())));
     return idle;
   }
 
   void dropIfIdle(String path) {
-    forget(file -> file.getPath().equals(path) && isIdle(file));
+    forget(file -> file.getPath().equals(path) && isIdle(file, _ -> 0));
   }
 
-  private boolean isIdle(CodeFact file) {
+  private boolean isIdle(CodeFact file, LongToIntFunction spared) {
     return (!file.getAwaited() || clock.elapsed - file.getUsed() >= AWAITED_MILLIS)
-        && objects(file.getPath()).allMatch(object -> table.holds(object) == 1);
+        && objects(file.getPath())
+            .allMatch(
+                object -> table.holds(object) == 1 + ObjectTable.PIN * spared.applyAsInt(object));
   }
 
   private static String userOf(String path) {
