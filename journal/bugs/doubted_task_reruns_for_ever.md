@@ -8,6 +8,6 @@
 
 **Fix.** Once that PC is gone, an equal output takes its place. If the outputs differ, the job fails when that PC can't return.
 
-**Test.** `SecondOpinionsTest.butNotIfItsOutputWasTheSame`.
+**Test.** `SecondOpinionsTest.neitherIfItsOutputWasTheSame`.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Test.** `DisturbancesTest.aScriptsOwnComplaintsAreNot`; the Java half was checked only by the tester's script.
 
-**Cost.** A note that ends in such a text still costs reruns, and so does status 123 from `xargs grep`.
+**Cost.** A note that ends in such a text still costs reruns, and so does status 123 from `xargs grep`. The two million lines still take 24 s, probably in the pattern for missing programs; that is only slow.

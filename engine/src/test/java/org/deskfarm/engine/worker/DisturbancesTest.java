@@ -263,8 +263,9 @@ class DisturbancesTest {
       slug = "bash_hides_crash_in_pipeline",
       rank = Rank.WRONG_ANSWER,
       summary =
-          "If a program in the middle of a Bash pipeline crashes on one PC, and the script doesn't"
-              + " check for that, the short output counts. Use `set -eo pipefail`.",
+          "If a program in mid-pipeline fails on one PC with status 1, or crashes under Bash, and"
+              + " the script doesn't check for that, the short output counts. Use `set -eo"
+              + " pipefail`.",
       failsWith = "Expecting actual not to be empty")
   void soIsACrashThatBashDoesNotMention() throws Exception {
     assertThat(run(script("perl -e 'kill ILL => $$' | sort")).getDoubtsList()).isNotEmpty();

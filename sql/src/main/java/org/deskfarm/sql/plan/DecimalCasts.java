@@ -10,16 +10,16 @@ import org.deskfarm.format.wire.QueryTable;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.plan.CastSite.Origin;
+import org.deskfarm.sql.plan.CastSite.Slot;
 import org.deskfarm.sql.plan.GuessedValues.Source;
-import org.deskfarm.sql.plan.Site.Origin;
-import org.deskfarm.sql.plan.Site.Slot;
 
 /**
  * The types that have been given to a statement's sites, round by round. A cast is for values of
  * one type, and lapses if a cast beneath it gives them another, which it might round.
  */
 final class DecimalCasts {
-  private record Key(Site site, SqlType own) {}
+  private record Key(CastSite site, SqlType own) {}
 
   private final List<QueryTable> tables;
   private final Map<Key, SqlType> given = new HashMap<>();

@@ -17,9 +17,9 @@ import org.deskfarm.format.wire.PlanExpression.Form;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.plan.CastSite.Origin;
 import org.deskfarm.sql.plan.GuessedValues.Source;
 import org.deskfarm.sql.plan.GuessedValues.Value;
-import org.deskfarm.sql.plan.Site.Origin;
 
 /**
  * Finds where a plan would round or overflow only because a column's type was guessed, and asks for

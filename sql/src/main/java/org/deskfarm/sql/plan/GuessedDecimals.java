@@ -16,9 +16,9 @@ import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.SqlTypes;
+import org.deskfarm.sql.plan.CastSite.Slot;
 import org.deskfarm.sql.plan.GuessedValues.Source;
 import org.deskfarm.sql.plan.GuessedValues.Value;
-import org.deskfarm.sql.plan.Site.Slot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +152,7 @@ final class GuessedDecimals {
       return false;
     }
     GuessedValues values = onDoubles.get();
-    Set<Site> factors = new HashSet<>();
+    Set<CastSite> factors = new HashSet<>();
     for (Value product : values.all()) {
       if (DecimalLosses.PRODUCTS.contains(product.expression().getFunction())) {
         product.arguments().stream()

@@ -16,8 +16,8 @@ import org.deskfarm.format.wire.SqlColumn;
 import org.deskfarm.format.wire.SqlType;
 import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.PlanExpressions;
-import org.deskfarm.sql.plan.Site.Origin;
-import org.deskfarm.sql.plan.Site.Slot;
+import org.deskfarm.sql.plan.CastSite.Origin;
+import org.deskfarm.sql.plan.CastSite.Slot;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the values of a plan that are DECIMAL only because a column's type was guessed. */
@@ -45,7 +45,7 @@ final class GuessedValues {
    *
    * @param shared other expressions read it too
    */
-  record Source(Site site, SqlType type, boolean shared) {}
+  record Source(CastSite site, SqlType type, boolean shared) {}
 
   private static final Comparator<Origin> FINENESS =
       Comparator.comparingInt(Origin::scale)

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
-import org.deskfarm.sql.plan.Site.Slot;
+import org.deskfarm.sql.plan.CastSite.Slot;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.deskfarm.sql.plan.Site.Slot;
+import org.deskfarm.sql.plan.CastSite.Slot;
 import org.jspecify.annotations.Nullable;
 
 /**

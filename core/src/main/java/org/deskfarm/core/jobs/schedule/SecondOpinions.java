@@ -267,6 +267,9 @@ final class SecondOpinions {
   private List<String> witnesses(Kind kind, Case against, Set<String> all, long now) {
     List<String> ever =
         kind.fewestDoubts.keySet().stream().filter(any -> kind.isWitness(any, against)).toList();
+    if (kind.doubtsMatter && ever.stream().anyMatch(kind.better::contains)) {
+      ever = ever.stream().filter(kind.better::contains).toList();
+    }
     List<String> near =
         ever.stream().filter(any -> all.contains(any) || against.doubting.contains(any)).toList();
     if (!near.isEmpty() || ever.isEmpty()) {

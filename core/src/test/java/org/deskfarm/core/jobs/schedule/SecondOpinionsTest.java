@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
@@ -60,7 +61,24 @@ class SecondOpinionsTest {
   }
 
   @Test
-  void butNotIfItsOutputWasTheSame() {
+  void itWaitsIfThatPcIsOnlyAwayThoughOthersDidEasyTasks() {
+    var waiting = new SecondOpinions(pcs::stream, () -> Stream.of("a", "b", "c"));
+    TaskResult empty = output(0, 0, "zcat: not found");
+    waiting.confirm(TASK, "a", empty, List.of(), 0);
+    assertThat(waiting.accept(TASK, "b", output(200, 1))).isTrue();
+    pcs.forEach(pc -> waiting.counted(TASK, pc, 0));
+
+    pcs.remove("b");
+
+    for (String pc : List.of("a", "c", "a", "c")) {
+      assertThat(waiting.confirm(TASK, pc, empty, List.of(), 0)).isFalse();
+    }
+    waiting.review(0);
+    assertThat(waiting.awaited()).containsExactly("b");
+  }
+
+  @Test
+  void neitherIfItsOutputWasTheSame() {
     opinions.counted(TaskName.newBuilder().addSplits(1).build(), "b", 0);
     first(output(200, 1, "logger: not found"));
     pcs.remove("a");

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.core.env.Timing;
+import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
+import org.junit.jupiter.api.Test;
 
 /** An output that a PC may have cut short counts only if no PC does better. */
 class DoubtedOutputsTest {
@@ -203,6 +207,22 @@ class DoubtedOutputsTest {
 
   @EverySeed
   void norIsOneThatOnlyHadEasierInput(long seed) {
+    commitWithoutThePcThatHadEasierInput(seed);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "probe_reruns_finished_map",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "If a job's outputs are doubted, and all PCs that had no doubt have left, one of their"
+              + " finished tasks runs again, and the job is about four minutes late.",
+      failsWith = "expected: 0")
+  void andItsFinishedTaskDoesNotRunAgain() {
+    assertThat(commitWithoutThePcThatHadEasierInput(1).getFinishedMapsRerun()).isZero();
+  }
+
+  private static JobFigures commitWithoutThePcThatHadEasierInput(long seed) {
     var scene = new Scene(seed, 5);
     scene.office.pcs.forEach(
         pc -> pc.doubts = task -> task.getSplits(0) == 1 ? MISSING : List.of());
@@ -211,7 +231,7 @@ class DoubtedOutputsTest {
 
     scene.office.named(scene.winners(job, false).getFirst().getPeer()).leave();
 
-    scene.awaitCommit(job);
+    return scene.awaitCommit(job);
   }
 
   @EverySeed
