@@ -5,6 +5,7 @@ Figures are those of their time, often from a loaded machine. [The manual](../RE
 An entry's last section, "In detail", holds the finer rules and runs that the manual leaves out.
 
 [bugs/](bugs) has a file for each bug that testing by a model found: how it showed, its cause, its fix and its test. [The open leads](open-leads.md) are still to be tried.
+What became of the others is listed by subject: [jobs](settled-jobs.md), [losses](settled-losses.md), [readers](settled-readers.md), [reports](settled-reports.md), [rights](settled-rights.md), [sql](settled-sql.md), [stalls](settled-stalls.md), [sync](settled-sync.md).
 
 ## Where we began
 

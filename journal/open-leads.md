@@ -12,16 +12,15 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 ## Scripts and clients
 
 - Naps were tried with SIGSTOP only.
+- Eight harmless doubts may hide a real one. A lone PC's doubted output is believed. A second departure after a doubted job's one probe leaves it waiting.
 
 ## Tables and SQL
 
-- No tester has yet tried the changes to types, judgements, `sync` and SQL.
+- Seen once: a larger file of text in an amount's column lifts the doubt for the whole table, so `max` goes by the alphabet.
 - Joins on ranges alone compare every pair.
 - Statements on judged decimals are planned several times. TPC-H on CSV has not been timed since.
 
-## Shown, and still without a test
+## A test that failed once
 
-Models, as testers and fixers, showed these. Drafts for most are the patches in `drafts/` at 384227e1; each has tests that fail or were never run.
-
-- In simulation: a job waits for ever for a PC that never reconciles, and a leader never recovers from a backlog of heartbeats. Their fixes, and others to scripts and clients, were held back by b3d5da08.
-- `JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` failed once with those fixes, as its job committed. Repair probably outran the test, but the output wasn't checked.
+`JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` once saw its job commit, at a load of 110, although all five holders of its input had been stopped. The output wasn't checked.
+Repair was blamed first, but it makes no copy in six seconds while two holders are left. Twenty more runs under load all stalled as they should, and then gave the right output. A sixth copy in flight is a guess.
