@@ -73,3 +73,16 @@ That draft had the fixes to jobs, rights, the store and workers, and the first o
 | Storm | 5.7, 6.8, 4.8 | 5.5, 5.8, 5.8 |
 
 The calm median is 6% higher, which lies within 0.4.0's own range.
+
+## Most of 0.5.0's fixes
+
+`5ae98888` and `a20fe811` were timed in the same way. Every answer was right, and no run stalled.
+
+| Seconds | 0.4.0 | `a20fe811` |
+|---|---|---|
+| Cold | 6.9, 7.2, 6.9 | 7.3, 5.9, 6.8 |
+| Calm | 4.4, 4.7, 4.8 | 5.2, 4.4, 4.8 |
+| Exodus | 6.1, 6.7, 7.0 | 7.1, 5.8, 6.3 |
+| Storm | 5.5, 5.5, 5.4 | 6.5, 5.5, 6.3 |
+
+The calm median lies within 0.4.0's range. The storm's is 15% higher, but an hour or two earlier 0.4.0 itself took 5.9 to 6.0 s. A put was not timed.

@@ -23,6 +23,8 @@ import org.deskfarm.client.sync.LocalFolder;
 import org.deskfarm.client.sync.SyncOptions;
 import org.deskfarm.client.sync.SyncRun;
 import org.deskfarm.core.env.Refused;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Each day that {@code sync} stores is one whole export of it. */
@@ -243,6 +245,59 @@ final class WholeDaysIT extends InOwnFolders {
   @Test
   void norDoesOneThatHasOnlyADayThatIsStored() throws Exception {
     assertAStrayRemovesNothing("2023-03-0", "2023-03-05.csv", ROW);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "day_synced_alone_vouches_for_bare_mount",
+      rank = Rank.LOST_DATA,
+      summary =
+          "`sync --delete` trashes an unmounted share's files if one day's folder was first synced"
+              + " by itself out of the bare mount point.",
+      failsWith = "Expecting code to raise a throwable")
+  void aDayThatWasSyncedAloneDoesNotShowThatItsShareIsMounted() throws Exception {
+    file("export/south/2023-03-01/a.csv", ROW);
+    file("export/north/2023-03-01/a.csv", ROW);
+    file("export/north/2023-03-02/a.csv", ROW);
+    sync("--delete");
+    Files.move(local("export/north"), local("unmounted"));
+    file("export/north/2023-03-03/a.csv", ROW);
+    run("sync", local("export/north/2023-03-03"), "~/t/north/2023-03-03", "--settle=0s");
+
+    assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("--mounted north");
+  }
+
+  @Test
+  void anEmptiedMonthHoldsBackNoOtherDay() throws Exception {
+    Path april = file("export/2023/04/30/claims.csv", ROW);
+    file("export/2023/05/01/claims.csv", ROW);
+    sync("--delete");
+    Files.delete(april);
+    Files.delete(april.getParent());
+    file("export/2023/05/02/claims.csv", ROW);
+
+    assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("--mounted 2023/04");
+
+    assertAnswer("SELECT count(*) FROM '~/t'", "3");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "rewritten_file_stands_for_unmounted_history",
+      rank = Rank.LOST_DATA,
+      summary =
+          "`sync --delete` trashes an unmounted share's earlier files if an export has written as"
+              + " many of its later days, or half of its bytes, again into the mount point.",
+      failsWith = "Expecting code to raise a throwable")
+  void daysThatAreWrittenAgainDoNotStandForEarlierOnes() throws Exception {
+    file("export/south/2023-03-01.csv", ROW);
+    Path first = file("export/north/2023-03-01.csv", ROW);
+    file("export/north/2023-03-02.csv", ROW);
+    sync("--delete");
+    Files.delete(first);
+    file("export/north/2023-03-02.csv", ROW + "P1,640\n");
+
+    assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("--mounted north");
   }
 
   @Test

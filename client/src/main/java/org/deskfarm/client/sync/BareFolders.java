@@ -24,6 +24,11 @@ final class BareFolders {
   final NavigableSet<String> names = new TreeSet<>();
 
   /**
+   * Those that may hide a part of any day, as a branch's share does and a month's folder doesn't.
+   */
+  final Set<String> ofEveryDay = new TreeSet<>();
+
+  /**
    * @param folders all that the source has
    * @param found its files, by name
    * @param gone the stored files that it surely lacks
@@ -45,12 +50,21 @@ final class BareFolders {
           && !isWithin(mounted, folder)
           && isBare(stored, within(folder, found), lost)) {
         names.add(folder);
+        if (lost.stream().anyMatch(file -> isDatedWithin(stored, folder, file.getName()))) {
+          ofEveryDay.add(folder);
+        }
       }
     }
   }
 
   boolean hold(String file) {
     return !names.isEmpty() && isWithin(names, file);
+  }
+
+  private static boolean isDatedWithin(StoredFolder stored, String folder, String file) {
+    String below = folder.isEmpty() ? file : file.substring(folder.length() + 1);
+    boolean byFolders = stored.dayOf(StoredFolder.parentOf(file)) != Days.UNDATED;
+    return stored.dayOf(byFolders ? StoredFolder.parentOf(below) : below) != Days.UNDATED;
   }
 
   private static boolean isBare(

@@ -221,11 +221,15 @@ final class SyncPlan {
               .formatted(source, stored.path));
     }
     for (String folder : bare.names) {
-      unseenFolder(
-          folder,
+      var why =
           new IOException(
               "the folder %1$s in %2$s has none of its earlier files as they were. Is it mounted? If they are meant to go, add `--mounted %1$s`"
-                  .formatted(folder, source)));
+                  .formatted(folder, source));
+      if (bare.ofEveryDay.contains(folder)) {
+        unseenFolder(folder, why);
+      } else {
+        fault(folder, why);
+      }
     }
   }
 
