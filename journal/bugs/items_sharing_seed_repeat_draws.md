@@ -6,7 +6,7 @@
 
 **Cause.** [The first fix](shared_seed_sequence_repeats_draws.md) watched only the seeds that the function refers to, and refused any change of one.
 
-**Fix.** A seed that several shares hold is watched too. Each result says which seeds its item changed, and the call fails if two shares changed the same one.
+**Fix.** A seed that several shares hold is watched too. Each share's last result says which seeds the share changed, and the call fails if two shares changed the same one.
 
 **Test.** `test_items_may_share_a_seed_only_to_read_it` and `test_each_item_may_spawn_from_its_own_seed_in_a_list`, which failed before.
 

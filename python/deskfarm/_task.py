@@ -77,7 +77,7 @@ class Task:
             yield message
 
     def changed_seeds(self) -> list[int]:
-        """Since the last call. Only the client can tell whether another item has changed the same."""
+        """Since the last call. Only the client can tell whether another share has changed the same."""
         before, self._seed_states = self._seed_states, list(map(pickle.dumps, self._seeds))
         return [number for number, state in enumerate(before) if state != self._seed_states[number]]
 
@@ -97,12 +97,17 @@ class ItemCall(Call):
     """Its rows are the numbers of shares of the items. They come as lines, so the PCs need no pyarrow."""
 
     def run(self, stream: bytes, task: Task) -> Iterator[bytes]:
-        for number, item in (each for line in stream.split() for each in task.share(int(line))):
-            try:
-                yield _results.dump((number, self.function(item), task.changed_seeds()), task.classes)
-            except Exception as error:
-                setattr(error, "__notes__", [*getattr(error, "__notes__", []), f"That was item {number}: {item!r:.99}"])
-                raise
+        for share in (task.share(int(line)) for line in stream.split()):
+            for number, item in share:
+                try:
+                    result = self.function(item)
+                    # Once for a share, since there may be as many seeds as items.
+                    seeds = task.changed_seeds() if number == share[-1][0] else []
+                    yield _results.dump((number, result, seeds), task.classes)
+                except Exception as error:
+                    note = f"That was item {number}: {item!r:.99}"
+                    setattr(error, "__notes__", [*getattr(error, "__notes__", []), note])
+                    raise
 
 
 class BatchCall(Call):

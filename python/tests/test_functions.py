@@ -131,6 +131,15 @@ class Map(unittest.TestCase):
         keys = farm.map(lambda n: seeds[n].spawn(2)[1].spawn_key, range(4), tasks=2)
         self.assertEqual(keys, [(n, 1) for n in range(4)])
 
+    def test_a_list_of_seeds_is_not_looked_through_after_every_item(self) -> None:
+        task = unittest.mock.Mock(classes=[], share=lambda first: [(n, n) for n in range(first, 50, 2)])
+        task.changed_seeds.return_value = []
+        self.assertEqual(len(list(deskfarm._task.ItemCall(abs).run(b"0\n1\n", task))), 50)
+        self.assertEqual(task.changed_seeds.call_count, 2)
+        shared = numpy.random.SeedSequence(1)
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda n: n in (2, 3) and len(shared.spawn(1)),
+                               range(6), tasks=2)
+
 
 class Failures(unittest.TestCase):
     def test_an_exception_comes_with_its_traceback_and_its_item(self) -> None:
