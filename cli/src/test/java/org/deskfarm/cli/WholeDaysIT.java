@@ -3,6 +3,7 @@ package org.deskfarm.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -298,6 +299,27 @@ final class WholeDaysIT extends InOwnFolders {
     file("export/north/2023-03-02.csv", ROW + "P1,640\n");
 
     assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("--mounted north");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "sync_delete_trashes_share_behind_full_mount_point",
+      rank = Rank.LOST_DATA,
+      summary =
+          "`sync --delete` moves an unmounted share's files to the trash if an export has written"
+              + " about as much into the bare mount point as the share had.",
+      failsWith = "the share's rows")
+  void norDoesOneThatWasGivenAsMuchAsItsShareHad() throws Exception {
+    file("export/bath/2023-03-01.csv", ROW);
+    file("export/derby/2023-03-01.csv", "policy,premium\nP7,915\n");
+    sync("--delete");
+    Files.move(local("export/derby"), local("unmounted"));
+    file("export/derby/2023-03-02.csv", ROW);
+
+    Throwable refusal = catchThrowable(() -> sync("--delete"));
+
+    assertThat(run("cat", "~/t")).as("the share's rows").contains("P7,915");
+    assertThat(refusal).hasMessageContaining("Is it mounted?");
   }
 
   @Test
