@@ -119,3 +119,30 @@ Their author also changed two tests:
 
 - `StuckJobsTest` demanded that a job fail while the PCs that had run its maps were away. It must now [name them](bugs/able_pcs_absence_fails_job.md), and fail within the same time of their return.
 - `SharedCoresTest.aReserveBacksUpTheOnlyPeerOnDuty` slowed its PC after the last task had begun in 2 of 40 seeds, so nothing needed a backup. It now does so at the fifth task of seven.
+
+## Tests that changed late in 0.5.0
+
+A model that wrote none of them read each change since 9c6d0c67 that removes or alters a line of a test or checker, and the change to one test of Python's seeds. It planted no bugs.
+
+**As strict, or stricter**
+
+- `SharedCoresTest` slows its PC earlier, and demands the same. `IncrementalTest`'s expected failure must now hold in five seeds.
+- `GatewayReadersIT` and `NamedOutputTest` demand exactly the line ends of `cat --table`. `EndingTest` cuts a real Parquet file. `TypeLawsTest` keeps its law in a helper.
+- `WholeDaysIT`, `SwitchTest`, `CallersStreamsIT` and `StreamingContractTest` lost only marks of expected failure.
+- `SeatsTest` keeps its old case, a PC with only the other release, and adds one with both. The simulated `Pc` saves its directory when it goes back a release, as a real peer does, and `SwitchTest` also kills it before that.
+- `User` no longer adds a nameless file to a merge that sends none, and checks each refusal of a merge. `UNAVAILABLE` is always believed.
+
+**Strict again**
+
+- `DisturbancesTest.whatMayBeThePcsFaultIsDoubted` ignored any number of doubts about failed starts. It now allows two: the tool's, and that of a program such as `xargs` which starts it.
+
+**Looser**
+
+| Test | What it lets pass | Why |
+|---|---|---|
+| `StuckJobsTest` | A job with maps left waits while the PCs that ran its others are away | [They may be able to finish it](bugs/able_pcs_absence_fails_job.md). It must name them, and fail within the old limit of their return |
+| `Fences`, promise 4 | A map runs again if only PCs that never list their disks hold its output | [A cost of that fix](bugs/job_awaits_unreconciled_pc.md). Only the new fault sets this, so the older seeds are checked as before. The excuse doesn't check the two minutes' wait |
+| `QueryLedger` | An unread answer may go with the last snapshot of a purged file | The purge now reaches it. Other answers are protected as before |
+| `DisturbancesTest` | `cat absent` raises a doubt | The file may be a table that only this PC lacks |
+| `TypesTest` | `2024.1.3` beside `4000.10.15` is in doubt, where it was surely text | One of them may be a date. A row with two such far years is still sure |
+| `test_no_two_tasks_draw_the_same_numbers` | A lone item may change a seed | Nobody else draws the same. Two shares that do are still refused |

@@ -87,7 +87,9 @@ class DisturbancesTest {
     TaskResult result = run(script(script));
 
     assertThat(result.hasOutput()).isTrue();
+    // One complaint. The tool's failure is counted too, and that of a program which starts it.
     assertThat(result.getDoubtsList())
+        .hasSizeLessThanOrEqualTo(3)
         .filteredOn(doubt -> !doubt.startsWith("a program could not be started"))
         .hasSize(1);
   }
