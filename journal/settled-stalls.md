@@ -35,5 +35,5 @@ A model, as fixer, went through these for 0.5.0.
 | `fleet_storms_barely_commit`, `workday_recovery_timeouts` | not tried | The seeds of endless churn pass, on up to 120 PCs |
 | `unchecked_answers`: the job on three sites | not tried | That output is gone, and its bed was not run again. A small job on 12 real peers in three sites, half of which left, had each record once |
 | Two threads for each job that a PC gathers for | not tried | By reading, it is still so |
-| `peer drain` counts twice | not tried | By reading, the second count is of tags, under the same words |
+| `peer drain` counts twice | fixed | Run. The second count is of tags, and [now says so](bugs/drain_counts_twice.md) |
 | `JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` | not tried | It failed in its one run, at a load of 110: no stall was told within a minute. Untraced, and these fixes may be the cause |

@@ -167,15 +167,15 @@ public final class Access {
   }
 
   /**
-   * How many of the peer's objects don't yet have three sound copies on peers that stay. Refused
-   * unless it is being drained.
+   * How many of the peer's objects, and then of its tags, don't yet have three sound copies on
+   * peers that stay. Refused unless it is being drained.
    */
-  public long stillNeeded(String peer) throws IOException, InterruptedException {
+  public Reliance stillNeeded(String peer) throws IOException, InterruptedException {
     Reliance reliance = ask(AccessRequest.newBuilder().setRelianceOn(peer)).getReliance();
     if (!reliance.getDraining()) {
       throw PrincipalRegistry.notDraining(peer);
     }
-    return reliance.getShortOfCopies();
+    return reliance;
   }
 
   /** Has other copies of these peers' objects read, and says how far that has come. */

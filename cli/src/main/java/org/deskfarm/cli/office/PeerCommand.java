@@ -169,12 +169,15 @@ public final class PeerCommand extends AccessCommand {
     withAccess(
         access -> {
           access.drain(name);
-          long told = 0;
-          for (long left; (left = access.stillNeeded(name)) > 0; Thread.sleep(DRAIN_POLL)) {
-            if (left != told) {
+          Reliance told = Reliance.getDefaultInstance();
+          for (Reliance left;
+              (left = access.stillNeeded(name)).getShortOfCopies() > 0;
+              Thread.sleep(DRAIN_POLL)) {
+            if (!left.equals(told)) {
               terminal()
                   .message(
-                      Units.count(left, "object") + " to go before each has 3 other sound copies");
+                      Units.count(left.getShortOfCopies(), left.getOfTags() ? "tag" : "object")
+                          + " to go before each has 3 other sound copies");
               told = left;
             }
           }

@@ -114,11 +114,14 @@ public final class DecommissionCheck {
     if (wanting == 0 && mayHaveUnlisted(peer)) {
       wanting = mayBeAmongUnlisted(List.of(peer), COPIES, handover);
     }
-    if (wanting == 0) {
-      Reliance tags = tags(handover, List.of(peer), COPIES);
-      wanting = tags.getShortOfCopies() + tags.getUnread();
+    if (wanting > 0) {
+      return Reliance.newBuilder().setShortOfCopies(wanting).build();
     }
-    return Reliance.newBuilder().setShortOfCopies(wanting).build();
+    Reliance tags = tags(handover, List.of(peer), COPIES);
+    return Reliance.newBuilder()
+        .setShortOfCopies(tags.getShortOfCopies() + tags.getUnread())
+        .setOfTags(true)
+        .build();
   }
 
   /**

@@ -33,6 +33,18 @@ class DeparturesTest {
     assertThat(departures.members()).hasSize(12 - holders.size());
   }
 
+  @Test
+  void aDrainSaysWhenItsCountIsOfTags() {
+    var office = new FakeOffice(4, 1);
+    office.putProtected("/claims", 1);
+    drain(office, office.peer("0"));
+    var question = AccessRequest.newBuilder().setRelianceOn("0").build();
+
+    assertThat(office.store().reliance(question))
+        .matches(first -> first.getShortOfCopies() == 1 && !first.getOfTags());
+    assertThat(office.awaitHandover(question.toBuilder(), 120_000).getOfTags()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void aDrainEndsOnlyWithThreeSoundCopiesElsewhere(int rotten) {
