@@ -170,9 +170,11 @@ public final class PeerCommand extends AccessCommand {
         access -> {
           access.drain(name);
           Reliance told = Reliance.getDefaultInstance();
-          for (Reliance left;
-              (left = access.stillNeeded(name)).getShortOfCopies() > 0;
-              Thread.sleep(DRAIN_POLL)) {
+          for (; ; Thread.sleep(DRAIN_POLL)) {
+            Reliance left = access.stillNeeded(name);
+            if (left.getShortOfCopies() == 0) {
+              break;
+            }
             if (!left.equals(told)) {
               terminal()
                   .message(
