@@ -18,7 +18,6 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 ## Tables and SQL
 
-- Seen once: a larger file of text in an amount's column lifts the doubt for the whole table, so `max` goes by the alphabet.
 - Joins on ranges alone compare every pair.
 - Statements on judged decimals are planned several times. TPC-H on CSV has not been timed since.
 

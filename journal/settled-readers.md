@@ -8,6 +8,7 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | A null word passes for a header | fixed | Run. [The page](bugs/null_word_passes_for_header.md) |
 | A download as Parquet hides a doubt | fixed | Run. [The page](bugs/parquet_download_launders_doubt.md) |
 | A small file puts names in doubt | fixed | Run. [The page](bugs/small_day_puts_names_in_doubt.md) |
+| A larger file of text lifts the doubt from files of amounts | fixed | Run. [The page](bugs/file_of_text_lifts_doubt.md) |
 | Oracle's quotients are text | fixed | Run. [The page](bugs/oracles_quotients_become_text.md) |
 | Names hide their decimals | fixed | Run. [The page](bugs/names_hide_their_decimals.md) |
 | `origin,12,24,36`, `respondent,1,2,3` and `year,1` are refused | fixed | Run. [The page](bugs/triangle_of_counts_needs_has_header.md) |

@@ -67,9 +67,36 @@ class TypeLawsTest {
       String whole =
           verdictOfFiles(List.of(List.of(parts.stream().flatMap(List::stream).toList())));
       assertThat(verdictOfFiles(List.of(parts))).as("splits %s", parts).isEqualTo(whole);
-      assertThat(verdictOfFiles(cut(parts).stream().filter(file -> !file.isEmpty()).toList()))
+      var files = cut(parts).stream().filter(file -> !file.isEmpty()).toList();
+      String unweighed = others.contains("12.5") ? "VARCHAR 2" : "VARCHAR 1";
+      assertThat(verdictOfFiles(files))
           .as("files %s", parts)
-          .isEqualTo(whole);
+          .isEqualTo(files.stream().anyMatch(TypeLawsTest::isMostlyNumbers) ? unweighed : whole);
+    }
+  }
+
+  private static boolean isMostlyNumbers(List<List<String>> file) {
+    return file.stream()
+            .flatMap(List::stream)
+            .mapToInt(value -> value.isEmpty() ? 0 : Character.isDigit(value.charAt(0)) ? 1 : -1)
+            .sum()
+        > 0;
+  }
+
+  @Test
+  void aLargerFileOfTextOnlyAddsDoubtToFilesOfAmountsOrDates() throws IOException {
+    List<String> names = IntStream.range(1, 300).mapToObj("a"::repeat).toList();
+    for (int round = 0; round < 300; round++) {
+      List<String> values = someValues();
+      // A postcode is text.
+      values.removeIf(each -> !each.matches(".*\\d.*") || each.equals("01067"));
+      if (values.size() > 1 && random.nextBoolean()) {
+        values.add(any(BAD));
+      }
+      List<List<String>> file = List.of(values);
+      assertThat(verdictOfFiles(List.of(file, List.of(names))))
+          .as("%s", values)
+          .isEqualTo(verdictOfFiles(List.of(file, List.of(List.of("unknown")))));
     }
   }
 

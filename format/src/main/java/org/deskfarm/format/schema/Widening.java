@@ -28,6 +28,9 @@ final class Widening {
   private int files;
   private long textLead;
 
+  /** Some file has more numbers and dates than texts, so other files' texts may be the mistake. */
+  private boolean hasFileOfNumbers;
+
   Widening(String name) {
     this.name = name;
   }
@@ -43,7 +46,9 @@ final class Widening {
     }
     facts.add(column, own);
     boolean declaredText = column.getType() == ColumnType.VARCHAR && column.getTraits() == 0;
-    textLead += declaredText ? 0 : TextLeads.of(file.summary(), place);
+    long lead = declaredText ? 0 : TextLeads.of(file.summary(), place);
+    textLead += lead;
+    hasFileOfNumbers |= lead < 0;
     examples.putIfAbsent(ColumnTypes.spell(column), file.file().getPath());
     typedInParquet |= file.own().getParquet() && column.getType() != ColumnType.VARCHAR;
     rangeKnown &= own.isPresent();
@@ -93,6 +98,7 @@ final class Widening {
   /** Only a whole table can be weighed, since one more file may turn the scale. */
   private ColumnFacts weighed() {
     return textLead > 0
+            && !hasFileOfNumbers
             && facts.has(ValueTrait.MANY_TEXTS)
             && facts.column().getType() == ColumnType.VARCHAR
         ? ColumnFacts.ofFreeText()
