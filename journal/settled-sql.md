@@ -33,10 +33,10 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | [key_given_twice_reads_as_42](bugs/key_given_twice_reads_as_42.md) | fixed | Run. `QueryPlannerTest`. The query is refused, or fails, and names a cure |
 | [correlated_asof_join_loses_rows](bugs/correlated_asof_join_loses_rows.md) | fixed | Run. `QueryPlannerTest`. The query is refused, or fails, and names a cure |
 | [bit_value_crashes_the_planner](bugs/bit_value_crashes_the_planner.md) | fixed | Run. `QueryPlannerTest` |
-| [subquery_on_list_with_null_loses_rows](bugs/subquery_on_list_with_null_loses_rows.md) | open | Run. A known bug in `QueryPlannerTest` |
-| [date_of_infinite_time_is_not_found](bugs/date_of_infinite_time_is_not_found.md) | open | Run. A known bug in `QueryPlannerTest` |
-| [calls_on_signed_zeros_are_merged](bugs/calls_on_signed_zeros_are_merged.md) | open | Run. A known bug in `QueryPlannerTest` |
-| `sql_differs_from_duckdb` and `duckdb_bugs_shared` | open | Run: see below. What is left is the three rows above |
+| [subquery_on_list_with_null_loses_rows](bugs/subquery_on_list_with_null_loses_rows.md) | fixed | Run. `QueryPlannerTest` |
+| [date_of_infinite_time_is_not_found](bugs/date_of_infinite_time_is_not_found.md) | fixed | Run. `QueryPlannerTest` |
+| [calls_on_signed_zeros_are_merged](bugs/calls_on_signed_zeros_are_merged.md) | fixed | Run. `QueryPlannerTest` |
+| `sql_differs_from_duckdb` and `duckdb_bugs_shared` | fixed | Run: see below. The three rows above were the last that it showed |
 | `one_na_compares_as_text` | fixed | Run. Earlier: `MixedColumnsIT` |
 | `get` and `put` of an answer with a BLOB or an infinite date | fixed | Read. [Earlier](bugs/fetched_answer_cannot_be_put.md) |
 | `sql -f /dev/stdin` finds no statement after a switch | fixed | Read. [Earlier](bugs/handover_rereads_spent_pipe.md) |
@@ -49,7 +49,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | Each task gets every map fragment's text | only slow | Read |
 | Statements on guessed decimals are planned several times | only slow | Run: 0.1 to 0.8 s for small ones with casts, and 9 s for one with a sum of 30 terms, before labels were remembered between rounds |
 | Thousands of reducers for 36 rows, with the cutting limits at zero | not tried |  |
-| A bare NULL column in `list_concat(n, n)` or `n[1:2]` fails its task | not tried | Run: it fails loudly. No cure was tried |
+| A bare NULL column in `list_concat(n, n)` or `n[1:2]` fails its task | fixed | Run. [The page](bugs/bare_null_column_fails_list_functions.md) |
 | A Parquet file with a false logical type gives a bare exception | not tried | It is the readers' matter |
 | A stored `BIGINT` beside another day's `DOUBLE`; answers that are judged again after a recovery | not tried | They are the readers' matter |
 

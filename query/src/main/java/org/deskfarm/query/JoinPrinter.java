@@ -1,7 +1,10 @@
 package org.deskfarm.query;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.PlanColumn;
 import org.deskfarm.format.wire.PlanNode.Comparison;
@@ -33,13 +36,12 @@ final class JoinPrinter {
                 join.getComparisonsList().stream()
                     .map(
                         each ->
-                            PlanExpressions.infix(
-                                each.getOperator(),
-                                List.of(
-                                    PlanExpressions.of(each.getLeft()),
-                                    PlanExpressions.of(each.getRight())))),
-                join.getConditionsList().stream())
-            .map(ExpressionPrinter::print)
+                            "(%s %s %s)"
+                                .formatted(
+                                    key(join, each, Comparison::getLeft),
+                                    each.getOperator(),
+                                    key(join, each, Comparison::getRight))),
+                join.getConditionsList().stream().map(ExpressionPrinter::print))
             .toList();
     SelectText sides =
         mirrored == null
@@ -48,6 +50,24 @@ final class JoinPrinter {
     return sides.selectFromJoin(
         PlanColumns.items(passed, mark, List.of("__mark_join_marker")),
         " ON " + (conditions.isEmpty() ? "true" : String.join(" AND ", conditions)));
+  }
+
+  /**
+   * DuckDB 2.0.0 hashes a list wrongly if the keys before it are held as one value for a whole
+   * batch, as after an unnest, and a NULL key drops some of its rows. So those keys are made to
+   * depend on the NULLs.
+   */
+  private static String key(Join join, Comparison own, Function<Comparison, PlanColumn> side) {
+    String name = ExpressionPrinter.name(side.apply(own));
+    List<Comparison> all = join.getComparisonsList();
+    if (all.stream().noneMatch(each -> SqlTypes.holdsList(each.getLeft().getType()))) {
+      return name;
+    }
+    String anyNull =
+        all.stream()
+            .map(each -> ExpressionPrinter.name(side.apply(each)) + " IS NULL")
+            .collect(joining(" OR "));
+    return "list_extract(list_value(%s, %1$s), 1 + CAST(%s AS BIGINT))".formatted(name, anyNull);
   }
 
   static boolean isEquality(Comparison comparison) {

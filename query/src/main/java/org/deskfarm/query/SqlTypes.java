@@ -37,6 +37,11 @@ public final class SqlTypes {
     return type.getKind() == Kind.STRUCT && type.getMembers(0).getName().isEmpty();
   }
 
+  static boolean holdsList(SqlType type) {
+    return type.getKind() == Kind.LIST
+        || type.getMembersList().stream().anyMatch(each -> holdsList(each.getType()));
+  }
+
   public static String spell(SqlType type) {
     return switch (type.getKind()) {
       case DECIMAL -> "DECIMAL(" + type.getPrecision() + "," + type.getScale() + ")";

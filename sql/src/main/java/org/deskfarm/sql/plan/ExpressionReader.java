@@ -112,8 +112,15 @@ final class ExpressionReader {
     return PlanExpression.newBuilder()
         .setType(element)
         .setFunction("unnest")
-        .addArguments(list)
+        .addArguments(asList(list))
         .build();
+  }
+
+  /** DuckDB takes a bare NULL for a list, but not the INTEGER that a plan makes of that. */
+  private static PlanExpression asList(PlanExpression value) {
+    return value.getType().getKind() == Kind.INTEGER
+        ? PlanExpressions.form(SqlTypes.listOf(value.getType()), Form.NULL, List.of())
+        : value;
   }
 
   private static boolean is(PlanJson json, String field, String yes, String no) {
@@ -181,7 +188,12 @@ final class ExpressionReader {
       json.ignore("function_data", "named_arguments");
       return PlanExpressions.form(resultType(json), Form.NESTED, arguments(json));
     }
-    return call(json, json.function(), "filter").build();
+    PlanExpression call = call(json, json.function(), "filter").build();
+    // It was bound to a bare NULL, and may not bind again to the INTEGER that a plan makes of that.
+    return json.object("return_type").text("id").equals("NULL")
+            && !call.getFunction().equals("error")
+        ? PlanExpressions.form(call.getType(), Form.NULL, List.of())
+        : call;
   }
 
   private PlanExpression aggregate(PlanJson json) {
@@ -231,14 +243,8 @@ final class ExpressionReader {
       closeEnds(call);
     }
     if (name.equals("list_zip")) {
-      // It takes a bare NULL for a list, but not the INTEGER that a plan makes of that.
-      call.getArgumentsBuilderList().stream()
-          .filter(each -> each.getType().getKind() == Kind.INTEGER)
-          .forEach(
-              each ->
-                  each.clearArguments()
-                      .setForm(Form.NULL)
-                      .setType(SqlTypes.listOf(each.getType())));
+      call.clearArguments()
+          .addAllArguments(arguments.stream().map(ExpressionReader::asList).toList());
     }
     // The others work theirs out again from their arguments.
     json.ignore("function_data");

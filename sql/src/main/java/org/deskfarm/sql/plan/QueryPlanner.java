@@ -93,12 +93,13 @@ public final class QueryPlanner implements AutoCloseable {
       String written = parsed.withVariables(QueryParameters.listsAmong(parameters));
       makeViews(written, plan);
       parameters.forEach((name, value) -> refuseRounding(name, value, written, plan));
-      String bound = withCasts(written, plan);
+      String cast = withCasts(written, plan);
       try {
-        plan.addAllNames(names(written, bound, plan));
+        plan.addAllNames(names(written, cast, plan));
       } catch (RefusedStatementException e) {
         throw DoubtfulColumns.explain(e, plan.getTablesList(), statement);
       }
+      String bound = MistakenConstants.hide(cast, trees(), each -> tried(each, plan));
       DoubtfulColumns.liftWhereRenamed(plan, parsed::renamedColumns);
       QueryPlan bare = plan.build();
       ReadPlan read = read(StatementText.withSharedTables(bound, parsed::readsOnce), plan);
@@ -214,8 +215,7 @@ public final class QueryPlanner implements AutoCloseable {
 
   /** Adds the statement's nodes to the plan. */
   private ReadPlan read(String statement, QueryPlan.Builder plan) {
-    String call = "json_serialize_plan(" + SqlText.literal(statement) + ", optimize := true)";
-    return OperatorReader.read(select(call + "::VARCHAR").getFirst(), plan);
+    return OperatorReader.read(trees().serialisedPlan(statement, true), plan);
   }
 
   private static ByteString digest(String text) {

@@ -7,6 +7,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -29,6 +30,21 @@ final class SyntaxTrees {
   JsonObject parse(String statement) {
     return PlanJson.parse(
         evaluate.apply("json_serialize_sql(" + SqlText.literal(statement) + ")::VARCHAR"));
+  }
+
+  /** DuckDB's own plan, unless it has none. */
+  Optional<JsonObject> plan(String statement, boolean optimised) {
+    try {
+      return Optional.of(PlanJson.parse(serialisedPlan(statement, optimised)));
+    } catch (RefusedStatementException _) {
+      return Optional.empty();
+    }
+  }
+
+  String serialisedPlan(String statement, boolean optimised) {
+    return evaluate.apply(
+        "json_serialize_plan(%s, optimize := %s)::VARCHAR"
+            .formatted(SqlText.literal(statement), optimised));
   }
 
   String print(JsonObject tree) {
@@ -129,7 +145,7 @@ final class SyntaxTrees {
     return print(select).substring("SELECT ".length());
   }
 
-  private static JsonArray items(JsonObject select) {
+  static JsonArray items(JsonObject select) {
     return query(select).getAsJsonArray("select_list");
   }
 

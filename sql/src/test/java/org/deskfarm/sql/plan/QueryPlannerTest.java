@@ -15,8 +15,6 @@ import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.QueryExplanation;
 import org.deskfarm.query.SqlText;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -268,7 +266,13 @@ class QueryPlannerTest {
         "FROM range(9) ORDER BY 1 LIMIT (SELECT 3.5)",
         "SELECT DISTINCT range % 2, any_value(range) OVER (PARTITION BY range % 2 ORDER BY range"
             + " DESC ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) FROM range(5000)",
-        "SELECT list_zip([id], NULL), list_zip(n, [id], true) FROM (SELECT id, NULL n FROM '/c')"
+        "SELECT list_zip([id], NULL), list_zip(n, [id], true) FROM (SELECT id, NULL n FROM '/c')",
+        "SELECT id, list_concat(n, n), n[1:2], list_sort(n), flatten(n), map_keys(n) FROM (SELECT"
+            + " id, NULL n FROM '/c')",
+        "SELECT unnest(n), unnest([id]) FROM (SELECT id, NULL n FROM '/c')",
+        "SELECT id, [k % 3] IN (SELECT [k % 3] FROM '/c' i WHERE i.id < o.id) FROM '/c' o",
+        "SELECT count(*), count(b.id) FROM '/a' a LEFT JOIN '/b' b ON a.k = b.k AND {'s': [a.s]} ="
+            + " {'s': [b.s]}"
       })
   void rareFormsAnswerAsInDuckDb(String statement) {
     TWINS.assertEqual(statement);
@@ -302,13 +306,6 @@ class QueryPlannerTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "subquery_on_list_with_null_loses_rows",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "As in DuckDB, a subquery that joins two unnests of an outer list loses rows if the list"
-              + " holds a NULL.",
-      failsWith = "to contain exactly")
   void aSubqueryJoinsTheElementsOfAListThatHoldsANull() {
     assertThat(
             answer(
@@ -319,11 +316,6 @@ class QueryPlannerTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "date_of_infinite_time_is_not_found",
-      rank = Rank.WRONG_ANSWER,
-      summary = "A test that a timestamp, cast to a date, equals infinity may miss its rows.",
-      failsWith = "to contain exactly")
   void anInfiniteTimeHasAnInfiniteDate() {
     assertThat(
             answer(
@@ -335,13 +327,6 @@ class QueryPlannerTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "calls_on_signed_zeros_are_merged",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "As in DuckDB, two calls that differ only in the sign of a constant zero may be taken for"
-              + " one.",
-      failsWith = "to contain exactly")
   void theSignOfAZeroTellsTwoCallsApart() {
     assertThat(
             answer(

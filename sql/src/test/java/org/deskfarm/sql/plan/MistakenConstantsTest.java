@@ -1,0 +1,83 @@
+package org.deskfarm.sql.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.deskfarm.format.wire.QueryPlan;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MistakenConstantsTest {
+  @AutoClose
+  private static final Twins TWINS =
+      new Twins()
+          .with(
+              "/t",
+              "SELECT id, -id::DOUBLE k, DATE '2024-01-01' + id::INT d, [TIMESTAMP 'infinity',"
+                  + " TIMESTAMP '-infinity', TIMESTAMP '2025-01-01'][id % 3 + 1] t FROM range(1,"
+                  + " 61) t(id)");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          d + INTERVAL 1 MONTH                  | d + INTERVAL 30 DAY
+          max(d + INTERVAL '1 year')            | max(d + 12 * INTERVAL 30 DAY)
+          max(time_bucket('1 month', d))        | max(time_bucket('30 days', d))
+          d + [INTERVAL 1 YEAR][id]             | d + [INTERVAL 360 DAY][id]
+          d + INTERVAL 1 MONTH                  | list_transform([d], lambda x: x + INTERVAL 30 DAY)
+          max(atan2(-0e0, k))                   | max(atan2(0, k))
+          count(*) OVER (ORDER BY d RANGE INTERVAL 1 MONTH PRECEDING) | count(*) OVER (ORDER BY d RANGE INTERVAL 30 DAY PRECEDING)
+          """)
+  void aColumnIsTheSameBesideItsLookAlike(String one, String other) {
+    String form =
+        "SELECT id, %s FROM '/t' " + (one.startsWith("max") ? "GROUP BY id " : "") + "ORDER BY id";
+    QueryPlan both = plan(form.formatted(one + ", " + other));
+    List<List<String>> rows = TWINS.chain(both).run();
+
+    assertThat(rows.stream().map(row -> row.get(row.size() - 2)).toList())
+        .isEqualTo(lastColumn(form.formatted(one)));
+    assertThat(rows.stream().map(List::getLast).toList())
+        .isEqualTo(lastColumn(form.formatted(other)))
+        .isNotEqualTo(lastColumn(form.formatted(one)));
+    assertThat(both.getNamesList()).noneMatch(name -> name.contains("SELECT"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          d + INTERVAL 1 MONTH > '2024-02-10' AND d + INTERVAL 30 DAY > '2024-02-10' | 50
+          t::DATE = 'infinity' OR t::DATE = DATE 'infinity'                         | 20
+          date(t) = '-infinity' OR (t = '-infinity' AND id = 1)                     | 20
+          """)
+  void noConditionIsDropped(String condition, String count) {
+    assertThat(lastColumn("SELECT count(*) FROM '/t' WHERE " + condition)).containsExactly(count);
+  }
+
+  @Test
+  void whereNeitherCanBeHiddenTheRefusalHasACure() {
+    String form =
+        "SELECT list_transform([d], lambda x: x + %s) = list_transform([d], lambda x: x + %s) FROM"
+            + " '/t', (SELECT INTERVAL 30 DAY AS span) WHERE id = 1";
+    assertThatThrownBy(() -> plan(form.formatted("INTERVAL 1 MONTH", "INTERVAL 30 DAY")))
+        .hasMessageContaining("may take the constant 30 days for another");
+    assertThat(lastColumn(form.formatted("INTERVAL 1 MONTH", "span"))).containsExactly("false");
+  }
+
+  private static List<String> lastColumn(String statement) {
+    return TWINS.chain(plan(statement)).run().stream().map(List::getLast).toList();
+  }
+
+  private static QueryPlan plan(String statement) {
+    return TWINS.plan(statement, Map.of(), Twins.Limits.SHUFFLED);
+  }
+}
