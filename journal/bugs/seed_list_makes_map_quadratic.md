@@ -12,4 +12,4 @@
 
 **Cost.** A seed that a later item of the same share puts back exactly as it was counts as unchanged.
 
-**Left.** The test's first draft counted with a subclass of `SeedSequence`. That failed on the PCs, before this fix: the check uses plain `pickle`, which can't name a class from the caller's script. The job fails with an error, and gives no wrong answer.
+The test's first draft counted with a subclass of `SeedSequence`, and so showed [another bug](map_fails_on_own_seed_class.md).

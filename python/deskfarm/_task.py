@@ -53,6 +53,19 @@ class _ShareUnpickler(pickle.Unpickler):
         return self._common[number]
 
 
+class _StatePickler(pickle.Pickler):
+    def reducer_override(self, value: object) -> Any:
+        # The caller's own classes and functions came by value, and have no name here.
+        return (abs, (id(value),)) if isinstance(value, (type, types.FunctionType)) else NotImplemented
+
+
+def _state(value: object) -> bytes:
+    """Only to compare with another of this process."""
+    file = io.BytesIO()
+    _StatePickler(file).dump(value)
+    return file.getvalue()
+
+
 class Task:
     """Is called with each batch of rows, and gives messages for the client."""
 
@@ -64,21 +77,21 @@ class Task:
         for holder, variables in variables_of_items.items():
             set_variables(holder, variables)
         self.classes, self._generators, self._seeds = unpickler.load()
-        self._seed_states = list(map(pickle.dumps, self._seeds))
-        self._states = pickle.dumps(self._generators)
+        self._seed_states = list(map(_state, self._seeds))
+        self._states = _state(self._generators)
         # Every task is a fork of one process.
         for module in sys.modules.keys() & RANDOM_MODULES:
             global_generator(module).seed()
 
     def __call__(self, stream: bytes) -> Iterator[bytes]:
         for message in self._call.run(stream, self):
-            if pickle.dumps(self._generators) != self._states:
+            if _state(self._generators) != self._states:
                 raise RuntimeError(SAME_DRAWS)
             yield message
 
     def changed_seeds(self) -> list[int]:
         """Since the last call. Only the client can tell whether another share has changed the same."""
-        before, self._seed_states = self._seed_states, list(map(pickle.dumps, self._seeds))
+        before, self._seed_states = self._seed_states, list(map(_state, self._seeds))
         return [number for number, state in enumerate(before) if state != self._seed_states[number]]
 
     def share(self, number: int) -> Any:

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timedelta
 from decimal import ROUND_HALF_UP, Decimal, localcontext
 from pathlib import Path
-from random import getrandbits
+from random import Random, getrandbits
 from typing import Any
 
 import deskfarm  # type: ignore[import]
@@ -130,6 +130,20 @@ class Map(unittest.TestCase):
         seeds = numpy.random.SeedSequence(1).spawn(4)
         keys = farm.map(lambda n: seeds[n].spawn(2)[1].spawn_key, range(4), tasks=2)
         self.assertEqual(keys, [(n, 1) for n in range(4)])
+
+    def test_seeds_and_generators_may_be_of_your_own_classes(self) -> None:
+        class Seed(numpy.random.SeedSequence):  # type: ignore[misc]
+            pass
+
+        class Dice(Random):
+            pass
+
+        seed, dice = Seed(7), Dice(1)
+        self.assertEqual(farm.map(lambda n: (seed.entropy, n), range(2)), [(7, 0), (7, 1)])
+        self.assertEqual(farm.map(lambda own: own.entropy, [seed] * 2), [7, 7])
+        self.assertEqual(farm.map(lambda _: dice.VERSION, range(2)), [Dice.VERSION] * 2)
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: len(seed.spawn(1)), [1, 2])
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: dice.random(), [1, 2])
 
     def test_a_list_of_seeds_is_not_looked_through_after_every_item(self) -> None:
         task = unittest.mock.Mock(classes=[], share=lambda first: [(n, n) for n in range(first, 50, 2)])
