@@ -18,5 +18,5 @@ and its tasks run again one to a worker, as after any death. There the blame is 
 
 Memory is freed when the worker has no task, and not as each script ends: a neighbour may be reading the file, and `awk` takes a missing file for an empty one.
 
-On a PC's common `/dev/shm`, only an entry that was born during the task, and that the task was seen to have open for writing, is removed.
+On a PC's common `/dev/shm`, only a file that was born during the task, and that the task was seen to have open for writing, is removed, with [its new folders if they are then empty](bugs/idle_worker_deletes_anothers_shared_memory.md).
 [The manual](../docs/workers.md#limits) lists what this misses.

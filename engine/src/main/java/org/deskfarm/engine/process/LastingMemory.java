@@ -1,5 +1,6 @@
 package org.deskfarm.engine.process;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -15,8 +16,9 @@ final class LastingMemory {
   private final Set<Path> entries = ConcurrentHashMap.newKeySet();
   private final Set<Long> segments = ConcurrentHashMap.newKeySet();
 
-  void claim(Path entry) {
-    entries.add(entry);
+  /** Only the file, since other workers' tasks may be using its folder too. */
+  void claim(Path file) {
+    entries.add(file);
   }
 
   void claim(SystemVSegment segment) {
@@ -41,8 +43,16 @@ final class LastingMemory {
   /** No task may be running, since one may use what another has made. */
   void free() {
     entries().forEach(Folders::delete);
+    entries.forEach(LastingMemory::removeEmptyFoldersAbove);
     SystemVSegment.all().stream().filter(this::has).forEach(SystemVSegment::remove);
     entries.clear();
     segments.clear();
+  }
+
+  private static void removeEmptyFoldersAbove(Path file) {
+    for (int depth = file.getNameCount() - 1; depth > OwnSharedMemory.FOLDER.getNameCount(); depth--) {
+      // This fails for a folder that holds anything.
+      var _ = new File("/" + file.subpath(0, depth)).delete();
+    }
   }
 }

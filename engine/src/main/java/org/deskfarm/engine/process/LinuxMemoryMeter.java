@@ -123,7 +123,7 @@ final class LinuxMemoryMeter implements MemoryMeter {
       return;
     }
     Optional<Path> entry = newEntryOfSharedMemory(name);
-    entry.ifPresent(lasting::claim);
+    entry.ifPresent(_ -> lasting.claim(name));
     // The worker's other files are the engine's, if a peer's folder is in memory.
     if (anonymous || entry.isPresent() || !process.equals(ProcessHandle.current())) {
       holdings.put(new Holding(file.device(), file.number()), file.bytes());

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
@@ -155,6 +156,25 @@ class TaskMemoryTest {
 
     assertThat(result.hasOutput()).as(result.toString()).isTrue();
     assertThat(entry).exists();
+  }
+
+  @Test
+  void norIsAnothersFileInAFolderThatTheTaskMade() throws Exception {
+    start(false);
+    Path own = entry.resolve("days/own");
+    Path others = entry.resolve("others");
+    String script = "mkdir -p %s/days; exec 3>%s; sleep 1; until [ -e %s ]; do sleep .1; done".formatted(entry, own, others);
+    var task = new FutureTask<>(() -> run("sh", "-c", script));
+    Thread.ofPlatform().start(task);
+    while (!Files.exists(own) && !task.isDone()) {
+      Thread.sleep(20);
+    }
+
+    Files.writeString(others, "a task of another worker is about to read this");
+
+    assertThat(task.get().hasOutput()).isTrue();
+    assertThat(others).exists();
+    assertThat(own.getParent()).doesNotExist();
   }
 
   /** Asks a task, since only that sees a confined worker's namespaces. */
