@@ -50,12 +50,7 @@ final class SwitchCommand extends Subcommand implements Callable<Integer> {
         Request.newBuilder().setAccess(AccessRequest.newBuilder().setSwitchRelease(order));
     try (Cluster cluster = connect(Duration.ofMinutes(3))) {
       if (stop) {
-        stop(cluster, request);
-        terminal()
-            .result(
-                "The office has stopped. Start its peers again from any release after "
-                    + Releases.own().getVersion()
-                    + ".");
+        terminal().result(stop(cluster, request));
         return ExitStatus.DONE;
       }
       // A leader may fall after it has agreed, and before it has logged the switch.
@@ -70,14 +65,20 @@ final class SwitchCommand extends Subcommand implements Callable<Integer> {
     return ExitStatus.DONE;
   }
 
-  private static void stop(Cluster cluster, Request.Builder request)
+  /** Returns what to tell the administrator. */
+  private static String stop(Cluster cluster, Request.Builder request)
       throws IOException, InterruptedException {
     RetryPacer.whileUnavailable(() -> cluster.requests().ask(request));
+    String own = Releases.own().getVersion();
     for (int calls = 0; calls < MOST_ROLL_CALLS; calls++) {
       QuorumStatus roll = cluster.rollCall();
+      // Peers that have a later release take up the stop at once, perhaps between two roll calls.
+      if (Releases.isAfter(roll.release(), own)) {
+        return "The office has stopped, and has started again with deskfarm " + roll.release() + ".";
+      }
       Map<String, String> stopped = roll.reasons();
       if (2 * roll.seats().stream().filter(stopped::containsKey).count() > roll.seats().size()) {
-        return;
+        return "The office has stopped. Start its peers again from any release after " + own + ".";
       }
     }
     throw new Unreachable("the seats have not stopped; see `status`, and run this again");

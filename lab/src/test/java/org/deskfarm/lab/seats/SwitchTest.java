@@ -256,6 +256,23 @@ class SwitchTest {
   }
 
   @Test
+  void aClientThatMissedTheStopLearnsWhichReleaseTookItUp() {
+    var office = new Office(1, 3);
+    Client old = office.client();
+    var _ = old.change();
+    office.log().stopForLaterRelease();
+    office.timeline.runFor(10_000);
+    assertThat(old.<QuorumStatus>await(old.directory::rollCall).release()).isEmpty();
+
+    restartAll(office, NEXT);
+    var _ = clientOfNext(office).change();
+
+    QuorumStatus roll = old.await(old.directory::rollCall);
+    assertThat(roll.reasons()).isEmpty();
+    assertThat(roll.release()).isEqualTo(NEXT.getVersion());
+  }
+
+  @Test
   void anyLaterReleaseTakesUpAnOfficeThatWasStopped() {
     var office = new Office(1, 3);
     long count = office.client().change();

@@ -202,7 +202,7 @@ public final class Directory implements Network.Receiver {
         ROLL_CALL_MILLIS,
         () -> {
           rollCalls.remove(sheet);
-          result.accept(sheet.result(seating, rumoured()));
+          result.accept(sheet.result(seating, rumoured(), lastSwitch));
         });
   }
 

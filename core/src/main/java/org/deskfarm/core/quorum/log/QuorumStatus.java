@@ -8,15 +8,17 @@ import java.util.TreeMap;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.format.wire.Electorate;
 import org.deskfarm.format.wire.Position;
+import org.deskfarm.format.wire.ReleaseSwitch;
 import org.deskfarm.format.wire.Seating;
 
 /**
  * The seats of which a leader needs a majority, and those of them that can't vote now.
  *
  * @param reasons for each peer that runs and has a log, but doesn't help to make a majority, why
+ * @param release the one that the office is known to run, or empty, as after a stop
  */
 public record QuorumStatus(
-    List<String> seats, List<String> missing, SortedMap<String, String> reasons) {
+    List<String> seats, List<String> missing, SortedMap<String, String> reasons, String release) {
   private static final String FORKED =
       "it follows another history than this profile has seen, as after a restore from backups."
           + " Switch on every seat, and if that does not help, run `deskfarm admin recover`";
@@ -51,7 +53,7 @@ public record QuorumStatus(
      * A change of seats counts once it is in a log, but is published only once it is committed. So
      * the newest log's voters are the seats, unless even that log lacks a known commit.
      */
-    public QuorumStatus result(Seating published, Position committed) {
+    public QuorumStatus result(Seating published, Position committed, ReleaseSwitch last) {
       boolean behind =
           newest.getVotersCount() > 0
               && (Positions.before(newest.getEnd(), committed)
@@ -65,7 +67,10 @@ public record QuorumStatus(
         seats.forEach(seat -> reasons.putIfAbsent(seat, BEHIND));
       }
       return new QuorumStatus(
-          seats, seats.stream().filter(seat -> !seated.contains(seat)).toList(), reasons);
+          seats,
+          seats.stream().filter(seat -> !seated.contains(seat)).toList(),
+          reasons,
+          last.getOrLater() ? "" : last.getRelease());
     }
   }
 }
