@@ -20,8 +20,8 @@ final class ConfinedScriptsIT {
   void start() throws Exception {
     office = new Rollout(Deskfarm.LAUNCHER, folder);
     office.found("a");
-    assumeTrue(
-        Files.readString(folder.resolve("a").resolve(PeerConfig.FILE)).contains("jobs = true"));
+    assumeTrue(Rollout.kernelConfines(), "this kernel has Landlock");
+    assertThat(folder.resolve("a").resolve(PeerConfig.FILE)).content().contains("jobs = true");
     String token = office.invite("--uses=2");
     office.add("b", token, "--laptop");
     office.add("c", token, "--laptop");

@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.deskfarm.client.get.ReadingNote;
-import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -66,11 +67,18 @@ final class OptionsTravelIT extends OnOneFarm {
     assertThat(table.toString(UTF_8)).isEqualTo(PLAIN);
   }
 
+  private static boolean takesAttributes(Path file) throws IOException {
+    try {
+      Files.setAttribute(file, "user:probe", new byte[1]);
+      return true;
+    } catch (FileSystemException | UnsupportedOperationException _) {
+      return false;
+    }
+  }
+
   @Test
   void aFetchedFolderIsPutAgainWithItsOptions() throws Exception {
-    assumeTrue(
-        ReadingNote.write(write("probe", ""), TextOptions.getDefaultInstance()),
-        "no extended attributes here");
+    assumeTrue(takesAttributes(write("probe", "")), "this file system has extended attributes");
     farm.ok("put", write("a", GERMAN), "/office/in/", MARK);
     farm.ok(
         "stream",
