@@ -74,7 +74,9 @@ final class SwitchCommand extends Subcommand implements Callable<Integer> {
       QuorumStatus roll = cluster.rollCall();
       // Peers that have a later release take up the stop at once, perhaps between two roll calls.
       if (Releases.isAfter(roll.release(), own)) {
-        return "The office has stopped, and has started again with deskfarm " + roll.release() + ".";
+        return "The office has stopped, and has started again with deskfarm "
+            + roll.release()
+            + ".";
       }
       Map<String, String> stopped = roll.reasons();
       if (2 * roll.seats().stream().filter(stopped::containsKey).count() > roll.seats().size()) {

@@ -50,7 +50,9 @@ final class LastingMemory {
   }
 
   private static void removeEmptyFoldersAbove(Path file) {
-    for (int depth = file.getNameCount() - 1; depth > OwnSharedMemory.FOLDER.getNameCount(); depth--) {
+    for (int depth = file.getNameCount() - 1;
+        depth > OwnSharedMemory.FOLDER.getNameCount();
+        depth--) {
       // This fails for a folder that holds anything.
       var _ = new File("/" + file.subpath(0, depth)).delete();
     }

@@ -163,7 +163,9 @@ class TaskMemoryTest {
     start(false);
     Path own = entry.resolve("days/own");
     Path others = entry.resolve("others");
-    String script = "mkdir -p %s/days; exec 3>%s; sleep 1; until [ -e %s ]; do sleep .1; done".formatted(entry, own, others);
+    String script =
+        "mkdir -p %s/days; exec 3>%s; sleep 1; until [ -e %s ]; do sleep .1; done"
+            .formatted(entry, own, others);
     var task = new FutureTask<>(() -> run("sh", "-c", script));
     Thread.ofPlatform().start(task);
     while (!Files.exists(own) && !task.isDone()) {
