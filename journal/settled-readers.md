@@ -15,8 +15,8 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | `9.5%`, `Jan-24`, `EUR 900.00`, `-000500.00` and `2024.9.5` sort as text | fixed | Run. [The page](bugs/percentages_sort_as_text.md) |
 | `Prior year` passes for a header | fixed | Run. [The page](bugs/record_ending_in_key_word_is_lost.md) |
 | Long decimals beside an exponent are text | fixed | Run. [The page](bugs/long_decimals_beside_exponent_become_text.md) |
-| `band,250,500,1000` above such premiums, and an open end of `3000/01/01`, need an option | no bug | Read. The first has the form of the record `new,250,500,1000`, and the second that of an account |
-| One `50%` or `12a` stops a sort, or a download as Parquet | no bug | Read. Such a column is [in doubt](../docs/types.md#doubtful-columns), and `--types` settles it |
+| `band,250,500,1000` above such premiums needs an option | open | Run. It has two readings; [the page](bugs/tariff_by_excess_needs_has_header.md) |
+| One `50%`, `12a` or `3000/01/01` stops a sort, or a download as Parquet | open | Run. Each has two readings; [the page](bugs/sound_column_is_in_doubt.md) |
 | Jobs on over 4 GB go by 0.4.0's totals | open | Run. Cured for a user who may write the files. `TotalsTest.soIsOneOfSeveralChunks`; [the page](bugs/old_verdict_hides_total.md) |
 | `FLOAT` takes 1e50, and `DECIMAL(38,0)` a rounded id | fixed | Run. [The page](bugs/declared_types_lose_values.md) |
 | `--number-columns` leaves `-00950` as text | fixed | Run. [The page](bugs/number_columns_ignore_padded_amounts.md) |
@@ -45,8 +45,10 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | A `TIMETZ` in Parquet is a `TIME` | no bug | Run. The file has only the time in UTC; [the manual](../docs/input-files.md#parquet) |
 | A query compares an empty output's column with a number, and is refused | no bug | Run. A column with no values is text, as in DuckDB; [the manual](../docs/types.md#types) |
 | A reducer's `Smith,J` and an empty value is split at the comma | no fix possible | Run. After the shuffle it has the bytes of a row that `cat` passed on; [the manual](../docs/input-files.md#a-jobs-output) |
-| False totals in wide random tables, drifting amounts and a first full recovery | not tried | Three tables of 1,200 columns, 100 of drifting amounts and two ledgers were all read. The testers' own generators were not at hand, so this settles nothing |
+| False totals in wide random tables | fixed | Run. [The page](bugs/wide_table_has_false_totals.md) |
+| False totals among drifting amounts, and a first full recovery | no fix possible | Run: 2 of about 30,000 tables, as that page says; the tester's 8 of 130 was not repeated. A row that is the sum of those above it, and says no more than a total does, has a total's bytes; [the manual](../docs/input-files.md#totals) |
 | A Parquet file with a new encoding is called damaged | no bug | Run. The refusal goes on to name the encoding, whose unknown number may as well be damage |
-| Stored answers that are judged again after a recovery; indexes across `put --resume` | not tried | |
-| A NUL in a name of a column stops a query with a parser's error | not tried | `variants` showed it once. It is a refusal that hides its cause |
+| Stored answers that are judged again after a recovery | fixed | Run. [The page](bugs/longest_answer_fails_second_judging.md) |
+| Indexes across `put --resume` | no bug | Run. A put was killed at 5.0 of 5.8 MB and resumed. All 102 keys were found, and one key read about 1% of the file. `ChunkSkipperTest` has outdated indexes |
+| A NUL in a name of a column stops a query with a parser's error | fixed | Run. [The page](bugs/zero_byte_in_name_gives_parser_error.md) |
 | A put of many very wide headers crawls | only slow | Read |

@@ -10,4 +10,4 @@
 
 **Test.** `GuessedDecimalsTest.quotientsOf28DecimalsMayBeAddedUpAndComparedWithLargeNumbers`.
 
-**Cost.** A sum of values with over 24 decimals is a double. A product of two large amounts with 24 decimals between them can still fail with an overflow, as in 0.4.0.
+**Cost.** A sum of values with over 24 decimals is a double. [Products of two long amounts](product_of_long_amounts_overflows.md) were mended later.

@@ -119,4 +119,13 @@ final class QueryEdgesIT extends InOwnFolders {
     run("sql", "SELECT " + number + " total", "--output=~/t");
     assertAnswer("FROM '~/t' WHERE total < 0", number);
   }
+
+  /** Beside a DOUBLE it is judged from its text, as it is after a recovery. */
+  @Test
+  void theyCanBeJudgedAgainToo() {
+    String number = "15" + "0".repeat(37);
+    run("sql", "SELECT " + number + " total, 1 rate", "--output=~/t/a");
+    run("sql", "SELECT 1::HUGEINT total, 0.5::DOUBLE rate", "--output=~/t/b");
+    assertAnswer("SELECT max(total) FROM '~/t' WHERE total > 1 AND rate > 0.7", number);
+  }
 }

@@ -94,6 +94,12 @@ final class ColumnSurvey {
       }
     } else if (isText) {
       hasValues |= !field.isEmpty();
+    } else if (field.length() > ColumnTypes.LONG_PRECISION
+        && declared.getScale() == 0
+        && value.options.getOutput().getFromQuery()) {
+      // A HUGEINT may have a digit more than the DECIMAL in which a query stores it.
+      hasValues = true;
+      allFinite = false;
     } else if (value.read(field, declared)) {
       note(declared.getType());
     }

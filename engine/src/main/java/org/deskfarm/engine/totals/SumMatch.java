@@ -2,6 +2,7 @@ package org.deskfarm.engine.totals;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,15 @@ record SumMatch(
     }
     return counted.isEmpty() || (others > 0 && sum < LEAST_BESIDE_OTHERS)
         ? Double.NaN
-        : sum + OTHER_FIGURES * RunningSum.log2(1 + others);
+        : sum
+            + Math.min(
+                OTHER_FIGURES * RunningSum.log2(1 + others), -choices(counted.size(), others));
+  }
+
+  /** In bits, the ways to pick the columns that match. Of hundreds, some always do by chance. */
+  private static double choices(int matching, int others) {
+    return IntStream.rangeClosed(1, matching)
+        .mapToDouble(each -> RunningSum.log2(1 + (double) others / each))
+        .sum();
   }
 }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.deskfarm.engine.input.OrdinaryTables.totalsIn;
 
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,30 @@ class MisjudgedTotalsTest {
         C2,Payment,421.93
         """;
     assertThat(totalsIn(file)).isEmpty();
+  }
+
+  @Test
+  void aFewOfHundredsOfColumnsMayAddUpByChance() throws IOException {
+    var random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      var file = new StringBuilder("claim");
+      IntStream.range(0, 300).forEach(column -> file.append(",month").append(column));
+      int[] sums = new int[300];
+      for (int row = 0; row < 8; row++) {
+        file.append("\nC").append(row);
+        for (int column = 0; column < sums.length; column++) {
+          int count = random.nextInt(100);
+          sums[column] += count;
+          file.append(',').append(count);
+        }
+      }
+      assertThat(totalsIn(file + "\n")).as("round %d", round).isEmpty();
+      // Every other column has a mean.
+      file.append("\nJumla");
+      Arrays.setAll(sums, column -> column % 2 == 0 ? sums[column] : sums[column] / 8);
+      Arrays.stream(sums).forEach(sum -> file.append(',').append(sum));
+      assertThat(totalsIn(file + "\n")).as("round %d", round).containsExactly(10L);
+    }
   }
 
   @Test

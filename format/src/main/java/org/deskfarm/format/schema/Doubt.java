@@ -84,7 +84,8 @@ public record Doubt(Allowed allowed, String cause, String cure) {
         allowed,
         (moments ? "dates or times" : "numbers")
             + " beside values that no one type holds with them",
-        "--null if a word marks a missing value, as in --null NA",
+        (traits.contains(ValueTrait.SPELLED_MOMENT) ? "--date-format if all are dates, with " : "")
+            + "--null if a word marks a missing value, as in --null NA",
         allowed != Allowed.PRINTING ? "TRY_CAST" : moments ? "try_strptime" : "replace");
   }
 

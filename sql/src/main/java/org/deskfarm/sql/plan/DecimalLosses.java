@@ -128,10 +128,20 @@ final class DecimalLosses {
       if (call.type().getPrecision() == SHORT_PRECISION) {
         narrow.add(call);
       }
-      if (call.type().getPrecision() == SHORT_PRECISION || isCramped(call.type())) {
+      if (call.type().getPrecision() == SHORT_PRECISION
+          || isCramped(call.type())
+          || hasLongFactors(call)) {
         cures.add(() -> makeDoubles(call.arguments()));
       }
     }
+  }
+
+  /**
+   * Two factors of over 18 digits fill the widest type. A total has that room, but seldom uses it.
+   */
+  private boolean hasLongFactors(Value product) {
+    return product.type().getScale() > MOST_DECIMALS
+        && product.arguments().stream().allMatch(values::isOfLongColumn);
   }
 
   private void checkMeeting(List<Value> operands) {

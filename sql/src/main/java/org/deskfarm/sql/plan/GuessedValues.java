@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.deskfarm.format.schema.ColumnTypes;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.PlanExpression.Form;
 import org.deskfarm.format.wire.PlanNode;
@@ -96,6 +97,14 @@ final class GuessedValues {
             definitions.values().stream().filter(each -> each.size() > 1))
         .flatMap(each -> each)
         .toList();
+  }
+
+  /** Whether its type comes from a column that has over 18 digits in its files. */
+  boolean isOfLongColumn(Value value) {
+    Origin origin = value.origin();
+    return origin != null
+        && plan.getTables(origin.table()).getColumns(origin.column()).getType().getPrecision()
+            > ColumnTypes.SHORT_PRECISION;
   }
 
   /** The expression that works a value out, if that is a column or a lambda. */

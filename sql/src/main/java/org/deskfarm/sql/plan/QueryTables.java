@@ -55,6 +55,11 @@ public final class QueryTables {
     for (int place = 0; place < schema.fields().size(); place++) {
       TableSchema.Field field = schema.fields().get(place);
       String name = field.column().getName();
+      if (name.indexOf(0) >= 0) {
+        throw new RefusedStatementException(
+            "%s has a zero byte in the name of column %d, which SQL can't spell. Mend the header, or put a text file with --skip-rows 1 and --columns."
+                .formatted(path, place + 1));
+      }
       if (field.column().getType() == ColumnType.UNSUPPORTED) {
         table.addUnreadable(name);
         continue;

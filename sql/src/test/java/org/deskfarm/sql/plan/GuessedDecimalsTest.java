@@ -50,8 +50,24 @@ class GuessedDecimalsTest {
               "SELECT '5000000000.3333333333333333333333333333'::DECIMAL(38,28) earned FROM"
                   + " range(10)",
               true)
+          .with(
+              "/large",
+              "SELECT 123456789.123456789012::DECIMAL(38,12) a,"
+                  + " 987654321.123456789012::DECIMAL(38,12) b, 0.1234567891::DECIMAL(18,10) rate",
+              true)
           .with("/declared", DECIMALS)
           .with("/doubles", ROWS.formatted("DOUBLE", "DOUBLE"));
+
+  @Test
+  void aProductOfTwoLongAmountsDoesNotOverflow() {
+    List<String> row = answer("SELECT sum(a * b), a * rate FROM '/large' GROUP BY 2").getFirst();
+    assertThat(Double.parseDouble(row.getFirst())).isBetween(1.219326312e17, 1.219326313e17);
+    assertThat(row.getLast())
+        .isEqualTo(
+            new BigDecimal("123456789.123456789012")
+                .multiply(new BigDecimal("0.1234567891"))
+                .toString());
+  }
 
   @ParameterizedTest
   @ValueSource(

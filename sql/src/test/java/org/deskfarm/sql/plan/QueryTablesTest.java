@@ -184,6 +184,13 @@ class QueryTablesTest {
   }
 
   @Test
+  void aZeroByteInANameIsRefusedAsSuch() {
+    columns.addColumnsBuilder().setName("pa\0id").setType(ColumnType.BIGINT);
+    assertThatThrownBy(() -> plan("SELECT code FROM '/t'"))
+        .hasMessageContainingAll("zero byte", "column 2", "--columns");
+  }
+
+  @Test
   void anEmptyFileIsNoTable() {
     columns.clear();
     assertThatThrownBy(() -> plan("FROM '/t'")).hasMessageContaining("no columns");
