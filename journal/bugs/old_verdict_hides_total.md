@@ -1,21 +1,32 @@
-# A large job went by the totals that 0.4.0 found (narrowed, still open)
+# A large job went by the totals that 0.4.0 found (one narrow case is still open)
 
 **Found by** a model, as reviewer. A fixer showed it with the real 0.4.0: after an upgrade, a job on 10,002 files counted a control total in one of them, night after night.
 
-**Cause.** A submit judged old files again only if they were 10,000 and 4 GB at most, and took under a minute.
+**Cause.** A submit judged old files again only where that was cheap, and otherwise let the job go by the old verdict.
 
-**Fix.** Those limits are gone. A submit waits for a survey that has begun, says so, and keeps the result. That is the `describe` which an upgrade already called for, so an office that ran it pays nothing.
+**Fix.** `OutdatedVerdicts` lets no job start on an old verdict. A first fix dropped the limits on files, bytes and time. A second closed these:
 
-**Still open.** The job goes by the old verdict in these cases:
-
-| Case | What was weighed |
+| Case | Now |
 |---|---|
-| Its user may only read the files | He can't keep a verdict, so each night would read its input twice |
-| No task of the survey starts in five seconds, or the survey fails | A job that is submitted by day must be left to wait for the night. Refusing it would stop scripts that 0.4.0 ran |
-| A file has over 4 GB | No one task can be trusted to have room for it, and a split can't find a total |
+| The user may only read the files | They are surveyed with the job's options, and a total refuses the submit. Nothing is kept, since a reader must not set what others rely on |
+| No PC is free, or the survey fails | The submit waits, or fails |
+| A file has over 4 GB | Each split is judged, and reports its columns' sums. `SpanningTotals` joins them, and only a file that they cast doubt on is streamed through the client, which judges it as a put would. Queries gain this too |
 
-The cure for all three is a survey that the coordinator runs before the job, with sums that join across splits. It was not built.
+**Passed over, on paper.**
 
-**Test.** `OutdatedVerdictsTest` has the plan of surveys, and `KeptStateIT` a real one. `TotalsTest.soIsOneOfSeveralChunks` is expected to fail. No test of the project has more old files than the limits allowed, since that takes the old release.
+| Option | Why not |
+|---|---|
+| The job's own maps refuse a figure that is too large | Without the other splits' sums it is a guess. A sparse or heavy-tailed column would fail a sound night |
+| The coordinator joins the maps' sums at the commit | A million splits' sums in the log, and every map parses every column |
+| The job waits `--after` the survey | It would take its input hours after its submit |
 
-**Cost.** The first job on an old table that nobody has described reads it twice, once without locality, and its submit waits for that even with `--detach`. On 60 TB that would probably miss the night. It wasn't timed.
+**Still open; the fix failed here.** A split reports only its largest and its last figure. So in a file of over 4 GB, a subtotal is missed if it is neither, has no label that a split knows, and has terms in an earlier split.
+That takes a column whose sum stays near zero, such as a ledger's. Testing every row needs the earlier splits' sums first, which is a second reading of all files.
+`SpanningTotalsTest.norIsASubtotalThatIsSmallerThanARecord` shows it, and is expected to fail.
+
+**Tests.** `OldVerdictsIT`; `SpanningTotalsTest` compares the splits with a put on seven kinds of amounts. With the real 0.4.0, two files of 4.05 GB were stored: after the upgrade the one with a control total was refused and the sound one was read, for a reader and for the owner.
+
+**Cost.** The first job on an old table that nobody has described reads it twice, and a reader's does so every night until the owner runs `describe`. On 60 TB that would probably miss the night. It wasn't timed.
+A submit by day with `--detach` waits for a free PC. A false alarm streams one file through the client.
+
+**A verdict that changes under a running job** does no harm now. It can refuse a row but never changes one, and the submit has applied the new rules already.

@@ -152,15 +152,17 @@ public final class Names {
     return open(withColumns(path).setOutlines(true));
   }
 
-  /** Outlines of the files that have outdated verdicts, as far as the user may renew those. */
-  public OpenedFiles outdated(List<String> paths) throws Unreachable, InterruptedException {
+  /** Outlines of the files that have outdated verdicts: all, or those that the user may renew. */
+  public OpenedFiles outdated(List<String> paths, boolean renewable)
+      throws Unreachable, InterruptedException {
     return open(
         OpenFiles.newBuilder()
             .setPath(paths.getFirst())
             .addAllMorePaths(paths.subList(1, paths.size()))
             .setUnpacked(true)
             .setOutlines(true)
-            .setOutdated(true));
+            .setOutdated(true)
+            .setRenewable(renewable));
   }
 
   /** Those of the files there that start so, with their columns and all their chunks. */

@@ -2,19 +2,22 @@ package org.deskfarm.client.table;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.io.ByteArrayOutputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
+import org.deskfarm.engine.totals.SpanningTotals;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.FileSummary;
@@ -26,6 +29,7 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /** Has the peers find the schemas of files that are too large, or too many, to fetch. */
 record SurveyJob(Names names, Store store, Jobs jobs) {
@@ -35,8 +39,11 @@ record SurveyJob(Names names, Store store, Jobs jobs) {
   /** One task must see all of a file to find its totals, and has it on its disk meanwhile. */
   static final long WHOLE_FILE_BYTES = 4_000_000_000L;
 
-  /** Refused as CHANGED unless the path still has this version. */
-  List<FoundSchema> run(
+  /**
+   * Gives the schemas by their paths, but none for a file that only a reader of all of it can
+   * judge. Refused as CHANGED unless the path still has this version.
+   */
+  Map<String, FoundSchema> run(
       TextOptions options, String path, long version, List<NamedFile> files, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     String output = "/.schemas-" + UUID.randomUUID();
@@ -71,28 +78,59 @@ record SurveyJob(Names names, Store store, Jobs jobs) {
               + ended.getJob()
               + "`");
     }
-    var lines = new ByteArrayOutputStream();
+    // A large table has a million splits, so only one file's are held at a time.
+    Path lines = Files.createTempFile("deskfarm-survey", null);
     try {
-      var _ = store.cat(List.of(output), lines);
+      try (OutputStream out = Files.newOutputStream(lines)) {
+        var _ = store.cat(List.of(output), out);
+      } finally {
+        names.remove(output, true, true);
+      }
+      return join(files, lines);
     } finally {
-      names.remove(output, true, true);
+      Files.delete(lines);
     }
-    Map<String, List<FoundSchema>> byFile = new LinkedHashMap<>();
-    for (String line : lines.toString(US_ASCII).lines().toList()) {
-      FoundSchema split = FoundSchema.parseFrom(Base64.getDecoder().decode(line));
-      byFile.computeIfAbsent(split.getPath(), _ -> new ArrayList<>()).add(split);
+  }
+
+  /** A job with no reducers keeps the order of its input. */
+  private static Map<String, FoundSchema> join(List<NamedFile> files, Path lines)
+      throws IOException {
+    Map<String, NamedFile> wanted = new HashMap<>();
+    files.forEach(file -> wanted.put(file.getPath(), file));
+    Map<String, FoundSchema> found = new HashMap<>();
+    try (BufferedReader in = Files.newBufferedReader(lines, US_ASCII)) {
+      for (FoundSchema next = next(in); next != null; ) {
+        String path = next.getPath();
+        List<FoundSchema> splits = new ArrayList<>();
+        for (; next != null && next.getPath().equals(path); next = next(in)) {
+          splits.add(next);
+        }
+        NamedFile file = wanted.get(path);
+        if (file != null && !needsWholeReading(file, splits)) {
+          found.put(path, join(file, splits));
+        }
+      }
     }
-    return files.stream()
-        .map(file -> join(file, Objects.requireNonNull(byFile.get(file.getPath()))))
-        .toList();
+    return found;
+  }
+
+  private static @Nullable FoundSchema next(BufferedReader in) throws IOException {
+    String line = in.readLine();
+    return line == null ? null : FoundSchema.parseFrom(Base64.getDecoder().decode(line));
+  }
+
+  private static boolean needsWholeReading(NamedFile file, List<FoundSchema> splits) {
+    return splits.size() > 1
+        && Judgements.hasOutdatedVerdict(file.getManifest())
+        && SpanningTotals.mayBeUnlisted(splits, file.getManifest().getSummary().getVerdict());
   }
 
   private static FoundSchema join(NamedFile file, List<FoundSchema> splits) {
-    FoundSchema.Builder joined = TableSchema.ofSplits(splits).toBuilder();
+    FoundSchema.Builder joined = TableSchema.ofSplits(splits).toBuilder().clearSums();
     FileSummary.Builder summary = joined.getSummaryBuilder().setJudge(Judgements.VERSION);
     FileVerdict ofPut = file.getManifest().getSummary().getVerdict();
     if (splits.size() > 1 && ofPut.getDelimiter() != 0) {
-      // Its put, unlike any split, saw all the rows.
+      // Its put saw all the rows, and the splits show nothing that it missed.
       summary.setVerdict(ofPut);
     }
     return joined.build();

@@ -78,8 +78,15 @@ final class Surveys {
     List<NamedFile> left =
         filled.stream().filter(file -> !found.containsKey(file.getPath())).toList();
     if (!left.isEmpty()) {
-      job.run(options, path, version, left, watcher)
-          .forEach(schema -> found.put(schema.getPath(), schema));
+      found.putAll(job.run(options, path, version, left, watcher));
+      List<NamedFile> doubtful =
+          left.stream().filter(file -> !found.containsKey(file.getPath())).toList();
+      try {
+        // No PC can be trusted to have room for one of these, but here it is only streamed.
+        judgeHere(Tables.withAllChunks(names, path, doubtful), options, found);
+      } catch (TaskException outOfReach) {
+        throw new IOException(outOfReach.getMessage(), outOfReach);
+      }
     }
     return found;
   }

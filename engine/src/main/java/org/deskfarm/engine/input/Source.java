@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.table.TableSource;
 import org.deskfarm.format.text.FileKind;
 import org.deskfarm.format.text.Head;
@@ -66,9 +67,6 @@ public final class Source {
   /** A reader judges no larger file itself, since it then reads it twice. */
   private static final long MOST_JUDGED_BYTES = 64_000_000;
 
-  /** Nor one of over this size whose verdict is merely outdated, since every job would pay. */
-  private static final long MOST_RENEWED_BYTES = 4_000_000;
-
   private final String path;
   private final long start;
   private final long size;
@@ -84,6 +82,7 @@ public final class Source {
   /** The whole file, if a reader of this source has it at hand. */
   private @Nullable Opener whole;
 
+  private boolean isPart;
   private boolean beingJudged;
   private @Nullable TextEdges edges;
 
@@ -130,9 +129,10 @@ public final class Source {
               () -> parquet(split, extents));
       source.stored = split.hasVerdict() ? split.getVerdict() : null;
       source.whole = stored.hasWholeFile(MOST_JUDGED_BYTES) ? _ -> stored.openWholeFile() : null;
-      if (split.getVerdictOutdated() && stored.hasWholeFile(MOST_RENEWED_BYTES)) {
+      if (split.getVerdictOutdated() && stored.hasWholeFile(Judgements.MOST_RENEWED_BYTES)) {
         source.stored = FileVerdict.getDefaultInstance();
       }
+      source.isPart = !split.getWholeFile();
       sources.add(source);
     }
     return sources;
@@ -245,6 +245,11 @@ public final class Source {
     source.beingJudged = true;
     source.edges = edges;
     return source;
+  }
+
+  /** Whether its file may have other splits. */
+  boolean isPart() {
+    return isPart;
   }
 
   boolean isBeingJudged() {

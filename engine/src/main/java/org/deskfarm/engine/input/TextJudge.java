@@ -51,7 +51,7 @@ final class TextJudge {
   private @Nullable String problem;
   private long rows;
 
-  private TextJudge(RowReader reader, boolean findsTypes, ChunkIndexer indexer) {
+  private TextJudge(RowReader reader, boolean findsTypes, boolean isPart, ChunkIndexer indexer) {
     this.indexer = indexer;
     this.reader = reader;
     width = reader.fieldCount();
@@ -72,7 +72,7 @@ final class TextJudge {
     surveys = new ColumnSurvey[findsTypes ? width : 0];
     Arrays.setAll(surveys, place -> new ColumnSurvey(reader.typedValue(place), declared[place]));
     indexer.start(reader, surveys);
-    totals = new TotalSearch(reader);
+    totals = new TotalSearch(reader, isPart);
     notes = new Footnotes(reader);
     rowNames =
         reader.header.width() == width + 1 && !reader.header.declared() ? new RowNames() : null;
@@ -110,7 +110,7 @@ final class TextJudge {
               Runtime.getRuntime().maxMemory() / HEAP_PER_RECORD_BYTE,
               1_000_000,
               Window.MAX_RECORD_BYTES);
-      var judge = new TextJudge(reader, findsTypes, indexer);
+      var judge = new TextJudge(reader, findsTypes, findsTypes && source.isPart(), indexer);
       long textLeft = LARGEST_RATIO * (Math.min(source.size(), 1L << 50) + (1 << 20));
       for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
         if (table != null) {
@@ -251,6 +251,7 @@ final class TextJudge {
       summary.addAllTextLeads(
           TextLeads.pack(Arrays.stream(surveys).mapToLong(each -> each.textLead(rows)), rows));
     }
-    return new FileSchema(columns.build(), summary.build(), problem, reader.emptyRows());
+    return new FileSchema(
+        columns.build(), summary.build(), problem, reader.emptyRows(), totals.sums());
   }
 }

@@ -8,8 +8,10 @@ import java.util.stream.Stream;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.totals.Currencies;
 import org.deskfarm.engine.totals.SeenRow;
+import org.deskfarm.engine.totals.SplitAdder;
 import org.deskfarm.engine.totals.TotalFinder;
 import org.deskfarm.format.table.Figures;
+import org.deskfarm.format.wire.ColumnSums;
 import org.deskfarm.format.wire.FileVerdict;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,10 @@ final class TotalSearch implements TotalFinder.RowTexts {
   private final RowReader reader;
   private final boolean wanted;
   private final TotalFinder finder;
+
+  /** Null unless the rows are a part of their file. */
+  private final @Nullable SplitAdder adder;
+
   private final Numbers numbers;
   private final boolean decimalComma;
   private final double[] figures;
@@ -38,11 +44,12 @@ final class TotalSearch implements TotalFinder.RowTexts {
 
   private int row;
 
-  TotalSearch(RowReader reader) {
+  TotalSearch(RowReader reader, boolean isPart) {
     this.reader = reader;
     int width = reader.fieldCount();
     wanted = width > 0 && TotalCheck.isNeeded(reader.options);
     finder = new TotalFinder(wanted ? width : 0);
+    adder = isPart ? new SplitAdder(width) : null;
     decimalComma = wanted && hasDecimalComma(reader);
     numbers = new Numbers(decimalComma ? "," : ".");
     figures = new double[width];
@@ -63,6 +70,9 @@ final class TotalSearch implements TotalFinder.RowTexts {
     for (int place : finder.summedColumns()) {
       figures[place] = amount(reader.rawField(place));
       any |= !Double.isNaN(figures[place]);
+    }
+    if (adder != null) {
+      adder.add(figures, finder.summedColumns(), reader.window.line);
     }
     finder.add(figures, this);
     if (any) {
@@ -91,6 +101,9 @@ final class TotalSearch implements TotalFinder.RowTexts {
             column != null
                 ? Numbers.quotient(column.values()[row], column.scale())
                 : amount(rows.moveTo(row).rawField(place));
+      }
+      if (adder != null) {
+        adder.add(figures, places, rows.moveTo(row).lineNumber());
       }
       finder.add(figures, this);
     }
@@ -129,6 +142,10 @@ final class TotalSearch implements TotalFinder.RowTexts {
     return hasMarks ? verdict.setDecimalComma(decimalComma) : verdict;
   }
 
+  List<ColumnSums> sums() {
+    return adder == null ? List.of() : adder.finish();
+  }
+
   private SeenRow copy(TableRows rows, int index) {
     return new SeenRow(figures.length).copy(rows.moveTo(index).lineNumber(), rows::rawField);
   }
@@ -158,6 +175,9 @@ final class TotalSearch implements TotalFinder.RowTexts {
   private void follow(long line) {
     if (nextLine != 0 && line != nextLine) {
       finder.gap();
+      if (adder != null) {
+        adder.gap();
+      }
     }
     nextLine = reader.window.nextLine;
   }

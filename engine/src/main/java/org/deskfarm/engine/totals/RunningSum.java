@@ -108,7 +108,7 @@ final class RunningSum {
     double bits = evidence(figure, span / levels, count, size - since.size <= 2 * Math.abs(span));
     // Ledgers book an amount again, after others that cancel out.
     for (long term = terms - Math.min(count, RECENT - 1); term < terms && bits > 0; term++) {
-      if (Math.abs(recent[(int) term & (RECENT - 1)] - figure) <= noise()) {
+      if (Math.abs(recent[(int) term & (RECENT - 1)] - figure) <= noise(size)) {
         return 0;
       }
     }
@@ -125,13 +125,8 @@ final class RunningSum {
 
   private double evidence(double figure, double expected, long count, boolean growing) {
     double error = Math.abs(expected - figure);
-    boolean exact = error <= noise();
-    // Four standard deviations of the terms' rounding. A total may also have fewer decimals.
-    double rounding = Math.max(1.2 * Math.sqrt(count + 1.0) * unit(), figure % 1 == 0 ? 0.5 : 0);
-    if (count < 1
-        || figure == 0
-        || !(exact
-            || (count > 1 && error <= Math.min(rounding, MOST_ROUNDING * Math.abs(figure))))) {
+    boolean exact = error <= noise(size);
+    if (count < 1 || figure == 0 || !(exact || isWithinRounding(figure, error, count, unit()))) {
       return NO_MATCH;
     } else if (count == 1 || continuesDoubling(figure)) {
       return 0;
@@ -141,6 +136,12 @@ final class RunningSum {
     // that wanders about zero is met again and again.
     double rarity = growing ? Math.min((double) count * count - 3, 2.0 * count) : 1.0 / count;
     return Math.max(0, log2(outcomes * rarity));
+  }
+
+  static boolean isWithinRounding(double figure, double error, long terms, double unit) {
+    // Four standard deviations of the terms' rounding. A total may also have fewer decimals.
+    double rounding = Math.max(1.2 * Math.sqrt(terms + 1.0) * unit, figure % 1 == 0 ? 0.5 : 0);
+    return terms > 1 && error <= Math.min(rounding, MOST_ROUNDING * Math.abs(figure));
   }
 
   /** In 1, 1, 2, 4, 8, as reinsurance layers go, each is the sum of those before it. */
@@ -162,7 +163,7 @@ final class RunningSum {
     return Math.log(value) / Math.log(2);
   }
 
-  private double noise() {
+  static double noise(double size) {
     return NOISE * size;
   }
 

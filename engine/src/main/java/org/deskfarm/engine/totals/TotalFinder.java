@@ -51,7 +51,7 @@ public final class TotalFinder {
   private static final int TERMS_ANYWHERE = 100;
 
   static final int MOST_LEVELS = 4;
-  private static final int SAMPLE_ROWS = 256;
+  static final int SAMPLE_ROWS = 256;
   private static final int LABEL_COLUMNS = 16;
 
   // The places in `starts`. Those up to MOST_LEVELS follow the latest total of so many levels, and

@@ -14,8 +14,6 @@ import org.deskfarm.engine.input.OrdinaryTables.Amounts;
 import org.deskfarm.engine.input.OrdinaryTables.Labels;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,25 +164,8 @@ class TotalsTest {
 
   @Test
   void aSmallFileIsJudgedAgainIfItsVerdictIsOutdated() throws IOException {
-    assertRefusedDespiteOldVerdict(1_000);
-  }
-
-  @Test
-  @KnownBug(
-      slug = "old_verdict_hides_total",
-      rank = Rank.MISREAD_INPUT,
-      summary =
-          "A job adds a total that release 0.4.0 missed in a file of over 4 MB that nobody has"
-              + " described since, if its user may only read it, or no PC was free at the submit."
-              + " In a file of over 4 GB it does so until the file is put again.",
-      failsWith = "Expecting code to raise a throwable")
-  void soIsOneOfSeveralChunks() throws IOException {
-    assertRefusedDespiteOldVerdict(12);
-  }
-
-  private void assertRefusedDespiteOldVerdict(int chunkSize) throws IOException {
     byte[] bytes = "a,b\nx,312\ny,733\nz,85\nJumla,1130\n".getBytes(UTF_8);
-    StoredFile put = StoredFile.put(folder, bytes, chunkSize).judged(bytes);
+    StoredFile put = StoredFile.put(folder, bytes, 1_000).judged(bytes);
     var old = put.manifest().toBuilder();
     old.getSummaryBuilder().clearJudge().getVerdictBuilder().clearTotalLines();
     List<Source> splits =

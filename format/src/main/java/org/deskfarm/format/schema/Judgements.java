@@ -1,6 +1,8 @@
 package org.deskfarm.format.schema;
 
+import java.util.List;
 import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.FileVerdict;
 import org.deskfarm.format.wire.FoundSchema;
 import org.deskfarm.format.wire.Manifest;
 import org.deskfarm.format.wire.ManifestOrBuilder;
@@ -12,6 +14,9 @@ import org.deskfarm.format.wire.ManifestOrBuilder;
 public final class Judgements {
   /** Raise it in any release that may give some file other types, ranges or another verdict. */
   public static final int VERSION = 1;
+
+  /** A map judges a file of one chunk and up to this size itself, if its verdict is outdated. */
+  public static final long MOST_RENEWED_BYTES = 4_000_000;
 
   private Judgements() {}
 
@@ -26,6 +31,18 @@ public final class Judgements {
   /** Whether jobs go by a verdict of earlier rules. */
   public static boolean hasOutdatedVerdict(ManifestOrBuilder file) {
     return file.getSummary().getVerdict().getDelimiter() != 0 && !isCurrent(file);
+  }
+
+  /** The totals and notes of one verdict that another lacks. */
+  public static FileVerdict unlisted(FileVerdict found, FileVerdict listed) {
+    return FileVerdict.newBuilder()
+        .addAllTotalLines(without(found.getTotalLinesList(), listed.getTotalLinesList()))
+        .addAllNoteLines(without(found.getNoteLinesList(), listed.getNoteLinesList()))
+        .build();
+  }
+
+  private static List<Long> without(List<Long> lines, List<Long> others) {
+    return lines.stream().filter(line -> !others.contains(line)).toList();
   }
 
   /**

@@ -65,10 +65,13 @@ public final class Reads {
       String base = matches.isEmpty() ? Paths.ROOT : Selection.base(each, matches.firstKey());
       opened.setBase(base).setFolder(requireNonNull(names.findReadable(base)).isFolder());
     }
-    FileList found =
+    FileList all = files.build();
+    FileList asked =
         request.getOutdated()
-            ? renewable(files.build(), names, names.clearance(user))
-            : files.build();
+            ? all.only(file -> Judgements.hasOutdatedVerdict(all.manifest(file).head()))
+            : all;
+    FileList found =
+        request.getRenewable() ? renewable(asked, names, names.clearance(user)) : asked;
     Set<Long> starts = Set.copyOf(request.getStartsList());
     boolean outlines = request.getOutlines() && found.chunks() > FEW_CHUNKS;
     return new FilePages(
@@ -125,10 +128,9 @@ public final class Reads {
   private static FileList renewable(FileList files, Namespace names, Clearance clearance) {
     return files.only(
         file ->
-            Judgements.hasOutdatedVerdict(files.manifest(file).head())
-                && (names.snapshots.holding(files.path(file)) != null
-                    ? clearance.governs(files.node(file).owner)
-                    : clearance.writes(clearance.audienceAt(files.path(file)))));
+            names.snapshots.holding(files.path(file)) != null
+                ? clearance.governs(files.node(file).owner)
+                : clearance.writes(clearance.audienceAt(files.path(file))));
   }
 
   /** The files under a folder, without their keys. There are none if nothing has the name. */
