@@ -55,8 +55,8 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | Notices are made inside `apply` | not tried | |
 | A new leader cuts all queries in one turn | only slow | Run. A draft that spread the cuts by their budget still did nine tenths of the work in one turn, and was dropped |
 | `JobInput.fileStarts` has no checksum | fixed | Run, with the fix only. [The page](bugs/damaged_split_table_goes_unseen.md) |
-| `Inode.revise` changes a verdict under running jobs | not tried | Read: real. Later splits of a file from 0.4.0 go by the new verdict |
-| Jobs on over 4 GB of 0.4.0's files go by its totals | not tried | |
+| `Inode.revise` changes a verdict under running jobs | no bug | Read. A verdict can refuse a row but never changes one, and [the submit now applies the new rules first](bugs/old_verdict_hides_total.md) |
+| Jobs on over 4 GB of 0.4.0's files go by its totals | open | Run, after a real upgrade. Fixed but for a subtotal that is smaller than a record beside it: `SpanningTotalsTest.norIsASubtotalThatIsSmallerThanARecord`, and [the page](bugs/old_verdict_hides_total.md) |
 | `Peer.close` stops no attempt | not tried | Read: only clusters inside one process run tasks, close a peer and carry on |
 | Two spellings of an output and its state | fixed | Run. [The page](bugs/state_and_output_spelt_two_ways.md) |
 | Long listings push each other out | fixed | Run. [The page](bugs/long_listings_push_each_other_out.md) |

@@ -86,17 +86,13 @@ class SpanningTotalsTest {
       rank = Rank.MISREAD_INPUT,
       summary =
           "In a file of over 4 GB that release 0.4.0 stored, a subtotal that it missed is still"
-              + " added if a record near it is larger, as in a ledger, and its terms lie in several"
-              + " chunks. Putting the file again finds it.",
+              + " added if a record in its chunk is larger, as in a ledger, and its terms lie in"
+              + " several chunks. Putting the file again finds it.",
       failsWith = "subtotals are doubted")
   void norIsASubtotalThatIsSmallerThanARecord() throws IOException {
-    var random = new Random(3);
-    for (int draw = 0; draw < 60; draw++) {
-      String file = table(random, Amounts.LEDGER, 2, "Jumla");
-      if (!OrdinaryTables.totalsIn(file).isEmpty()) {
-        assertThat(isDoubted(file, List.of())).as("subtotals are doubted").isTrue();
-      }
-    }
+    String file = table(new Random(3), Amounts.CLAIMS, 1, "Jumla") + "C1,900000000.00\nC2,7.25\n";
+    assertThat(OrdinaryTables.totalsIn(file)).containsExactly(ROWS + 2L);
+    assertThat(isDoubted(file, List.of())).as("subtotals are doubted").isTrue();
   }
 
   private static String table(Random random, Amounts amounts, int groups, @Nullable String label) {
