@@ -102,6 +102,8 @@ public final class Reconciler {
             .anyMatch(lease -> catalogue.leases.breadth(lease.getKey()) < lease.getValue())) {
       askForInventory();
     } else if (difference == excused) {
+      // The disk has only what is excused beyond the catalogue, so other trimmed copies are gone.
+      trimmed.retainAll(member.strays);
       agree();
     } else if (!member.reconciled
         || now - mismatchChangedAt

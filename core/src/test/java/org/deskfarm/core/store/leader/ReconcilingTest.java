@@ -210,4 +210,19 @@ class ReconcilingTest {
     other.recovered(office.loop.random());
     assertThat(other.openLease()).isNotEqualTo(office.catalogue.openLease());
   }
+
+  @Test
+  void aPeerThatHoldsPartOfAnUnfinishedPutTakesBackWhatWasTrimmedFromIt() {
+    office.write(ObjectIds.first(office.catalogue.openLease()), office.peers);
+    office.run(10_000);
+    long id = office.store(Purpose.FILE, office.peers);
+    office.run(60_000);
+    List<FakePeer> kept = office.holders(id);
+    assertThat(kept).hasSizeLessThan(office.peers.size());
+
+    kept.subList(1, kept.size()).forEach(FakePeer::leave);
+    office.run(60_000);
+
+    assertThat(office.holders(id)).filteredOn(peer -> peer.up).hasSizeGreaterThan(1);
+  }
 }
