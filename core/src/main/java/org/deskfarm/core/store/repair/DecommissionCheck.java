@@ -4,12 +4,15 @@ import static org.deskfarm.format.Replication.COPIES;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.deskfarm.core.env.Loop;
@@ -49,10 +52,15 @@ public final class DecommissionCheck {
 
   private static final class Handover {
     final Long2ObjectMap<Readers> objects = new Long2ObjectOpenHashMap<>();
+    final Map<Member, LongSet> heldAtFirst = new HashMap<>();
     @Nullable TagHandover tags;
     long askedAt;
     long lacking;
     long recountAt = Long.MIN_VALUE;
+
+    boolean wasHeldAtFirst(long id) {
+      return heldAtFirst.values().stream().anyMatch(held -> held.contains(id));
+    }
   }
 
   private final Loop loop;
@@ -117,7 +125,7 @@ public final class DecommissionCheck {
     if (wanting > 0) {
       return Reliance.newBuilder().setShortOfCopies(wanting).build();
     }
-    Reliance tags = tags(handover, List.of(peer), COPIES);
+    Reliance tags = tags(handover, List.of(peer), COPIES, _ -> true);
     return Reliance.newBuilder()
         .setShortOfCopies(tags.getShortOfCopies() + tags.getUnread())
         .setOfTags(true)
@@ -128,7 +136,8 @@ public final class DecommissionCheck {
    * For a revocation, which is refused if the peers have every copy of something, or of its tag.
    * Another copy of each is read first, so that the catalogue no longer lists those that have
    * rotted. A peer that is absent may have been stolen, and is not kept waiting for that, once it
-   * is known to be absent.
+   * is known to be absent. What a peer is given meanwhile has just been written or read elsewhere,
+   * and reading that too would never end.
    */
   public Reliance ofRevoked(List<String> names, Map<Long, List<PeerRecord>> unnamed) {
     List<PeerRecord> leaving =
@@ -140,6 +149,9 @@ public final class DecommissionCheck {
             + lackingSoundCopies(unnamed, 1, handover);
     long only = 0;
     for (Member member : members.reconciled(leaving)) {
+      LongSet old =
+          handover.heldAtFirst.computeIfAbsent(
+              member, _ -> new LongOpenHashSet(table.objectsOf(member.peer)));
       for (long id : table.objectsOf(member.peer)) {
         if (servesOnlyItsGroup(id)) {
           only +=
@@ -154,7 +166,7 @@ public final class DecommissionCheck {
           List<PeerRecord> others = table.holders(id);
           others.removeAll(leaving);
           Readers readers = handover.objects.computeIfAbsent(id, _ -> new Readers());
-          if (read(id, readers, others, 1)) {
+          if (old.contains(id) && read(id, readers, others, 1)) {
             unread++;
           } else if (readers.sound.isEmpty() && restsOnAbsentHolders(id, others, without)) {
             only++;
@@ -175,15 +187,16 @@ public final class DecommissionCheck {
     }
     List<PeerRecord> present = leaving.stream().filter(members::counts).toList();
     return unread + only == 0 && !present.isEmpty()
-        ? tags(handover, present, 1)
+        ? tags(handover, present, 1, handover::wasHeldAtFirst)
         : Reliance.newBuilder().setUnread(unread).setShortOfCopies(only).build();
   }
 
-  private Reliance tags(Handover handover, List<PeerRecord> leaving, int copies) {
+  private Reliance tags(
+      Handover handover, List<PeerRecord> leaving, int copies, LongPredicate matters) {
     if (handover.tags == null) {
       handover.tags = new TagHandover(table, members, relay, leaving, copies);
     }
-    return handover.tags.ask();
+    return handover.tags.ask(matters);
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
@@ -36,9 +37,16 @@ final class TagHandover {
     this.copies = copies;
   }
 
-  /** How many tags were on too few others in the last round, or have yet to be tried. */
-  Reliance ask() {
-    long awaited = leaving.stream().flatMapToLong(this::objectsOf).filter(this::isAwaited).count();
+  /**
+   * How many tags were on too few others in the last round, or have yet to be tried. Only an object
+   * that {@code matters} is worth another round.
+   */
+  Reliance ask(LongPredicate matters) {
+    long awaited =
+        leaving.stream()
+            .flatMapToLong(this::objectsOf)
+            .filter(matters.and(this::isAwaited))
+            .count();
     if (!busy && (!anyRoundOver || awaited + lacking > 0)) {
       busy = true;
       list(

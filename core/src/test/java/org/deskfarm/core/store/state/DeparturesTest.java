@@ -342,4 +342,35 @@ class DeparturesTest {
     var question = AccessRequest.newBuilder().setRelianceOn(peer.name);
     return office.awaitHandover(question, 120_000).getShortOfCopies();
   }
+
+  @Test
+  void aRevocationDoesNotWaitForWhatIsStoredMeanwhile() {
+    var office = new FakeOffice(3, 1);
+    office.putProtected("/claims", 1);
+    var revocation = AccessRequest.newBuilder().addToRevoke("0");
+    List<Reliance> answers = new ArrayList<>();
+
+    for (int poll = 0; poll < 10; poll++) {
+      office.put("/more" + poll, 1);
+      answers.add(office.awaitHandover(revocation, 0));
+      office.run(500);
+    }
+
+    assertThat(answers.getFirst().getUnread()).isPositive();
+    assertThat(answers.getLast()).isEqualTo(Reliance.getDefaultInstance());
+  }
+
+  @Test
+  void butIsRefusedIfTheOtherHoldersOfThatHaveLeft() {
+    var office = new FakeOffice(5, 1);
+    office.peers.forEach(peer -> peer.failsAcquires = true);
+    var revocation = AccessRequest.newBuilder().addToRevoke("0");
+    office.awaitHandover(revocation, 0);
+
+    office.store(Purpose.FILE, office.peers.subList(0, 3));
+    office.peers.subList(1, 3).forEach(FakePeer::leave);
+    office.run(5_000);
+
+    assertThat(office.awaitHandover(revocation, 0).getShortOfCopies()).isOne();
+  }
 }
