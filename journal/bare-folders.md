@@ -2,25 +2,40 @@
 
 ## The problem
 
-`sync --delete` must trash what retention or a new export has removed, and not what an absent share hides. Two rules went by names, and testers beat both, since an export writes the same names into the bare mount point.
+`sync --delete` must trash what retention or a new export has removed, and not what an absent share hides. Two rules went by names and a third by amounts, and testers beat them all, since an export can write anything into the bare mount point.
 
-## The rule
+## What is remembered
 
-A folder that lacks stored files needs a witness: a stored file, not empty, whose version in the source is as it was stamped. Nothing that is written into a mount point can have that version.
+Each stored file has a `place`: a digest of the mount point that it lay below, and one of its own folder. It is in the store, so any PC has it, and it goes when the file does.
 
-Without one, what is there must be able to stand for what is gone: as many days, and for undated files as many files or half their bytes. The half is a choice: it lets an export come in fewer parts and shrink somewhat.
+A folder that lacks stored files passes if it has a witness: a stored file, not empty, whose version in the source is as it was stamped. Nothing that is written into a mount point can have that version. Without one:
 
-A sync without `--delete` judges folders too, and notes on each file from a bare one that it is a stray. Strays count for nothing later. The note is a bit that is folded into the stamp, so no format changes. It is cleared, after a comparison of bytes, once the folder passes or `--mounted` vouches for it.
+1. **A mount point that is one no longer** is held back, whatever it has, and even if it has gone. Nothing is counted.
+2. **The very folder that had the files** has really lost them. It goes by inode and time of creation, since ext4 gives a new folder the inode that it has just freed.
+3. **A day's or a month's folder** passes, since retention leaves those behind, and a real share there comes under 1. An empty year doesn't: it may be an archive that 0.4.0 loaded.
+4. **Any other** needs a new export that can stand for what is gone: as many days, and for undated files as many files or half their bytes.
 
-| Weighed | Why not |
+The counting of 4 was to go, and had to stay. It is all that protects files stored by 0.4.0, a container's view of a share, and a folder that is swapped by a rename. So did the note of a *stray*, which a sync without `--delete` folds into the stamp of each file from a doubted folder. A stray counts for nothing until the folder passes, or `--mounted` vouches for it.
+
+| To know a mount point by | Why not |
 |---|---|
-| Remember which folders were other file systems | It differs between PCs, knows nothing of files stored earlier, and misses a share that is swapped by a rename |
-| Remember each folder's inode | Spark removes a folder and makes it again at each export |
+| Its device's number | Linux deals those of NFS and tmpfs anew at each mount, and a folder that is bound from the same disk has no other |
+| Its device's name, or its server's | `/dev/sdb` changes with a restart, and PCs spell servers differently |
+| Its whole path | Another PC would not know it |
+| Its height above the file alone | A source that moves deeper into its disk would be refused |
+| Its name in the source | It may lie above the source or behind a link, and a day may be synced alone |
+| **Its last name and its height** (chosen) | A PC that calls it something else has only 4, until it has stored a file itself |
+
+| Also weighed | Why not |
+|---|---|
+| Doubt every folder that has a new inode | Spark removes a folder and makes it again at each export |
 | Believe only a survivor that was stored before the lost files | Under retention every survivor is newer |
 | Hold a folder back if it loses days that others keep, and believe `_SUCCESS` (built, then replaced) | It misses a lone share, undated files and the top of the source, and Spark appends with that mark too |
 | Refuse to remove more than some part of a folder | It refuses a shorter retention, which a witness proves sound |
+| Give unchanged files their places at the first sync | It is a commit for every file, by users who may not write them all |
 
 ## The cost
 
-A mount point that is given as much as its share had passes: one day for one day, or one undated file for two of its size. A source that was copied anew and cut to under half needs `--mounted`. So does the first `--delete` of a source whose files are moved out once they are stored.
-It has not been timed. Each listing now looks through the files of every folder, once for each level, if any stored file is missing.
+Each file takes 8 bytes more on a seat, and 10 in a snapshot. A share that is retired or becomes a plain folder needs `--mounted` once. So does a source that was copied anew and cut to under half. [A folder that was never seen as a mount point](bugs/sync_delete_trashes_share_behind_full_mount_point.md) can still be lost.
+
+It has not been timed. If any stored file is missing, each listing looks through all files once for each level, and at each folder's real path and attributes. Bind mounts on Linux are tested; NFS, SMB, Windows and macOS are not.

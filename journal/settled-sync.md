@@ -5,9 +5,14 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | Item | Outcome | Why, and the test or page |
 |---|---|---|
 | `--delete` and a bare mount point with a batch, a rewritten file or stored days | fixed | Run. [The page](bugs/sync_delete_still_trashes_unmounted_share.md) |
-| A bare mount point that was given about as much as its share had | open | Run. [The page](bugs/sync_delete_trashes_share_behind_full_mount_point.md) |
+| A real mount point that was given as much as its share had, or rewritten files | fixed | Run, with bind mounts. [The page](bugs/rewritten_file_stands_for_unmounted_history.md) |
+| A day that was synced alone vouches for a bare mount point | fixed | Run. [The page](bugs/day_synced_alone_vouches_for_bare_mount.md) |
+| A mount point that vanishes with its share | fixed | Run. [The page](bugs/sync_delete_trashes_share_whose_mount_point_vanishes.md) |
+| An emptied month, day or folder of pending files exits 1 | fixed | Run. [The page](bugs/retention_leftover_folder_stops_nightly_sync.md) |
+| An undated folder that is made anew with under half its bytes is refused | no bug | Run. It has two readings, and the refusal names `--mounted`. [The manual](../docs/sync.md#unmounted-shares) |
+| A folder that was never seen as a mount point, and was given as much as it lacks | open | Run. [The page](bugs/sync_delete_trashes_share_behind_full_mount_point.md) |
 | `--links skip` keeps `current` and not the dated link | fixed | Run. [The page](bugs/links_skip_counts_hidden_copy_twice.md) |
 | An added option, a longer `--types` or a new name costs a day its own options | fixed | Run. [The page](bugs/added_option_overwrites_days_own_format.md) |
-| A correction in parts is refused | fixed | Run. `WholeDaysIT.evenIfEachPartHasOneDay`. Files that 0.4.0 stored need `--drop-options` |
+| A correction in parts is refused | fixed | Run. `OwnOptionsIT.evenIfEachPartHasOneDay`. Files that 0.4.0 stored need `--drop-options` |
 | Holes in a small gzip, or in a table of any name | fixed | Earlier. Run: `WholeDaysIT.aHoleIsFoundInAnyTable` |
 | A failed read waits for memory | fixed | Earlier. Read: `CrewTest.aFailureEndsTheWaitForALoan` |

@@ -8,7 +8,7 @@
 
 **Fix.** A file's stamp notes how far below the sync's top it lay. `OwnOptions` lets a value be overwritten only if all stored files are read alike, or if stamps show that syncs of this whole folder gave them their options. A file from a sync of a smaller folder always keeps its own. One that `--delete` would remove speaks for the new files of its day, or of its folder if it has no date.
 
-**Test.** In `WholeDaysIT`, from `alsoIfTheSyncGainsAnOptionOrTheDayANewName` to `anUndatedFolderKeepsItsOptionsUnderANewName`.
+**Test.** In `OwnOptionsIT`, from `alsoIfTheSyncGainsAnOptionOrTheDayANewName` to `anUndatedFolderKeepsItsOptionsUnderANewName`.
 
 **Cost.** A correction needs `--drop-options` if the days were synced one by one, or if some have other options. So does its second part, or its repeat, if the files have changed or were stored by `put` or by 0.4.0. A release up to 0.4.0 doesn't know such a stamp, and compares the bytes.
 

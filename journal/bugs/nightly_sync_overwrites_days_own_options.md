@@ -8,7 +8,7 @@
 
 **Fix.** If other stored files already have the given options, a file with other values is named and left alone, unless `--drop-options` is given.
 
-**Test.** `WholeDaysIT.aDayKeepsTheOptionsThatItWasGivenAlone`.
+**Test.** `OwnOptionsIT.aDayKeepsTheOptionsThatItWasGivenAlone`.
 
 **Cost.** The nightly sync exits 1 while its source has such a day. A correction of all files needs `--drop-options` once it has been interrupted, or under `--part`.
 

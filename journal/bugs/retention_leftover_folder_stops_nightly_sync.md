@@ -1,13 +1,13 @@
-# An emptied month's folder stopped every night's load
+# A folder that retention had emptied stopped every night's load
 
 **Found by** a model, as tester of a change.
 
-**How it showed.** In a source of `YYYY/MM/DD`, retention left `2026/04` empty. From then on `sync --delete` stored no day. 0.4.0 loads them.
+**How it showed.** In a source of `YYYY/MM/DD`, retention left `2026/04` empty. From then on `sync --delete` stored no day. An emptied day, or a folder of pending files, made it exit 1 each night. 0.4.0 loads them all.
 
-**Cause.** An undated folder that [may be a bare mount point](../bare-folders.md) held back every day, and a month is no day.
+**Cause.** Any emptied folder was taken for [a bare mount point](../bare-folders.md).
 
-**Fix.** It holds back every day only if its lost files have their dates within it, as a branch's share has.
+**Fix.** The folders of days and months are doubted only if they were mount points. Nor is the very folder that had the files. A doubted folder holds back every day only if its lost files have their dates within it, as a branch's share has.
 
-**Test.** `WholeDaysIT.anEmptiedMonthHoldsBackNoOtherDay`.
+**Tests.** `BareFoldersIT.retentionMayLeaveTheFoldersOfDaysAndMonthsBehind`, `theVeryFolderThatHadTheFilesMayBeEmptied` and `butAnEmptyYearMayBeAnArchivesMountPoint`.
 
-**Cost.** The command still exits 1, and keeps that folder's stored files, until the folder is removed or named by `--mounted`. So the tester's script, which wants status 0, still fails.
+**Cost.** An undated folder that is made anew with fewer files and under half the bytes still needs `--mounted`, since a swapped folder looks just so. That is the last of the tester's four cases, so the script still fails. So does an emptied undated folder whose files 0.4.0 stored, or whose file system keeps no times of creation.

@@ -1,11 +1,13 @@
-# Files that are written again stand for an unmounted share's history
+# Files that were written again stood for an unmounted share's history
 
-**Open.** Found by a model, as tester of a change. 0.4.0 has it too.
+**Found by** a model, as tester of a change. 0.4.0 has it too.
 
 **How it showed.** An export rewrote its last 7 days into a bare mount point, and `sync --delete` trashed the 7 before them. So did a large `customers.csv` beside 20 batches.
 
-**Cause.** `BareFolders` counts a rewritten file as a replacement for lost ones.
+**Cause.** `BareFolders` counted a rewritten file as a replacement for lost ones.
 
-**Why it is open.** Counting it only against its own earlier version was tried. That refused a sound source in `SyncIT.aSourceThatIsNotMountedRemovesNothing`, and was undone. Remembering which folders were mount points is untried.
+**Fix.** Files [remember their mount point](../bare-folders.md), and nothing stands for a share that is away. The tester's script mounts nothing, but renames a plain folder, and still fails: that is [the bug that stays open](sync_delete_trashes_share_behind_full_mount_point.md).
 
-**Test.** `WholeDaysIT.daysThatAreWrittenAgainDoNotStandForEarlierOnes`, expected to fail.
+**What failed.** Counting a file only against its own earlier version refused a sound source in `SyncIT.aSourceThatIsNotMountedRemovesNothing`, and was undone.
+
+**Test.** `MountPointsIT.nothingThatIsWrittenIntoAMountPointStandsForItsShare`. It replaces a test that deleted a file and rewrote another in place, which is plain retention.

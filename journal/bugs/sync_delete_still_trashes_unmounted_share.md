@@ -8,6 +8,6 @@
 
 **Fix.** [Only a stored file that is untouched is proof](../bare-folders.md), and not one that was stored from the bare folder. `--mounted` settles a doubt.
 
-**Test.** `WholeDaysIT.norDoesOneThatHasOnlyTonightsBatch`, `norDoesOneThatHasAFileWhichIsWrittenEveryNight` and `norDoesOneWhoseDaysWereStoredWhileTheShareWasAway`.
+**Test.** `BareFoldersIT.norDoesOneThatHasOnlyTonightsBatch`, `norDoesOneThatHasAFileWhichIsWrittenEveryNight` and `norDoesOneWhoseDaysWereStoredWhileTheShareWasAway`.
 
 **Cost.** A folder that was written anew with much less in it needs `--mounted` once.

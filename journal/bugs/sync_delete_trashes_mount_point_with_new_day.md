@@ -8,6 +8,6 @@
 
 **Fix.** A folder with none of its stored files must have as many days as it had, and a file that could be one of its tables.
 
-**Test.** `WholeDaysIT.norDoesAMountPointThatHasOnlyTonightsDay` and `norDoesOneThatHasOnlyAMarker`.
+**Test.** `BareFoldersIT.norDoesAMountPointThatHasOnlyTonightsDay` and `norDoesOneThatHasOnlyAMarker`.
 
 **Cost.** A folder whose days were all replaced by fewer needs `deskfarm rm`. An undated table written into a bare mount point still passes for a new export, which it may be.

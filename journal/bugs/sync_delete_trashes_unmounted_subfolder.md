@@ -8,6 +8,6 @@
 
 **Fix.** A folder that is there but has no data, or had days and has none, is a bad folder. The whole source's test was not reused: it would refuse a day that is exported again in fewer parts with new names. See [A day is one export](../whole-days.md).
 
-**Test.** `WholeDaysIT.anEmptyMountPointRemovesNothing`.
+**Test.** `BareFoldersIT.anEmptyMountPointRemovesNothing`.
 
 **Cost.** An emptied folder looks just the same, so it must be removed too. Without `--delete`, an empty folder is still taken for a region with nothing new.

@@ -1,9 +1,10 @@
 package org.deskfarm.client.put;
 
 import java.io.IOException;
-import java.util.OptionalLong;
 import org.deskfarm.engine.input.Ending;
 import org.deskfarm.format.wire.CommitPut;
+import org.deskfarm.format.wire.StampedFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a put one that merges its files into a folder. A bad file then doesn't end it. Any thread
@@ -26,6 +27,6 @@ public interface Merging {
    */
   CommitPut.Builder settle() throws IOException, InterruptedException;
 
-  /** After that: the stamp of a file that is to be committed. */
-  OptionalLong stampOf(SourceFile file);
+  /** After that: the stamp and place of a file, or null if it is not to be committed. */
+  @Nullable StampedFile stampOf(SourceFile file);
 }

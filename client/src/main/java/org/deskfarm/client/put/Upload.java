@@ -11,7 +11,6 @@ import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,6 +40,7 @@ import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.PutFile;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.transfer.Transfers;
@@ -167,11 +167,14 @@ public final class Upload {
   private void commitMerge(Merging merging) throws IOException, InterruptedException {
     boolean changes = commit.getRemovedCount() + commit.getKeptCount() > 0;
     for (int number = 0; number < files.length; number++) {
-      OptionalLong stamp = merging.stampOf(source.files.get(number));
-      changes |= stamp.isPresent();
+      StampedFile stamp = merging.stampOf(source.files.get(number));
+      changes |= stamp != null;
       files[number] =
-          stamp.isPresent()
-              ? files[number].toBuilder().setStamp(stamp.getAsLong()).build()
+          stamp != null
+              ? files[number].toBuilder()
+                  .setStamp(stamp.getStamp())
+                  .setPlace(stamp.getPlace())
+                  .build()
               : LEFT_OUT;
     }
     if (changes) {

@@ -2,7 +2,9 @@ package org.deskfarm.client.sync;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -16,8 +18,8 @@ import org.deskfarm.format.wire.StampedFile;
 /**
  * The folders of a source that may be mount points without their shares. Anything can be written
  * into one, under any name, except the very file that was stored from the share. So a folder that
- * has lost files needs such a witness, or else a new export that could stand for what it lost. See
- * journal/bare-folders.md.
+ * has lost files needs such a witness. If its {@link SourcePlaces} show no share, a new export that
+ * could stand for what it lost will do too. See journal/bare-folders.md.
  */
 final class BareFolders {
   /** As the store spells them. The source's top is "". */
@@ -28,28 +30,42 @@ final class BareFolders {
    */
   final Set<String> ofEveryDay = new TreeSet<>();
 
+  /** Those that are known to have lain on a share which isn't there. They may have gone with it. */
+  final Set<String> unmounted = new TreeSet<>();
+
   /**
-   * @param folders all that the source has
-   * @param found its files, by name
+   * @param found the source's files, by name
    * @param gone the stored files that it surely lacks
    * @param mounted the user vouches for these, and all within them
    */
   BareFolders(
       StoredFolder stored,
-      Stream<String> folders,
+      SourcePlaces places,
       NavigableMap<String, SourceFile.Rereadable> found,
       NavigableMap<String, StampedFile> gone,
       Set<String> mounted) {
     if (gone.isEmpty()) {
       return;
     }
-    for (String folder : Stream.concat(Stream.of(""), folders).toList()) {
+    Set<String> formerMounts = formerMounts(stored, places, found);
+    Set<String> folders = new HashSet<>(places.folders());
+    folders.addAll(formerMounts);
+    for (String folder : folders) {
+      boolean known = formerMounts.contains(folder);
+      if (isWithin(mounted, folder)
+          || (!known && hasWitness(stored, folder, within(folder, found)))) {
+        continue;
+      }
       List<StampedFile> lost =
-          within(folder, gone).stream().filter(file -> SyncPlan.isData(file.getName())).toList();
-      if (!lost.isEmpty()
-          && !isWithin(mounted, folder)
-          && isBare(stored, within(folder, found), lost)) {
+          within(folder, gone).stream()
+              .filter(file -> SyncPlan.isData(file.getName()))
+              .filter(file -> known || !isAccountedFor(stored, places, folder, file))
+              .toList();
+      if (!lost.isEmpty() && (known || !mayReplace(stored, within(folder, found), lost))) {
         names.add(folder);
+        if (known) {
+          unmounted.add(folder);
+        }
         if (lost.stream().anyMatch(file -> isDatedWithin(stored, folder, file.getName()))) {
           ofEveryDay.add(folder);
         }
@@ -61,22 +77,73 @@ final class BareFolders {
     return !names.isEmpty() && isWithin(names, file);
   }
 
+  private static Set<String> formerMounts(
+      StoredFolder stored, SourcePlaces places, Map<String, SourceFile.Rereadable> found) {
+    Set<String> former = new HashSet<>();
+    // The file server itself has the same files, with no mount.
+    Set<String> witnessed = new HashSet<>();
+    for (StampedFile file : stored.files.values()) {
+      String folder = places.formerMount(file);
+      if (folder != null) {
+        SourceFile.Rereadable now = found.get(file.getName());
+        (now != null && now.size() > 0 && Stamp.on(file, now) != null ? witnessed : former)
+            .add(folder);
+      }
+    }
+    former.removeAll(witnessed);
+    return former;
+  }
+
+  /**
+   * Whether a file's absence casts no doubt on a folder below the top. Retention leaves the folders
+   * of days and months behind, and often makes them anew.
+   */
+  private static boolean isAccountedFor(
+      StoredFolder stored, SourcePlaces places, String folder, StampedFile file) {
+    if (folder.isEmpty()) {
+      return false;
+    }
+    String day = null;
+    for (String above = StoredFolder.parentOf(file.getName());
+        !above.isEmpty() && stored.dayOf(above) != Days.UNDATED;
+        above = StoredFolder.parentOf(above)) {
+      day = above;
+    }
+    return places.wasRemoved(file)
+        || (day != null
+            && !isDatedWithin(stored, folder, file.getName())
+            && places.folders().contains(StoredFolder.parentOf(day)));
+  }
+
   private static boolean isDatedWithin(StoredFolder stored, String folder, String file) {
     String below = folder.isEmpty() ? file : file.substring(folder.length() + 1);
     boolean byFolders = stored.dayOf(StoredFolder.parentOf(file)) != Days.UNDATED;
     return stored.dayOf(byFolders ? StoredFolder.parentOf(below) : below) != Days.UNDATED;
   }
 
-  private static boolean isBare(
+  /** A file shows nothing if its sync began further down, and so never judged this folder. */
+  private static boolean hasWitness(
+      StoredFolder stored, String folder, Collection<SourceFile.Rereadable> found) {
+    for (SourceFile.Rereadable file : found) {
+      Stamp stamp = Stamp.on(stored.files.get(file.name()), file);
+      if (stamp != null
+          && !stamp.stray()
+          && stamp.judged(folder, file.name())
+          && file.size() > 0
+          && SyncPlan.isData(file.name())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean mayReplace(
       StoredFolder stored, Collection<SourceFile.Rereadable> found, List<StampedFile> lost) {
     List<SourceFile> fresh = new ArrayList<>();
     for (SourceFile.Rereadable file : found) {
       Stamp stamp = Stamp.on(stored.files.get(file.name()), file);
       // What an earlier sync found in the bare folder shows nothing, however much has piled up.
       if (SyncPlan.isData(file.name()) && (stamp == null || !stamp.stray())) {
-        if (stamp != null && file.size() > 0) {
-          return false;
-        }
         fresh.add(file);
       }
     }
@@ -85,9 +152,9 @@ final class BareFolders {
     var has = new Extent();
     lost.forEach(file -> had.add(stored.dayOf(file.getName()), file.getSize()));
     fresh.forEach(file -> has.add(stored.dayOf(file.name()), file.size()));
-    return !has.mayReplace(had)
-        || fresh.stream()
-            .noneMatch(
+    return has.mayReplace(had)
+        && fresh.stream()
+            .anyMatch(
                 file -> Ending.isNameOfTable(file.name()) || (!onlyTables && file.size() > 0));
   }
 

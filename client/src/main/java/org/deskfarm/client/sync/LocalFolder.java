@@ -27,6 +27,7 @@ public record LocalFolder(Path root, Links links) implements SyncSource {
       throw new NotDirectoryException(root.toString());
     }
     var listing = new SourceListing();
+    listing.root = root;
     var walk =
         new FolderWalk(
             root,

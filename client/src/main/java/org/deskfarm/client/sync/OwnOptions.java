@@ -89,7 +89,7 @@ final class OwnOptions {
   private int stampedDepth(StampedFile file) {
     SourceFile.Rereadable source = found.get(file.getName());
     Stamp stamp = source == null ? null : Stamp.on(file, source);
-    return stamp == null ? 0 : stamp.depth();
+    return stamp == null || !stamp.asGiven() ? 0 : stamp.depth();
   }
 
   /** Its day, or else its folder. */

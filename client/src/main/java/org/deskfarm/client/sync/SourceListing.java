@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.SourceFile;
+import org.jspecify.annotations.Nullable;
 
 /** What one look at a sync's source found. Names are relative to its top. */
 public final class SourceListing {
@@ -25,6 +26,9 @@ public final class SourceListing {
   final Set<String> unseen = new HashSet<>();
 
   final List<Path> skippedLinks = new ArrayList<>();
+
+  /** Its top, if it lies in this PC's file system. */
+  @Nullable Path root;
 
   Set<String> allFolders() {
     return foldersOf(

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * so it can be read only while the source has that version. A bare digest notes nothing.
  *
  * @param stray it was found in one of the {@link BareFolders}
- * @param depth how far it lay below the top of the sync that gave it all its options, or 0
+ * @param asGiven that sync gave it all its options
+ * @param depth how far it lay below the top of that sync, or 0
  */
-record Stamp(boolean stray, int depth) {
+record Stamp(boolean stray, boolean asGiven, int depth) {
   private static final int MOST_DEPTH = 63;
 
   Stamp {
@@ -30,11 +31,18 @@ record Stamp(boolean stray, int depth) {
       return null;
     }
     long notes = stored.getStamp() ^ Digests.of(file.version());
-    return notes >>> 1 <= MOST_DEPTH ? new Stamp((notes & 1) == 1, (int) (notes >>> 1)) : null;
+    return notes >>> 2 <= MOST_DEPTH
+        ? new Stamp((notes & 1) != 0, (notes & 2) != 0, (int) (notes >>> 2))
+        : null;
+  }
+
+  /** Whether that sync took in all of this folder above the file, as far as is known. */
+  boolean judged(String folder, String file) {
+    return depth == 0 || depth >= depthOf(file) - depthOf(folder);
   }
 
   /** For {@code StampedFile.stamp}. */
   long of(SourceFile.Rereadable file) {
-    return Digests.of(file.version()) ^ (2L * depth + (stray ? 1 : 0));
+    return Digests.of(file.version()) ^ (4L * depth + (asGiven ? 2 : 0) + (stray ? 1 : 0));
   }
 }

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +20,7 @@ import org.deskfarm.engine.input.Ending;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.TextOptions;
+import org.jspecify.annotations.Nullable;
 
 /** One commit of a sync. Once its files have been sent, it decides which of them are sound. */
 final class SyncCommit implements Merging {
@@ -35,7 +35,7 @@ final class SyncCommit implements Merging {
   private final Map<SourceFile, Ending> flawed = new ConcurrentHashMap<>();
 
   // What is committed.
-  private final Map<SourceFile, Long> stamps = new HashMap<>();
+  private final Map<SourceFile, StampedFile> stamps = new HashMap<>();
   private final CommitPut.Builder commit = CommitPut.newBuilder();
 
   SyncCommit(SyncRun run, List<SyncStep> steps, Set<SourceFile> same) {
@@ -109,9 +109,8 @@ final class SyncCommit implements Merging {
   }
 
   @Override
-  public OptionalLong stampOf(SourceFile file) {
-    Long stamp = stamps.get(file);
-    return stamp == null ? OptionalLong.empty() : OptionalLong.of(stamp);
+  public @Nullable StampedFile stampOf(SourceFile file) {
+    return stamps.get(file);
   }
 
   /** Once it has been made. */
@@ -175,7 +174,7 @@ final class SyncCommit implements Merging {
         .forEach(file -> stamps.put(file, step.stampOf(file)));
     for (SourceFile.Rereadable file : step.due) {
       if (same.contains(file) && stamps.containsKey(file)) {
-        commit.addKept(reference(file.name()).setStamp(step.stampOf(file)));
+        commit.addKept(reference(file.name()).mergeFrom(step.stampOf(file)));
       }
     }
     // A bad file may be what a missing one is now called. A day that gets here has none.

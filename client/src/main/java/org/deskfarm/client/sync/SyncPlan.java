@@ -51,6 +51,7 @@ final class SyncPlan {
   private final Set<String> unlisted = new HashSet<>();
 
   private final OwnOptions ownOptions;
+  private final SourcePlaces places;
 
   SyncPlan(SyncSource source, StoredFolder stored, SyncOptions options) throws IOException {
     this.stored = stored;
@@ -83,8 +84,8 @@ final class SyncPlan {
     NavigableMap<String, StampedFile> gone = new TreeMap<>(stored.files);
     gone.keySet().removeIf(name -> !isGone(name));
     Set<String> mounted = options.mounted().stream().map(stored::spelling).collect(toSet());
-    var bare =
-        new BareFolders(stored, folders.stream().map(stored::spelling), files, gone, mounted);
+    places = new SourcePlaces(listing, stored);
+    var bare = new BareFolders(stored, places, files, gone, mounted);
     if (options.missing() == SyncOptions.Missing.DELETE && !mounted.contains("")) {
       holdBack(bare, source);
     }
@@ -126,7 +127,8 @@ final class SyncPlan {
     if (stamp == null || (stamp.stray() && !stray) || options.verify() || file.mayChangeUnseen()) {
       StampedFile old = stored.files.getOrDefault(file.name(), StampedFile.getDefaultInstance());
       boolean asGiven = options.put().readings().aloneReplace(old.getReading());
-      step.addDue(file, new Stamp(stray, asGiven ? Stamp.depthOf(file.name()) : 0));
+      step.addDue(
+          file, new Stamp(stray, asGiven, Stamp.depthOf(file.name())), places.of(file.name()));
     }
   }
 
@@ -212,6 +214,11 @@ final class SyncPlan {
 
   private void holdBack(BareFolders bare, SyncSource source) throws IOException {
     List<String> data = stored.files.keySet().stream().filter(SyncPlan::isData).toList();
+    if (bare.unmounted.contains("")) {
+      throw new IOException(
+          "%s is no longer on the share that its files came from, so --delete is refused. Is it mounted? If they are meant to go, add `--mounted .`"
+              .formatted(source));
+    }
     // The top may also be misspelt, so there any smaller export with other names is doubted.
     if (bare.names.contains("")
         || (data.stream().noneMatch(names::contains)
@@ -223,8 +230,13 @@ final class SyncPlan {
     for (String folder : bare.names) {
       var why =
           new IOException(
-              "the folder %1$s in %2$s has none of its earlier files as they were. Is it mounted? If they are meant to go, add `--mounted %1$s`"
-                  .formatted(folder, source));
+              "the folder %1$s in %2$s %3$s. Is it mounted? If they are meant to go, add `--mounted %1$s`"
+                  .formatted(
+                      folder,
+                      source,
+                      bare.unmounted.contains(folder)
+                          ? "is no longer on the share that its files came from"
+                          : "has none of its earlier files as they were"));
       if (bare.ofEveryDay.contains(folder)) {
         unseenFolder(folder, why);
       } else {

@@ -22,8 +22,8 @@ final class SyncStep {
   /** Those that are new, or that aren't known to be as they were stored. */
   final List<SourceFile.Rereadable> due = new ArrayList<>();
 
-  /** Of those, by name: for {@code StampedFile.stamp}. */
-  private final Map<String, Long> stamps = new HashMap<>();
+  /** Of those, by name: only their stamps and places. */
+  private final Map<String, StampedFile> stamps = new HashMap<>();
 
   final List<StampedFile> removed = new ArrayList<>();
 
@@ -40,12 +40,13 @@ final class SyncStep {
     this.key = key;
   }
 
-  void addDue(SourceFile.Rereadable file, Stamp stamp) {
+  void addDue(SourceFile.Rereadable file, Stamp stamp, long place) {
     due.add(file);
-    stamps.put(file.name(), stamp.of(file));
+    stamps.put(
+        file.name(), StampedFile.newBuilder().setStamp(stamp.of(file)).setPlace(place).build());
   }
 
-  long stampOf(SourceFile file) {
+  StampedFile stampOf(SourceFile file) {
     return Objects.requireNonNull(stamps.get(file.name()));
   }
 

@@ -1,5 +1,6 @@
 package org.deskfarm.engine.process;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Linux's table of mounts, by which one file can have several paths with no link in them. */
 final class Mounts {
@@ -37,6 +39,18 @@ final class Mounts {
 
   static Mounts ofThisProcess() throws IOException {
     return new Mounts(new String(Files.readAllBytes(TABLE), UTF_8));
+  }
+
+  /**
+   * Where this process has something mounted, but for an automounter that only waits there. They
+   * are text, since this locale may have no path for some.
+   */
+  static Set<String> points() {
+    return new String(KernelFiles.read(TABLE).getBytes(ISO_8859_1), UTF_8)
+        .lines()
+        .filter(line -> !line.contains(" - autofs "))
+        .map(line -> unescaped(line.split(" ", 6)[4]))
+        .collect(Collectors.toSet());
   }
 
   /** This process's, as they were when it first asked. */
@@ -79,12 +93,14 @@ final class Mounts {
   }
 
   private static Path path(String field) {
-    return Path.of(
-        ESCAPE
-            .matcher(field)
-            .replaceAll(
-                octal ->
-                    Matcher.quoteReplacement(
-                        Character.toString(Integer.parseInt(octal.group(1), 8)))));
+    return Path.of(unescaped(field));
+  }
+
+  private static String unescaped(String field) {
+    return ESCAPE
+        .matcher(field)
+        .replaceAll(
+            octal ->
+                Matcher.quoteReplacement(Character.toString(Integer.parseInt(octal.group(1), 8))));
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * name stays, so any number of clients can merge into one folder.
  */
 final class FolderMerge {
-  private record Restamp(Inode file, long stamp) {}
+  private record Restamp(Inode file, long stamp, long place) {}
 
   private final Namespace names;
   private final Put put;
@@ -68,7 +68,7 @@ final class FolderMerge {
         String path = Paths.tidy(prefix + file.getName());
         throw new Refused(CHANGED, path + " was changed in the store meanwhile; sync again");
       }
-      kept.add(new Restamp(spot.node(), file.getStamp()));
+      kept.add(new Restamp(spot.node(), file.getStamp(), file.getPlace()));
     }
     Spot top = stored.find(put.path());
     if (top == null) {
@@ -91,7 +91,10 @@ final class FolderMerge {
   }
 
   void apply() {
-    kept.forEach(each -> each.file.stamp = each.stamp);
+    for (Restamp each : kept) {
+      each.file.stamp = each.stamp;
+      each.file.place = each.place;
+    }
     TreeCursor.change(
         names,
         tree -> {

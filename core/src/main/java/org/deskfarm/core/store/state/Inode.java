@@ -56,6 +56,9 @@ public final class Inode {
   /** Of a file that a sync stored or compared: see {@code StampedFile.stamp}. It is in no tag. */
   long stamp;
 
+  /** Likewise: see {@code StampedFile.place}. */
+  long place;
+
   /** How many jobs have pinned this file. */
   int readers;
 
@@ -571,6 +574,7 @@ public final class Inode {
             .clearCreatedMillis()
             .clearBirth()
             .clearStamp()
+            .clearPlace()
             .clearPreparation()
             .build(),
         manifest,
@@ -602,6 +606,7 @@ public final class Inode {
             ? children.size()
             : children.values().stream().filter(child -> child.belongsIn(out)).count();
     return fact.setStamp(stamp)
+        .setPlace(place)
         .setBirth(birth)
         .setPreparation(preparation)
         .setChildren((int) saved);
@@ -623,6 +628,7 @@ public final class Inode {
     node.countColumns(fact.hasColumns()).birth = fact.getBirth();
     node.preparation = fact.getPreparation();
     node.stamp = fact.getStamp();
+    node.place = fact.getPlace();
     node.payer = fact.getPayer().isEmpty() ? node.owner : fact.getPayer().intern();
     if (fact.hasSharing()) {
       node.setSharing(fact.getSharing().toBuilder());

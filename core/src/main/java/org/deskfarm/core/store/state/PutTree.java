@@ -97,6 +97,7 @@ final class PutTree {
     Manifest manifest = manifest(number, file, part).setColumns(columns.get(source)).build();
     Inode node = Inode.file(Inode.SHARED, 0, manifest).countColumns(file.hasColumns());
     node.stamp = file.getStamp();
+    node.place = file.getPlace();
     return node;
   }
 

@@ -150,12 +150,14 @@ public final class Reads {
       @Override
       protected void add(String path, PackedManifest manifest, int from, int to) {
         if (from == 0) {
+          Inode stored = files.node(count++);
           StampedFile.Builder file =
               listed
                   .addFilesBuilder()
                   .setName(path.substring(Paths.prefix(folder).length()))
                   .setStart(manifest.start())
-                  .setStamp(files.node(count++).stamp)
+                  .setStamp(stored.stamp)
+                  .setPlace(stored.place)
                   .setSize(manifest.size())
                   .setLost(catalogue.holdings.hasLostChunk(manifest));
           Manifest.Builder head = manifest.head();
