@@ -16,13 +16,22 @@ Some signs are surely the PC's doing. Others have two readings: "command not fou
 
 `SecondOpinions` drops a doubted output as it would an attempt that was given up, so the task prefers untried PCs. It believes one only if all of these hold.
 
-- The task has run before, and this output has no more doubts, and no fewer records, than the last.
+- The task has run before, and no PC has given it fewer doubts, or as many and more records. A PC that gives two different outputs shows that the task is random, and then length proves nothing.
 - Every PC that is at work on the job has finished something. The slow one may be the only one that really computes.
-- Ten of the PCs that have run another task with no doubt have doubted this one, or three once ten have shared the same doubts of another task. If some PC has done better than another at one task, one such is among them. If no PC has been free of doubt, ten PCs have doubted the job, and two of them this task.
+- Ten PCs have run this task, and ten of the witnesses: those that have run another with fewer doubts. If some PC has done better than another at one task, one such is among them.
+- Once ten have agreed on a task, two PCs are enough for the next with the same doubts, or three if there are witnesses.
 - In a small office all PCs are enough, with those that have only just left.
 
-A task that awaits certain PCs runs on no other, and takes a slot from a job of the same or lower priority. If all who had fewer doubts have left, one of their tasks is done again, which shows whether the doubt comes from the input. If it doesn't, the job waits for them.
-The log has each winner's number of doubts, so a new leader knows those PCs too. A tool that only one PC of many has can still go unnoticed, if ten others answer before that one is asked.
+A task that awaits certain PCs runs on no other, and takes a slot from a job of the same or lower priority. If all witnesses have left, others try one of their tasks, which shows whether the doubt comes from the input. If it doesn't, the job waits for them.
+The log has each winner's number of doubts, and whether its PC had done better than another, so a new leader knows those PCs too. A tool that only one PC of many has can still go unnoticed, if ten others answer before that one is asked.
+
+The rule had grown three entries, each with its own copy of a task's case. It is now one verdict. `Opinion` compares two outputs, `DoubtedTask` keeps a task's, and `Witnesses` what each PC has shown. `FaultyPcsTest` draws offices, lacks, naps and changes of leader, and demands the whole output.
+
+| Way to stop two faulty PCs from agreeing | Verdict |
+|---|---|
+| Count ten PCs that had these doubts of any task | Keeps two runs a task. But faulty and sound PCs may word their doubts alike and never meet at one task. Not built |
+| Fail the job if equal doubts come with different outputs | Fails every random map that logs a warning. Not built |
+| **Survey one whole task for each set of doubts, and prefer the longest output** | Chosen. The tasks that run before that survey ends may each run ten times, where they ran twice |
 
 ## Seeing a missing program that nobody complains of
 

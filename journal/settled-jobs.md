@@ -4,6 +4,15 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 
 | Item | Outcome | Why, and the test or page |
 |---|---|---|
+| A crash in mid-pipeline under Bash | fixed | Run. From Linux 6.15; [the page](bugs/bash_hides_crash_in_pipeline.md) |
+| Status 1 in mid-pipeline | open | Run. `DisturbancesTest.soIsAFailureWithStatusOne`; [why no fix is possible](bugs/pipeline_hides_status_one.md) |
+| `sh` and a silenced missing tool | open | Run. [The fix failed](bugs/sh_hides_silenced_missing_tool.md) |
+| Two faulty PCs; `python2` taken for `python3` | fixed | Run in simulation. [The page](bugs/two_faulty_pcs_agree_on_short_output.md) |
+| Eight harmless doubts hide a real one | fixed | Run. [The page](bugs/harmless_doubts_hide_real_one.md) says what is left |
+| A lone PC's doubted output | no fix possible | Read. It is all that a sound script with an optional tool shows too; [the manual](../docs/workers.md#limits) |
+| A probe reruns a finished map; a second departure after it | fixed | Run in simulation. [The page](bugs/probe_reruns_finished_map.md) |
+| A new leader forgets which PC did better | fixed | Run in simulation. [The page](bugs/new_leader_forgets_better_pc.md) |
+| A chatty script is slow | fixed | Run. [The page](bugs/chatty_script_is_slow.md) |
 | A missing tool behind `2>/dev/null` | fixed | Run. On x86-64 Linux; [the page](bugs/silenced_missing_tool_commits_short.md) says what is left |
 | A comment lifts the check of headers | fixed | Run. [The page](bugs/comment_lifts_header_check.md) |
 | `read` hangs on a wrapped stream's lock | fixed | Run. For monitors; [the page](bugs/java_read_deadlocks_on_wrapped_stream.md) says what is left |

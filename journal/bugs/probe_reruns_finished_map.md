@@ -1,11 +1,13 @@
-# A doubted job runs a finished map again after its PC has left
+# A doubted job ran a finished map again after its PC had left
 
-**Open.** Found by a model, as tester of [the fix that caused it](sound_job_awaits_departed_pc.md).
+**Found by** a model, as tester of [the fix that caused it](sound_job_awaits_departed_pc.md).
 
 **How it showed.** A job of three tasks took 249 s and 41 attempts, and ran one finished map again. 0.4.0 takes 7 s, since it sees no doubt.
 
-**Cause.** The only way to have the others try that PC's task is to put its output out.
+**Cause.** The only way to have the others try that PC's task was to put its output out.
 
-**Why it stays.** Without it the job waits until that PC is back. A run whose output is only compared, as in the check of a map's purity, would keep the promise. It was not built.
+**Fix.** They try it as a probe: the same order, under a name that can't win. The finished output stays, and only the probe's doubts are used. Each PC gets one, in turn, until one matches the winner. So a stand-in that leaves is replaced too; the job used to wait for it.
 
-**Test.** `DoubtedOutputsTest.andItsFinishedTaskDoesNotRunAgain`, expected to fail.
+**Test.** `DoubtedOutputsTest.norIsOneThatOnlyHadEasierInput`, `norIsThePcThatStoodInForIt`, `aProbeOfAMapWithReducersChangesNoAnswer`.
+
+**Cost.** The map's code does run again, as in the check of purity, and the job still waits two minutes for the PC first. A finished reduce is still put out, since only an open range gets its input gathered.

@@ -213,7 +213,7 @@ public final class TaskSlots {
       name = order.getName();
       // A task that samples or checks has no boundaries, and may come between two maps.
       packed =
-          order.getTask().getMap().getBandsCount() > 0 && !name.getSample()
+          order.getTask().getMap().getBandsCount() > 0 && (!name.getSample() || name.getProbe())
               ? requireNonNull(boundaries.get(order.getTask().getJob()))
               : PackedBoundaries.getDefaultInstance();
     }

@@ -9,10 +9,12 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.schedule.SecondOpinions.Verdict;
 import org.deskfarm.core.jobs.shuffle.BaseReach;
 import org.deskfarm.core.jobs.shuffle.LiveCopies;
 import org.deskfarm.core.jobs.shuffle.LostOutputs;
@@ -308,6 +310,9 @@ public final class JobExecution implements Winners.Listener {
       }
       attempts.remove(attempt);
       reviewKeptRuns();
+    } else if (attempt.task.getProbe()) {
+      planner.opinions.probed(worker.name(), done.getResult());
+      attempts.discard(attempt);
     } else if (attempt.task.getSample()) {
       planner.sampled(attempt, done.getResult().getOutput().getSample());
       attempt.reported = true;
@@ -326,27 +331,19 @@ public final class JobExecution implements Winners.Listener {
   }
 
   private boolean isBelieved(Attempt attempt, TaskResult result) {
-    String peer = attempt.worker.name();
-    String objection = planner.opinions.objection(attempt.task, peer, result);
-    if (objection != null) {
-      records.append(JobRecord.newBuilder().setStop(objection), () -> {});
-      return false;
-    }
-    if (result.getDoubtsCount() == 0) {
-      return planner.opinions.accept(attempt.task, peer, result);
-    }
-    List<String> working =
+    Stream<String> working =
         attempts.all().stream()
             .filter(each -> each.task.hasRange() == attempt.task.hasRange())
-            .map(each -> each.worker.name())
-            .toList();
-    boolean confirmed =
-        planner.opinions.confirm(attempt.task, peer, result, working, context.now());
-    planner
-        .opinions
-        .probe(attempt.task, job.winners.all())
-        .ifPresent(ousting -> records.append(JobRecord.newBuilder().setRevoke(ousting), () -> {}));
-    return confirmed && context.sessionManager.settled();
+            .map(each -> each.worker.name());
+    Verdict verdict =
+        planner.opinions.judge(attempt.task, attempt.worker.name(), result, working, context.now());
+    if (verdict instanceof Verdict.StopsJob(String reason)) {
+      records.append(JobRecord.newBuilder().setStop(reason), () -> {});
+    } else if (verdict instanceof Verdict.Ousts(long winner)) {
+      var ousting = Ousting.newBuilder().addAttempts(winner);
+      records.append(JobRecord.newBuilder().setRevoke(ousting), () -> {});
+    }
+    return verdict == Verdict.Plain.COUNTS;
   }
 
   /** Of any peer, whether or not it has slots. */
@@ -563,7 +560,7 @@ public final class JobExecution implements Winners.Listener {
     String peer = attempt.worker.name();
     boolean moreToCome = attempts.anyUnreportedLike(attempt);
     records.append(
-        JobRecord.newBuilder().setWon(WinnerRecords.of(job, attempt, done)),
+        JobRecord.newBuilder().setWon(WinnerRecords.of(job, attempt, done).setMerit(planner.opinions.merit(attempt.task, peer))),
         moreToCome,
         () -> {
           Winner winner = job.winners.of(attempt.task);
@@ -636,7 +633,7 @@ public final class JobExecution implements Winners.Listener {
   }
 
   private void discarded(Attempt attempt) {
-    if (!attempt.task.getSample()) {
+    if (!attempt.task.getSample() || attempt.task.getProbe()) {
       tally.setDiscardedAttempts(tally.getDiscardedAttempts() + 1);
       waste(attempt);
     }

@@ -30,10 +30,12 @@ import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.KeySample;
+import org.deskfarm.format.wire.Merit;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses which of one job's tasks a peer should run next. */
@@ -120,20 +122,14 @@ final class Planner {
     claims = new TaskClaims(job, homes, index, maps, () -> backlog);
     costs = new TaskCosts(job, context, index, bands, blocklist, crew::onDuty);
     failures = new FailureClassifier(job, context, blocklist);
-    opinions =
-        new SecondOpinions(
-            () ->
-                context.eligible.of(job).stream()
-                    .filter(worker -> !small.shuns(worker))
-                    .map(WorkerState::name),
-            failures::members);
+    opinions = new SecondOpinions(new Office());
     job.winners
         .all()
         .filter(winner -> winner.getKeptFrom() == 0)
         .forEach(
             winner -> {
               failures.succeeded(winner.getTask(), winner.getPeer());
-              opinions.counted(winner.getTask(), winner.getPeer(), winner.getDoubts());
+              opinions.counted(winner.getTask(), winner.getPeer(), winner.getDoubts(), winner.getMerit());
             });
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
@@ -143,6 +139,39 @@ final class Planner {
     backups = new Backups(job, context, bands, crossings, costs, speculator);
     startedAt = context.now();
     progressedAt = startedAt;
+  }
+
+  private final class Office implements SecondOpinions.Office {
+    private final boolean inherited = !settled();
+
+    @Override
+    public Stream<String> present() {
+      return context.eligible.of(job).stream()
+          .filter(worker -> !small.shuns(worker))
+          .map(WorkerState::name);
+    }
+
+    @Override
+    public Stream<String> members() {
+      return failures.members();
+    }
+
+    @Override
+    public Stream<String> leftUnseen() {
+      return inherited && context.now() - startedAt < Timing.NAP_MILLIS
+          ? members().filter(pc -> context.sessionManager.session(pc) == null)
+          : Stream.empty();
+    }
+
+    @Override
+    public boolean settled() {
+      return context.sessionManager.settled();
+    }
+
+    @Override
+    public Stream<Winner> winners() {
+      return job.winners.all().filter(any -> any.getKeptFrom() == 0 && runnable(any.getTask()));
+    }
   }
 
   /** The layout to log, once any sample is in and the peers that will work are known. */
@@ -290,7 +319,10 @@ final class Planner {
     }
     if (search == Search.LOCAL) {
       TaskName urgent = urgent(worker, _ -> true);
-      urgent = urgent == null && crew.trusted(worker.name(), now) ? purity.next(worker) : urgent;
+      if (urgent == null && crew.trusted(worker.name(), now)) {
+        urgent = purity.next(worker);
+        urgent = urgent == null ? opinions.nextProbe(worker.name()) : urgent;
+      }
       if (urgent != null) {
         return urgent;
       }
@@ -385,6 +417,9 @@ final class Planner {
     if (task.getCheck()) {
       purity.started(task);
       return;
+    } else if (task.getProbe()) {
+      opinions.probe.running(true);
+      return;
     } else if (task.getSample()) {
       sampler.started(task);
       return;
@@ -428,6 +463,8 @@ final class Planner {
   void ended(Attempt attempt) {
     if (attempt.task.getCheck()) {
       purity.ended(attempt.task);
+    } else if (attempt.task.getProbe()) {
+      opinions.probe.running(false);
     } else if (attempt.task.getSample()) {
       sampler.ended();
     } else {
@@ -451,7 +488,8 @@ final class Planner {
       }
     }
     failures.succeeded(attempt.task, attempt.worker.name());
-    opinions.counted(attempt.task, attempt.worker.name(), done.getResult().getDoubtsCount());
+    opinions.counted(
+        attempt.task, attempt.worker.name(), done.getResult().getDoubtsCount(), Merit.UNPROVEN);
     if (claims.retries.isEmpty()) {
       context.eligible.succeeded(job, attempt.worker);
     }

@@ -491,6 +491,7 @@ public final class LoggedJob {
         .setPeer(won.getPeer())
         .setLocalInputBytes(won.getLocalInputBytes())
         .setDoubts(done.getResult().getDoubtsCount())
+        .setMerit(won.getMerit())
         .build();
   }
 

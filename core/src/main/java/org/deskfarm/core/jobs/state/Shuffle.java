@@ -107,8 +107,7 @@ public final class Shuffle {
   }
 
   void instruct(MapTask.Builder map, TaskName name) {
-    if (partitions > 0 && !name.getSample()) {
-
+    if (partitions > 0 && (!name.getSample() || name.getProbe())) {
       Tasks.bands(bandsOf(name)).forEach(band -> map.addBands(bands.get(band)));
     }
   }

@@ -1,36 +1,123 @@
 package org.deskfarm.core.jobs.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.deskfarm.core.jobs.schedule.SecondOpinions.Verdict.Plain.COUNTS;
+import static org.deskfarm.core.jobs.schedule.SecondOpinions.Verdict.Plain.RUNS_AGAIN;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.deskfarm.core.jobs.schedule.SecondOpinions.Verdict;
+import org.deskfarm.format.wire.Merit;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Test;
 
 class SecondOpinionsTest {
-  private static final TaskName TASK = TaskName.newBuilder().addSplits(0).build();
+  private static final TaskName TASK = task(0);
 
-  private final List<String> pcs = new ArrayList<>(List.of("a", "b", "c"));
-  private final SecondOpinions opinions = new SecondOpinions(pcs::stream, pcs::stream);
+  private final List<String> present = new ArrayList<>(List.of("a", "b", "c"));
+  private final List<String> members = new ArrayList<>(present);
+  private final SecondOpinions opinions =
+      new SecondOpinions(
+          new SecondOpinions.Office() {
+            @Override
+            public Stream<String> present() {
+              return present.stream();
+            }
+
+            @Override
+            public Stream<String> members() {
+              return members.stream();
+            }
+
+            @Override
+            public Stream<String> leftUnseen() {
+              return Stream.empty();
+            }
+
+            @Override
+            public boolean settled() {
+              return true;
+            }
+
+            @Override
+            public Stream<Winner> winners() {
+              return Stream.empty();
+            }
+          });
 
   @Test
   void fewerDoubtsDoNotDecideBetweenAsManyLinesIfEachPcHasItsOwn() {
     first(output(1, 200, "logger: not found", "Bad address"));
 
-    assertThat(opinions.objection(TASK, "b", output(1, 0, "zcat: not found"))).contains("zcat");
-    assertThat(opinions.objection(TASK, "b", output(1, 200, "zcat: not found"))).isNull();
-    assertThat(opinions.objection(TASK, "b", output(1, 0, "Bad address"))).isNull();
+    assertStops(judge("b", output(1, 0, "zcat: not found")), "zcat");
+    assertThat(judge("b", output(1, 0, "Bad address"))).isEqualTo(RUNS_AGAIN);
+  }
+
+  @Test
+  void norNeedTheyIfTheOutputsAreAlike() {
+    first(output(1, 200, "logger: not found", "Bad address"));
+
+    assertThat(judge("b", output(1, 200, "zcat: not found"))).isEqualTo(RUNS_AGAIN);
   }
 
   @Test
   void aRandomSampleMayCarryAWarningWithTheTime() {
-    first(output(17, 1, "09:59:58 No such file or directory"));
+    first(output(17, 1, "09:59:58 pc1: No such file or directory"));
 
-    assertThat(opinions.objection(TASK, "b", output(19, 2, "10:00:01 No such file or directory")))
-        .isNull();
+    assertThat(judge("b", output(19, 2, "10:00:01 pc2: No such file or directory")))
+        .isEqualTo(RUNS_AGAIN);
+    assertThat(judge("c", output(18, 3, "10:00:02 pc3: No such file or directory")))
+        .isEqualTo(RUNS_AGAIN);
+    assertAwaits("b");
+    assertThat(judge("b", output(16, 4, "10:00:03 pc2: No such file or directory")))
+        .isEqualTo(COUNTS);
+  }
+
+  @Test
+  void norDoesItNeedThePcThatDrewTheMost() {
+    first(output(19, 1, "warning"));
+    removeForGood("a");
+
+    assertThat(judge("b", output(17, 2, "warning"))).isEqualTo(RUNS_AGAIN);
+    assertThat(judge("c", output(18, 3, "warning"))).isEqualTo(RUNS_AGAIN);
+    assertThat(judge("c", output(16, 4, "warning"))).isEqualTo(COUNTS);
+  }
+
+  @Test
+  void butAShorterOutputThatRepeatsItselfIsNoSample() {
+    first(output(19, 1, "warning"));
+    removeForGood("a");
+
+    assertThat(judge("b", output(0, 0, "warning"))).isEqualTo(RUNS_AGAIN);
+    assertThat(judge("c", output(0, 0, "warning"))).isEqualTo(RUNS_AGAIN);
+    assertStops(judge("c", output(0, 0, "warning")), "different outputs");
+  }
+
+  @Test
+  void aPassingDoubtOfTheBestPcStopsNoRandomMap() {
+    first(output(9, 1, "warning"));
+
+    for (String pc : List.of("a", "b", "c", "a")) {
+      assertThat(judge(pc, output(9, 2, "warning", "little room"))).isEqualTo(RUNS_AGAIN);
+    }
+    assertThat(judge("a", output(9, 3, "warning"))).isEqualTo(COUNTS);
+  }
+
+  @Test
+  void onlyTheVerySameDoubtsAreKnownToBeHarmless() {
+    for (String pc : present) {
+      judge(pc, output(9, 1, "12:00 python2: not found"));
+    }
+    for (String pc : List.of("a", "b")) {
+      assertThat(judge(task(1), pc, output(0, 0, "12:01 python3: not found")))
+          .isEqualTo(RUNS_AGAIN);
+      assertThat(judge(task(2), pc, output(9, 2, "12:02 python2: not found")))
+          .isEqualTo(pc.equals("a") ? RUNS_AGAIN : COUNTS);
+    }
   }
 
   @Test
@@ -38,59 +125,85 @@ class SecondOpinionsTest {
     first(output(200, 1, "Bad address"));
     TaskResult empty = output(0, 0);
 
-    assertThat(opinions.accept(TASK, "b", output(200, 1))).isTrue();
-    assertThat(opinions.objection(TASK, "b", empty)).isNull();
-    assertThat(opinions.accept(TASK, "b", empty)).isFalse();
-    assertThat(opinions.objection(TASK, "b", empty)).contains("different outputs");
-    assertThat(opinions.objection(TASK, "c", empty)).isNull();
-    assertThat(opinions.accept(TASK, "c", empty)).isTrue();
+    assertThat(judge("b", output(200, 1))).isEqualTo(COUNTS);
+    assertThat(judge("b", empty)).isEqualTo(RUNS_AGAIN);
+    assertStops(judge("b", empty), "different outputs");
+    assertThat(judge("c", empty)).isEqualTo(COUNTS);
   }
 
   @Test
   void theJobStopsIfThePcThatDidBetterIsGoneForGood() {
-    TaskResult empty = output(0, 0, "zcat: not found");
+    TaskResult empty = outdoneByB();
     first(empty);
-    assertThat(opinions.accept(TASK, "b", output(200, 1))).isTrue();
-    opinions.counted(TASK, "b", 0);
-    first(empty);
-    assertThat(opinions.objection(TASK, "c", empty)).isNull();
+    assertThat(judge("c", empty)).isEqualTo(RUNS_AGAIN);
 
-    pcs.remove("b");
+    removeForGood("b");
 
-    assertThat(opinions.objection(TASK, "c", empty)).contains("zcat");
+    assertStops(judge("c", empty), "zcat");
   }
 
   @Test
   void itWaitsIfThatPcIsOnlyAwayThoughOthersDidEasyTasks() {
-    var waiting = new SecondOpinions(pcs::stream, () -> Stream.of("a", "b", "c"));
-    TaskResult empty = output(0, 0, "zcat: not found");
-    waiting.confirm(TASK, "a", empty, List.of(), 0);
-    assertThat(waiting.accept(TASK, "b", output(200, 1))).isTrue();
-    pcs.forEach(pc -> waiting.counted(TASK, pc, 0));
+    TaskResult empty = outdoneByB();
+    present.forEach(pc -> opinions.counted(TASK, pc, 0, Merit.UNPROVEN));
 
-    pcs.remove("b");
+    present.remove("b");
 
     for (String pc : List.of("a", "c", "a", "c")) {
-      assertThat(waiting.confirm(TASK, pc, empty, List.of(), 0)).isFalse();
+      assertThat(judge(pc, empty)).isEqualTo(RUNS_AGAIN);
     }
-    waiting.review(0);
-    assertThat(waiting.awaited()).containsExactly("b");
+    assertAwaits("b");
   }
 
   @Test
   void neitherIfItsOutputWasTheSame() {
-    opinions.counted(TaskName.newBuilder().addSplits(1).build(), "b", 0);
+    opinions.counted(task(1), "b", 0, Merit.UNPROVEN);
     first(output(200, 1, "logger: not found"));
-    pcs.remove("a");
+    removeForGood("a");
     TaskResult same = output(200, 1, "logger: not found", "mail: not found");
 
-    assertThat(opinions.confirm(TASK, "b", same, List.of(), 0)).isFalse();
-    assertThat(opinions.objection(TASK, "c", same)).isNull();
-    assertThat(opinions.confirm(TASK, "c", same, List.of(), 0)).isTrue();
+    assertThat(judge("b", same)).isEqualTo(RUNS_AGAIN);
+    assertThat(judge("c", same)).isEqualTo(COUNTS);
+  }
+
+  private TaskResult outdoneByB() {
+    TaskResult empty = output(0, 0, "zcat: not found");
+    first(empty);
+    assertThat(judge("b", output(200, 1))).isEqualTo(COUNTS);
+    opinions.counted(TASK, "b", 0, Merit.UNPROVEN);
+    return empty;
+  }
+
+  private void removeForGood(String pc) {
+    present.remove(pc);
+    members.remove(pc);
   }
 
   private void first(TaskResult result) {
-    assertThat(opinions.confirm(TASK, "a", result, List.of(), 0)).isFalse();
+    assertThat(judge("a", result)).isEqualTo(RUNS_AGAIN);
+  }
+
+  private Verdict judge(String pc, TaskResult result) {
+    return judge(TASK, pc, result);
+  }
+
+  private Verdict judge(TaskName task, String pc, TaskResult result) {
+    return opinions.judge(task, pc, result, Stream.empty(), 0);
+  }
+
+  private void assertAwaits(String pc) {
+    opinions.review(0);
+    assertThat(opinions.awaited()).containsExactly(pc);
+  }
+
+  private static void assertStops(Verdict verdict, String words) {
+    assertThat(verdict)
+        .isInstanceOfSatisfying(
+            Verdict.StopsJob.class, stop -> assertThat(stop.reason()).contains(words));
+  }
+
+  private static TaskName task(int split) {
+    return TaskName.newBuilder().addSplits(split).build();
   }
 
   private static TaskResult output(long records, long hash, String... doubts) {

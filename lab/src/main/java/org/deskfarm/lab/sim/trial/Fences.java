@@ -50,7 +50,7 @@ final class Fences {
 
   /** Promise 4. */
   void ordered(StartAttempt order) {
-    if (order.getName().getCheck()) {
+    if (order.getName().getCheck() || order.getName().getProbe()) {
       return;
     }
     for (Winner winner : rivals(order.getTask().getJob(), order.getName())) {

@@ -2,6 +2,7 @@ package org.deskfarm.lab.sim.trial;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.node.Node;
 import org.deskfarm.core.node.Work;
@@ -39,7 +40,7 @@ final class Pc extends ModelPc {
   Function<TaskName, List<String>> doubts = _ -> List.of();
 
   /** How many records its outputs claim to have beyond the right number. */
-  int extraRecords;
+  ToIntFunction<TaskName> extraRecords = _ -> 0;
 
   /** It lacks the interpreter of the code whose tasks take longer. */
   long longestTaskMillis = Long.MAX_VALUE;

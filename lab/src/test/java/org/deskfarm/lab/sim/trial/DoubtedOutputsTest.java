@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.deskfarm.core.env.Timing;
-import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
-import org.junit.jupiter.api.Test;
 
 /** An output that a PC may have cut short counts only if no PC does better. */
 class DoubtedOutputsTest {
@@ -126,10 +122,9 @@ class DoubtedOutputsTest {
     assertThat(scene.awaitCommit(job).getFailedAttempts()).isZero();
   }
 
-  /** Its own may have been put out, to be tried by the others. */
   private static void assertNoOtherMapCounts(Pc sound, Scene scene, long job) {
     assertThat(scene.status(job).getState()).isEqualTo(JobState.RUNNING);
-    assertThat(scene.winners(job, false)).allMatch(any -> any.getPeer().equals(sound.name()));
+    assertThat(scene.winners(job, false)).extracting(Winner::getPeer).containsOnly(sound.name());
   }
 
   private static Pc onlySound(Scene scene, Pc sound) {
@@ -183,7 +178,7 @@ class DoubtedOutputsTest {
     for (Pc pc : scene.office.pcs) {
       boolean stopsShort = scene.office.pcs.indexOf(pc) == seed % 4;
       pc.doubts = _ -> stopsShort ? MISSING : List.of("logger (1)", "logger (2)");
-      pc.extraRecords = stopsShort ? 0 : 5;
+      pc.extraRecords = _ -> stopsShort ? 0 : 5;
     }
 
     long job = scene.submit(scene.generator(500, 8));
@@ -207,31 +202,47 @@ class DoubtedOutputsTest {
 
   @EverySeed
   void norIsOneThatOnlyHadEasierInput(long seed) {
-    commitWithoutThePcThatHadEasierInput(seed);
+    var scene = new Scene(seed, 5);
+    long job = leaveAfterTheEasyTask(scene);
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
   }
 
-  @Test
-  @KnownBug(
-      slug = "probe_reruns_finished_map",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "If a job's outputs are doubted, and all PCs that had no doubt have left, one of their"
-              + " finished tasks runs again, and the job is about four minutes late.",
-      failsWith = "expected: 0")
-  void andItsFinishedTaskDoesNotRunAgain() {
-    assertThat(commitWithoutThePcThatHadEasierInput(1).getFinishedMapsRerun()).isZero();
+  @EverySeed
+  void norIsThePcThatStoodInForIt(long seed) {
+    var scene = new Scene(seed, 7);
+    long job = leaveAfterTheEasyTask(scene);
+    scene.office.timeline.runFor(Timing.NAP_MILLIS - 10_000);
+
+    ModelAttempt standIn = scene.awaitAttempt(any -> any.name.getSplits(0) == 0);
+    scene.office.await("it has ended", 60_000, () -> !standIn.running());
+    scene.office.timeline.runFor(500);
+    standIn.pc.leave();
+    scene.office.timeline.runFor(Timing.NAP_MILLIS);
+
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
   }
 
-  private static JobFigures commitWithoutThePcThatHadEasierInput(long seed) {
+  @EverySeed
+  void aProbeOfAMapWithReducersChangesNoAnswer(long seed) {
     var scene = new Scene(seed, 5);
     scene.office.pcs.forEach(
-        pc -> pc.doubts = task -> task.getSplits(0) == 1 ? MISSING : List.of());
-    long job = scene.submit(scene.generator(10_000, 2));
+        pc -> pc.doubts = task -> task.getSplitsList().contains(0) ? List.of() : MISSING);
+    long job = scene.submit(scene.job(Code.Kind.STEADY, 500, 2));
     scene.awaitWinners(job, false, 1);
 
     scene.office.named(scene.winners(job, false).getFirst().getPeer()).leave();
 
-    return scene.awaitCommit(job);
+    assertThat(scene.awaitCommit(job).getFinishedMapsRerun()).isZero();
+  }
+
+  private static long leaveAfterTheEasyTask(Scene scene) {
+    scene.office.pcs.forEach(
+        pc -> pc.doubts = task -> task.getSplits(0) == 1 ? MISSING : List.of());
+    long job = scene.submit(scene.generator(10_000, 2));
+    scene.awaitWinners(job, false, 1);
+    scene.office.named(scene.winners(job, false).getFirst().getPeer()).leave();
+    return job;
   }
 
   @EverySeed
@@ -240,7 +251,7 @@ class DoubtedOutputsTest {
     Pc silent = scene.office.pcs.get((int) (seed % 4));
     for (Pc pc : scene.office.pcs) {
       pc.doubts = _ -> pc.equals(silent) ? List.of() : List.of("Bad address");
-      pc.extraRecords = pc.equals(silent) ? 0 : 5;
+      pc.extraRecords = _ -> pc.equals(silent) ? 0 : 5;
     }
     long job = scene.submit(scene.generator(500, 8));
     scene.office.ledger.jobs.mayFail.add(job);

@@ -1,0 +1,119 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.deskfarm.core.env.Timing;
+import org.deskfarm.format.wire.JobState;
+import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.TaskName;
+import org.junit.jupiter.api.Tag;
+
+/**
+ * However many PCs of a small office lack a tool, a job commits only what a sound one gives, and it
+ * ends once all are back.
+ */
+@Tag("slow")
+class FaultyPcsTest {
+  private static final int TASKS = 12;
+
+  private static final List<String> OPTIONAL = List.of("python2: command not found");
+  private static final List<String> NEEDED = List.of("python3: command not found");
+
+  /** What a task has for doubts on a sound PC, and where it was cut short. */
+  private enum Lack {
+    ONLY_DOUBT(List.of(), NEEDED),
+    FURTHER_DOUBT(OPTIONAL, List.of(OPTIONAL.getFirst(), NEEDED.getFirst())),
+    NAMESAKE(OPTIONAL, NEEDED),
+    OTHER_DOUBT(OPTIONAL, List.of("zstd: command not found")),
+    /** The list of doubts is full, or the complaints are discarded. */
+    SAME_DOUBT(OPTIONAL, OPTIONAL);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<String> sound;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<String> cut;
+
+    Lack(List<String> sound, List<String> cut) {
+      this.sound = sound;
+      this.cut = cut;
+    }
+  }
+
+  @EverySeed
+  void throughNapsAndChangesOfLeader(long seed) {
+    for (Lack lack : Lack.values()) {
+      var random = new Random(seed * 1_000_003 + lack.name().hashCode());
+      var scene = new Scene(seed, 4 + random.nextInt(6));
+      List<Pc> pcs = new ArrayList<>(scene.office.pcs);
+      Collections.shuffle(pcs, random);
+      // Nothing tells which of the tasks with the same doubts need the tool.
+      int every = lack == Lack.SAME_DOUBT ? 1 : 1 + random.nextInt(4);
+      equip(scene, pcs.subList(0, random.nextInt(pcs.size())), lack, task -> needs(task, every));
+      pcs.forEach(pc -> pc.slowness = 1 + random.nextInt(4));
+      long job = scene.submit(scene.generator(500, TASKS));
+      if (lack == Lack.OTHER_DOUBT) {
+        scene.office.ledger.jobs.mayFail.add(job);
+      }
+
+      for (int naps = random.nextInt(4); naps > 0; naps--) {
+        scene.office.timeline.runFor(random.nextLong(4_000));
+        Pc pc = random.nextBoolean() ? scene.office.leader() : pcs.get(random.nextInt(pcs.size()));
+        pc.crash();
+        scene.office.timeline.runFor(10_000 + random.nextLong(Timing.NAP_MILLIS / 2));
+        pc.start();
+      }
+
+      JobStatus end = scene.awaitEnd(job);
+      if (lack == Lack.OTHER_DOUBT && end.getState() == JobState.FAILED) {
+        assertThat(end.toString()).contains("different outputs", "zstd");
+      } else {
+        assertWhole(end, lack);
+      }
+    }
+  }
+
+  @EverySeed
+  void aNewLeaderKnowsWhichPcDidBetter(long seed) {
+    var scene = new Scene(seed, 9);
+    Pc leader = scene.office.leader();
+    Pc sound = scene.office.pcs.stream().filter(pc -> !pc.equals(leader)).toList().getLast();
+    List<Pc> faulty = scene.office.pcs.stream().filter(pc -> !pc.equals(sound)).toList();
+    equip(scene, faulty, Lack.ONLY_DOUBT, task -> needs(task, 2));
+    sound.slowness = 5;
+    long job = scene.submit(scene.generator(500, TASKS));
+    scene.office.await(
+        "it has redone a task",
+        60_000,
+        () -> scene.winners(job, false).stream().filter(w -> needs(w.getTask(), 2)).count() > 1);
+
+    sound.leave();
+    leader.crash();
+    scene.office.timeline.runFor(3 * Timing.NAP_MILLIS);
+    sound.start();
+
+    assertWhole(scene.awaitEnd(job), Lack.ONLY_DOUBT);
+  }
+
+  private static boolean needs(TaskName task, int every) {
+    return task.getSplits(0) % every == 0;
+  }
+
+  private static void equip(Scene scene, List<Pc> faulty, Lack lack, Predicate<TaskName> needs) {
+    for (Pc pc : scene.office.pcs) {
+      Predicate<TaskName> cut = needs.and(_ -> faulty.contains(pc));
+      pc.doubts = task -> cut.test(task) ? lack.cut : lack.sound;
+      pc.extraRecords = task -> cut.test(task) ? -1 : 0;
+    }
+  }
+
+  private static void assertWhole(JobStatus end, Lack lack) {
+    assertThat(end.getState()).as("%s: %s", lack, end).isEqualTo(JobState.COMMITTED);
+    assertThat(end.getFigures().getOutputRecords()).as("%s", lack).isEqualTo(TASKS);
+  }
+}
