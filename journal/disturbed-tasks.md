@@ -42,9 +42,19 @@ The rule had grown three entries, each with its own copy of a task's case. It is
 | A link at the end of `PATH`, whose time of access shows a failed search | `command -v` trips it. It misses absolute paths, and `noatime` |
 | **A seccomp filter that reports `exit_group` with 126 or 127** | Chosen, and the only one built. No other call waits, and it knows no wordings |
 
-The filter now reports every status that means an error, since an interpreter gives 2 for a missing script. Each such exit is a doubt, up to eight for one script. We don't set `no_new_privs` for it, which would stop `sudo` and snaps in local clusters.
+The filter now reports every status that means an error, since an interpreter gives 2 for a missing script. Each such exit is a doubt, up to eight for programs that could not start and eight for the others. We don't set `no_new_privs` for it, which would stop `sudo` and snaps in local clusters.
 By reading, a signal that is caught in the moment of such an exit can fail the call, and glibc then ends the process by SIGSEGV.
 A missing module exits with 1, as `grep` does, so it still needs its complaint.
+
+## Seeing a crash that nobody mentions
+
+| Way | Verdict |
+|---|---|
+| Force `pipefail`, or trace every script | Changes what correct scripts do, or shuts out debuggers |
+| Have the filter report `wait4` or `execve` | A caught signal fails a call that waits for the listener, and shells catch SIGCHLD. Not built |
+| **Have it report `set_tid_address`, and keep a descriptor of that process** | Chosen. The C library makes that call once, before any handler exists. Since Linux 6.15 the descriptor keeps the status |
+
+Programs that use no C library aren't watched. Go's exit with 2 when they crash, which is seen anyway.
 
 ## Seeing a freeze
 

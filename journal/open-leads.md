@@ -14,7 +14,6 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 - Shown, and only slow: `sync` from S3 checks Parquet's pages with a request for each column of each row group. 30 files of 100 columns took 122 s at 30 ms a request, where 0.4.0 took 9 s.
 - Seen once each: `admin switch --stop` exited 3 though the office had switched; a log that begins with zeros held back its day.
 - Naps were tried with SIGSTOP only.
-- Eight harmless doubts may hide a real one. A lone PC's doubted output is believed. A second departure after a doubted job's one probe leaves it waiting.
 
 ## Tables and SQL
 

@@ -1,13 +1,15 @@
-# Bash hides a crash in mid-pipeline
+# Bash hid a crash in mid-pipeline
 
-**Open.** Found by a model, as fixer of [its twin under `sh`](crash_in_pipeline_on_one_pc_commits_short.md). Shown on a worker, not on a cluster.
+**Found by** a model, as fixer of [its twin under `sh`](crash_in_pipeline_on_one_pc_commits_short.md). Shown on a worker.
 
-**How it showed.** `perl -e 'kill ILL => $$' | sort` gives status 0, an empty output and no complaint.
+**How it showed.** `perl -e 'kill ILL => $$' | sort` gave status 0, an empty output and no complaint.
 
 **Cause.** Bash mentions only the death of a pipeline's last program. A process that a signal kills makes no call that a seccomp filter could report.
 
-A program that fails with status 1 in mid-pipeline is as silent, under any shell: `grep` gives the same for "no match".
+**Fix.** The filter [reports each program's start](../disturbed-tasks.md#seeing-a-crash-that-nobody-mentions), and the worker asks the kernel afterwards how it ended. A crash or a SIGKILL is a doubt. SIGPIPE and SIGTERM are not, nor is the killing of a task's leftovers.
 
-**Why it is open.** Only its parent or a tracer learns of it. Tracing every script shuts out debuggers, and has cut writes short before. Forcing `pipefail` changes what correct scripts do. Neither was built.
+**Test.** `DisturbancesTest.soIsACrashThatBashDoesNotMention`, `butNotAnOrdinaryEndNorThatOfALeftover`.
 
-**Test.** `DisturbancesTest.soIsACrashThatBashDoesNotMention`, expected to fail.
+**Cost.** Each program's start waits for one of the worker's threads. So none starts while the worker is stopped, and the test that freezes one now uses Bash's builtins to see that it has stopped. The risk job has no filter.
+
+**Left.** [Status 1, older kernels and Windows](pipeline_hides_status_one.md).

@@ -77,10 +77,11 @@ public final class Interpreter {
   /** Ends the task, with all that it started and wrote. */
   void end() throws IOException {
     converse('E', new byte[0], (_, _) -> {});
-    failedStarts.take().forEach(context::doubt);
+    failedStarts.noteKills();
     synchronized (this) {
       busy = false;
       family.killAllButHead();
+      failedStarts.take().forEach(context::doubt);
     }
     Folders.empty(folder);
   }

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.net.URLDecoder;
@@ -23,6 +24,7 @@ final class CLibrary {
   static final MethodHandle SYSCALL = function("syscall", 1);
   static final MethodHandle PRCTL = function("prctl", 1);
   static final MethodHandle OPEN = function("open", 2);
+  static final MethodHandle IOCTL = function("ioctl", 2);
   static final MethodHandle CLOSE = function("close", WORDS);
   static final MethodHandle FADVISE = function("posix_fadvise", WORDS);
   static final MethodHandle PIPE = function("pipe", WORDS);
@@ -60,12 +62,17 @@ final class CLibrary {
 
   /** Each is called with six words, of which it reads those that it needs. */
   static MethodHandle function(String name, int fixedArguments, Linker.Option... more) {
+    return function(name, JAVA_INT, fixedArguments, more);
+  }
+
+  private static MethodHandle function(
+      String name, MemoryLayout result, int fixedArguments, Linker.Option... more) {
     Linker.Option[] options = Arrays.copyOf(more, more.length + 1);
     options[more.length] = Linker.Option.firstVariadicArg(fixedArguments);
     Linker linker = Linker.nativeLinker();
     var type =
         FunctionDescriptor.of(
-            JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+            result, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
     return linker
         .downcallHandle(type, options)
         .bindTo(linker.defaultLookup().find(name).orElse(MemorySegment.NULL));
@@ -75,6 +82,18 @@ final class CLibrary {
     long[] words = Arrays.copyOf(given, WORDS);
     try {
       return (int) function.invokeExact(words[0], words[1], words[2], words[3], words[4], words[5]);
+    } catch (Throwable e) {
+      throw new IllegalStateException("a call to the C library failed", e);
+    }
+  }
+
+  /** Calls a function that returns an address. It is looked up each time. */
+  static long address(String name, long... given) {
+    long[] words = Arrays.copyOf(given, WORDS);
+    try {
+      return (long)
+          function(name, JAVA_LONG, WORDS)
+              .invokeExact(words[0], words[1], words[2], words[3], words[4], words[5]);
     } catch (Throwable e) {
       throw new IllegalStateException("a call to the C library failed", e);
     }

@@ -7,14 +7,16 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.deskfarm.engine.process.Seccomp.Match;
 
 /**
- * Counts the processes that exit with an error. Shells, the loader and the likes of {@code xargs}
+ * Counts the processes that exit with an error, or {@link Crashes crash}. Shells, the loader and the likes of {@code xargs}
  * give 126 or 127 for a program that couldn't be started, and interpreters 2 for a missing script.
  * The kernel tells of each, even if its complaint is discarded and a pipeline hides its status. See
  * journal/disturbed-tasks.md.
@@ -29,13 +31,15 @@ public final class FailedStarts {
         protected FailedStarts initialValue() {
           var starts = new FailedStarts();
           if (Seccomp.CAN_NOTIFY) {
-            Listener.watchThisThread(starts.count);
+            Listener.watchThisThread(starts);
           }
           return starts;
         }
       };
 
-  private final AtomicLong count = new AtomicLong();
+  private final AtomicLong notStarted = new AtomicLong();
+  private final AtomicLong errors = new AtomicLong();
+  private final Crashes crashes = new Crashes();
 
   private FailedStarts() {}
 
@@ -44,17 +48,35 @@ public final class FailedStarts {
     return OF_THREAD.get();
   }
 
+  /** To be called before a task's leftovers are killed, since later kills don't count. */
+  public void noteKills() {
+    crashes.look(true);
+  }
+
   /** A doubt for each since the last call, so that one which all PCs have hides no other. */
   public List<String> take() {
-    return LongStream.rangeClosed(1, Math.min(count.getAndSet(0), MOST_DOUBTS))
-        .mapToObj("a program could not be started, or ended with an error (%d)"::formatted)
+    return Stream.of(
+            doubts("could not be started", notStarted.getAndSet(0)),
+            doubts("ended with an error", errors.getAndSet(0)),
+            doubts("crashed or was killed", crashes.take()))
+        .flatMap(each -> each)
         .toList();
+  }
+
+  private static Stream<String> doubts(String fate, long count) {
+    return LongStream.rangeClosed(1, Math.min(count, MOST_DOUBTS))
+        .mapToObj(each -> "a program %s (%d)".formatted(fate, each));
   }
 
   private static final class Listener {
     private static final MethodHandle POLL = CLibrary.function("poll", CLibrary.WORDS);
-    private static final MethodHandle IOCTL = CLibrary.function("ioctl", 2);
     private static final int EXIT_GROUP = 231;
+
+    /** The C library calls it as a program starts, before any handler could interrupt the wait. */
+    private static final int SET_TID_ADDRESS = 218;
+
+    private static final int PROCESS_AT = 8;
+    private static final int CALL_AT = 16;
     private static final int READABLE = 1;
     private static final int POLL_RESULT_AT = 6;
     private static final int NOTICE_WORDS = 10;
@@ -65,17 +87,31 @@ public final class FailedStarts {
     private static final long SEND = 0xC0182101L;
     private static final long CARRY_ON = 1L << 32;
 
-    static void watchThisThread(AtomicLong count) {
+    static void watchThisThread(FailedStarts starts) {
       // It starts first, or it would have the filter too, and wait for its own end.
       var descriptor = new CompletableFuture<Integer>();
       Thread.ofPlatform()
           .daemon()
           .inheritInheritableThreadLocals(false)
           .name("failed-starts")
-          .start(() -> listen(descriptor.join(), count));
+          .start(() -> listen(descriptor.join(), starts));
       // 1 is an ordinary "no". With 3 this JVM ends for lack of heap, and couldn't answer itself.
-      descriptor.complete(
-          Seccomp.notifyOf(List.of(Match.is(EXIT_GROUP, 0, 2), Match.above(EXIT_GROUP, 0, 3))));
+      var calls = new ArrayList<>(List.of(Match.is(EXIT_GROUP, 0, 2), Match.above(EXIT_GROUP, 0, 3)));
+      if (Crashes.CAN_SEE) {
+        calls.add(Match.all(SET_TID_ADDRESS));
+      }
+      descriptor.complete(Seccomp.notifyOf(calls));
+    }
+
+    private static void note(MemorySegment notice, FailedStarts starts) {
+      long status = notice.getAtIndex(JAVA_LONG, STATUS_WORD) & 0xFF;
+      if (notice.get(JAVA_INT, CALL_AT) == SET_TID_ADDRESS) {
+        starts.crashes.watch(notice.get(JAVA_INT, PROCESS_AT));
+      } else if (status == 126 || status == 127) {
+        starts.notStarted.incrementAndGet();
+      } else if (isError(status)) {
+        starts.errors.incrementAndGet();
+      }
     }
 
     /** Not a shell's word that a child got a signal, as the writer to a {@code head} does. */
@@ -84,7 +120,7 @@ public final class FailedStarts {
     }
 
     /** Returns once all that have the filter have ended. */
-    private static void listen(int descriptor, AtomicLong count) {
+    private static void listen(int descriptor, FailedStarts starts) {
       if (descriptor < 0) {
         return;
       }
@@ -99,14 +135,15 @@ public final class FailedStarts {
           if ((poll.get(JAVA_SHORT, POLL_RESULT_AT) & READABLE) == 0) {
             return;
           }
-          if (CLibrary.call(IOCTL, descriptor, RECEIVE, notice.fill((byte) 0).address()) == 0) {
-            count.addAndGet(isError(notice.getAtIndex(JAVA_LONG, STATUS_WORD) & 0xFF) ? 1 : 0);
+          if (CLibrary.call(CLibrary.IOCTL, descriptor, RECEIVE, notice.fill((byte) 0).address()) == 0) {
+            note(notice, starts);
             answer.set(JAVA_LONG, 0, notice.get(JAVA_LONG, 0));
-            CLibrary.call(IOCTL, descriptor, SEND, answer.address());
+            CLibrary.call(CLibrary.IOCTL, descriptor, SEND, answer.address());
           }
         }
       } finally {
         CLibrary.call(CLibrary.CLOSE, descriptor);
+        starts.crashes.close();
       }
     }
   }

@@ -1,37 +1,85 @@
 package org.deskfarm.engine.process;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What shells and the system say on standard error of a PC's shortcomings. A shell hides the status
  * of most of a pipeline, so these may be the only sign, and nobody reads a sound task's log.
  */
 public final class Notices {
-  public static final Pattern NO_ROOM =
-      Pattern.compile("No space left on device|Disk quota exceeded|not enough space on the disk");
+  private static final Phrases NO_ROOM =
+      new Phrases(
+          List.of(
+              "No space left on device", "Disk quota exceeded", "not enough space on the disk"));
 
   /**
-   * From Bash, from dash and BusyBox, from programs that start others, from the loader, from
-   * Python, R, Perl, Ruby and Node, and from cmd.exe.
+   * From Bash, from programs that start others, from the loader, from Python, R, Perl, Ruby and
+   * Node, and from cmd.exe.
    */
-  private static final Pattern MISSING =
-      Pattern.compile(
-          ": command not found|: bad interpreter|: cannot execute|: (line )?\\d+: [^:]+: (not"
-              + " found|No such file)|: failed to (run"
-              + " command|execute) |Can't exec \"|: error while loading shared libraries"
-              + "|' not found \\(required by |: symbol lookup error: "
-              + "|^(ModuleNotFound|Import)Error|: No module named |there is no package called "
-              + "|unable to load shared object|^Can't locate \\S+ in @INC|cannot load such file -- "
-              + "|: Cannot find (module|package) '|is not recognized as an internal");
+  private static final Phrases MISSING =
+      new Phrases(
+          List.of(
+              ": command not found",
+              ": bad interpreter",
+              ": cannot execute",
+              ": failed to run command ",
+              ": failed to execute ",
+              "Can't exec \"",
+              ": error while loading shared libraries",
+              "' not found (required by ",
+              ": symbol lookup error: ",
+              ": No module named ",
+              "there is no package called ",
+              "unable to load shared object",
+              "cannot load such file -- ",
+              ": Cannot find module '",
+              ": Cannot find package '",
+              "is not recognized as an internal"));
 
+  /** Those of dash and BusyBox, Python and Perl that need more than their words. */
+  private static final Map<String, Pattern> LINES =
+      Map.of(
+          ": not found", Pattern.compile(": (line )?\\d+: [^:]+: not found"),
+          ": No such file", Pattern.compile(": (line )?\\d+: [^:]+: No such file"),
+          "ModuleNotFoundError", Pattern.compile("^ModuleNotFoundError"),
+          "ImportError", Pattern.compile("^ImportError"),
+          " in @INC", Pattern.compile("^Can't locate \\S+ in @INC"));
+
+  private static final Phrases PARTS_OF_LINES = new Phrases(LINES.keySet());
   private static final int LONGEST_LINE = 500;
-  private static final int MOST_KEPT = 8;
+
+  /** A note for each record must leave room for a complaint of another sort. */
+  private static final class Kept {
+    private static final int ANY = 8;
+    private static final int MOST = 12;
+
+    final Set<String> lines = new LinkedHashSet<>();
+    private final Set<String> wordings = new HashSet<>();
+
+    void add(String line) {
+      if (lines.size() < MOST && (wordings.add(withoutDigits(line)) || lines.size() < ANY)) {
+        lines.add(line);
+      }
+    }
+
+    private static String withoutDigits(String line) {
+      var rest = new StringBuilder();
+      line.chars().filter(each -> !Character.isDigit(each)).forEach(rest::appendCodePoint);
+      return rest.toString();
+    }
+  }
 
   private final StringBuilder line = new StringBuilder();
-  private final Set<String> missing = new LinkedHashSet<>();
+  private final Kept programs = new Kept();
+  private final Kept errors = new Kept();
   private boolean noRoom;
 
   synchronized void read(byte[] bytes, int offset, int count) {
@@ -49,7 +97,7 @@ public final class Notices {
   /** The lines that say that a program or library is missing, or tell of an error or a crash. */
   public synchronized List<String> missing() {
     examineLine();
-    return List.copyOf(missing);
+    return Stream.concat(programs.lines.stream(), errors.lines.stream()).toList();
   }
 
   public synchronized boolean noRoom() {
@@ -57,13 +105,22 @@ public final class Notices {
     return noRoom;
   }
 
+  public static boolean tellsOfNoRoom(String text) {
+    return NO_ROOM.anyIn(text, (_, _) -> true);
+  }
+
   private void examineLine() {
-    noRoom = noRoom || NO_ROOM.matcher(line).find();
-    if (missing.size() < MOST_KEPT && !line.isEmpty()) {
-      String text = line.toString();
-      if (MISSING.matcher(text).find() || SystemTexts.anyIn(text)) {
-        missing.add(text);
-      }
+    if (line.isEmpty()) {
+      return;
+    }
+    String text = line.toString();
+    noRoom = noRoom || tellsOfNoRoom(text);
+    if (MISSING.anyIn(text, (_, _) -> true)
+        || PARTS_OF_LINES.anyIn(
+            text, (part, _) -> requireNonNull(LINES.get(part)).matcher(text).find())) {
+      programs.add(text);
+    } else if (SystemTexts.anyIn(text)) {
+      errors.add(text);
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
 import org.deskfarm.engine.output.TextOnly;
+import org.deskfarm.engine.process.FailedStarts;
 import org.deskfarm.engine.process.ProcessFamily;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 
@@ -82,6 +83,7 @@ final class ScriptRun {
         awaitEndOfOutput(reader).judge(subject, LAST_WORDS, this::watch, context::doubt);
         errorReader.join(LAST_WORDS);
       }
+      FailedStarts.ofThisThread().noteKills();
       family.kill();
       input.scriptEnded();
       errorReader.join();

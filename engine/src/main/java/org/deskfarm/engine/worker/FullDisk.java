@@ -26,7 +26,7 @@ final class FullDisk {
     String message = result.getFailure().getMessage();
     if (result.hasFailure()
         && (blame == Blame.PROGRAM || blame == Blame.INPUT)
-        && Notices.NO_ROOM.matcher(message + result.getLog()).find()
+        && Notices.tellsOfNoRoom(message + result.getLog())
         && !hasRoom(scratch)) {
       result
           .getFailureBuilder()

@@ -1,6 +1,7 @@
 package org.deskfarm.engine.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -14,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.deskfarm.engine.TaskOutputs;
 import org.deskfarm.engine.job.LocalWorkloads;
+import org.deskfarm.engine.process.Crashes;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.process.Platform;
@@ -90,7 +92,7 @@ class DisturbancesTest {
     // One complaint. The tool's failure is counted too, and that of a program which starts it.
     assertThat(result.getDoubtsList())
         .hasSizeLessThanOrEqualTo(3)
-        .filteredOn(doubt -> !doubt.startsWith("a program could not be started"))
+        .filteredOn(doubt -> !doubt.matches("a program .* \\(\\d\\)"))
         .hasSize(1);
   }
 
@@ -135,8 +137,8 @@ class DisturbancesTest {
   @Test
   void aScriptRunsAgainIfItsWorkerWasFrozen() throws Exception {
     String nap =
-        "kill -STOP $PPID; while grep -qv ') T ' /proc/$PPID/task/*/stat; do :; done; kill -CONT"
-            + " $PPID; echo short";
+        "kill -STOP $PPID; for t in /proc/$PPID/task/*/stat; do while read -r s <$t && [[ $s != *') T"
+            + " '* ]]; do :; done; done; kill -CONT $PPID; echo short";
 
     assertThat(
             output(
@@ -262,14 +264,50 @@ class DisturbancesTest {
 
   @Test
   @KnownBug(
-      slug = "bash_hides_crash_in_pipeline",
+      slug = "pipeline_hides_status_one",
       rank = Rank.WRONG_ANSWER,
       summary =
-          "If a program in mid-pipeline fails on one PC with status 1, or crashes under Bash, and"
-              + " the script doesn't check for that, the short output counts. Use `set -eo"
-              + " pipefail`.",
+          "If a program in mid-pipeline fails on one PC with status 1, and the script doesn't check"
+              + " for that, the short output counts. So it does after a crash under Bash, on"
+              + " Windows or before Linux 6.15. Use `set -eo pipefail`.",
       failsWith = "Expecting actual not to be empty")
-  void soIsACrashThatBashDoesNotMention() throws Exception {
-    assertThat(run(script("perl -e 'kill ILL => $$' | sort")).getDoubtsList()).isNotEmpty();
+  void soIsAFailureWithStatusOne() throws Exception {
+    assertThat(run(script("python3 -c 'None.total' | sort")).getDoubtsList()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ILL", "SEGV", "ABRT", "KILL"})
+  void soIsACrashThatBashDoesNotMention(String signal) throws Exception {
+    assumeTrue(Crashes.CAN_SEE);
+    String crash = "ulimit -c 0; perl -e 'kill %s => $$' | sort;".formatted(signal);
+
+    assertThat(run(script(crash)).getDoubtsList()).hasSize(1);
+    assertThat(run(script(crash + "seq 300 | xargs -n1 true")).getDoubtsList()).hasSize(1);
+  }
+
+  @Test
+  void butNotAnOrdinaryEndNorThatOfALeftover() throws Exception {
+    String script =
+        "yes | head -1; echo a | grep b | sort; sleep 99 & kill $!; sleep 99 >&- 2>&- & sleep 0.3";
+
+    for (int task = 0; task < 2; task++) {
+      assertThat(run(script(script)).getDoubtsList()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cat /absent/$n # cat /opt/no-such-table",
+        "cat /absent/$(echo $n | tr 0-9 a-j) # dash -c 'no-such-tool; true'",
+        "optional-tool # dash -c 'no-such-tool; true'",
+        "ls /absent 2>&- # no-such-tool 2>&-"
+      })
+  void manyHarmlessDoubtsHideNoOtherSort(String harmlessAndReal) throws Exception {
+    String[] parts = harmlessAndReal.split("#", -1);
+    String sound = "for n in {1..40}; do %s; done;".formatted(parts[0]);
+
+    assertThat(run(script(sound + parts[1] + "; true")).getDoubtsCount())
+        .isGreaterThan(run(script(sound + "true")).getDoubtsCount());
   }
 }
