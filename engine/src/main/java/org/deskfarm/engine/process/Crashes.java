@@ -18,8 +18,7 @@ public final class Crashes {
 
   /** The status is kept since Linux 6.15. */
   public static final boolean CAN_SEE =
-      Seccomp.CAN_NOTIFY
-          && !System.getProperty("os.version").matches("(5|6\\.(\\d|1[0-4]))\\D.*");
+      Seccomp.CAN_NOTIFY && !System.getProperty("os.version").matches("(5|6\\.(\\d|1[0-4]))\\D.*");
 
   private static final long PIDFD_OPEN = 434;
   private static final long GET_INFO = 0xC040FF0BL;

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 import org.deskfarm.engine.process.Seccomp.Match;
 
 /**
- * Counts the processes that exit with an error, or {@link Crashes crash}. Shells, the loader and the likes of {@code xargs}
- * give 126 or 127 for a program that couldn't be started, and interpreters 2 for a missing script.
- * The kernel tells of each, even if its complaint is discarded and a pipeline hides its status. See
- * journal/disturbed-tasks.md.
+ * Counts the processes that exit with an error, or {@link Crashes crash}. Shells, the loader and
+ * the likes of {@code xargs} give 126 or 127 for a program that couldn't be started, and
+ * interpreters 2 for a missing script. The kernel tells of each, even if its complaint is discarded
+ * and a pipeline hides its status. See journal/disturbed-tasks.md.
  */
 public final class FailedStarts {
   private static final int MOST_DOUBTS = 8;
@@ -96,7 +96,8 @@ public final class FailedStarts {
           .name("failed-starts")
           .start(() -> listen(descriptor.join(), starts));
       // 1 is an ordinary "no". With 3 this JVM ends for lack of heap, and couldn't answer itself.
-      var calls = new ArrayList<>(List.of(Match.is(EXIT_GROUP, 0, 2), Match.above(EXIT_GROUP, 0, 3)));
+      var calls =
+          new ArrayList<>(List.of(Match.is(EXIT_GROUP, 0, 2), Match.above(EXIT_GROUP, 0, 3)));
       if (Crashes.CAN_SEE) {
         calls.add(Match.all(SET_TID_ADDRESS));
       }
@@ -135,7 +136,8 @@ public final class FailedStarts {
           if ((poll.get(JAVA_SHORT, POLL_RESULT_AT) & READABLE) == 0) {
             return;
           }
-          if (CLibrary.call(CLibrary.IOCTL, descriptor, RECEIVE, notice.fill((byte) 0).address()) == 0) {
+          if (CLibrary.call(CLibrary.IOCTL, descriptor, RECEIVE, notice.fill((byte) 0).address())
+              == 0) {
             note(notice, starts);
             answer.set(JAVA_LONG, 0, notice.get(JAVA_LONG, 0));
             CLibrary.call(CLibrary.IOCTL, descriptor, SEND, answer.address());

@@ -5,7 +5,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 
-/** Finds any of many phrases in one pass over a line, since a script may log one for each record. */
+/**
+ * Finds any of many phrases in one pass over a line, since a script may log one for each record.
+ */
 final class Phrases {
   /** Whether a phrase that was found counts there. */
   interface Place {

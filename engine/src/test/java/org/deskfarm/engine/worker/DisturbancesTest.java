@@ -137,8 +137,8 @@ class DisturbancesTest {
   @Test
   void aScriptRunsAgainIfItsWorkerWasFrozen() throws Exception {
     String nap =
-        "kill -STOP $PPID; for t in /proc/$PPID/task/*/stat; do while read -r s <$t && [[ $s != *') T"
-            + " '* ]]; do :; done; done; kill -CONT $PPID; echo short";
+        "kill -STOP $PPID; for t in /proc/$PPID/task/*/stat; do while read -r s <$t && [[ $s != *')"
+            + " T '* ]]; do :; done; done; kill -CONT $PPID; echo short";
 
     assertThat(
             output(

@@ -560,7 +560,10 @@ public final class JobExecution implements Winners.Listener {
     String peer = attempt.worker.name();
     boolean moreToCome = attempts.anyUnreportedLike(attempt);
     records.append(
-        JobRecord.newBuilder().setWon(WinnerRecords.of(job, attempt, done).setMerit(planner.opinions.merit(attempt.task, peer))),
+        JobRecord.newBuilder()
+            .setWon(
+                WinnerRecords.of(job, attempt, done)
+                    .setMerit(planner.opinions.merit(attempt.task, peer))),
         moreToCome,
         () -> {
           Winner winner = job.winners.of(attempt.task);

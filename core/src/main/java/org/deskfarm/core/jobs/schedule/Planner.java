@@ -129,7 +129,8 @@ final class Planner {
         .forEach(
             winner -> {
               failures.succeeded(winner.getTask(), winner.getPeer());
-              opinions.counted(winner.getTask(), winner.getPeer(), winner.getDoubts(), winner.getMerit());
+              opinions.counted(
+                  winner.getTask(), winner.getPeer(), winner.getDoubts(), winner.getMerit());
             });
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);

@@ -58,7 +58,10 @@ final class SecondOpinions {
       RUNS_AGAIN
     }
 
-    /** It runs again, and so must this reduce. That does for reduces what a {@link Probe} does. */
+    /**
+     * It runs again, and so must this reduce. That does for reduces what a {@link WitnessProbe}
+     * does.
+     */
     record Ousts(long attempt) implements Verdict {}
 
     record StopsJob(String reason) implements Verdict {}
@@ -76,7 +79,7 @@ final class SecondOpinions {
     boolean ousted;
   }
 
-  final Probe probe = new Probe();
+  final WitnessProbe probe = new WitnessProbe();
 
   private final Kind maps = new Kind();
   private final Kind reduces = new Kind();

@@ -156,7 +156,9 @@ final class ModelAttempt extends AttemptSteps {
           .addAllDoubts(pc.doubts.apply(name));
       store(
           order,
-          output.toBuilder().setOutputRecords(output.getOutputRecords() + pc.extraRecords.applyAsInt(name)).build());
+          output.toBuilder()
+              .setOutputRecords(output.getOutputRecords() + pc.extraRecords.applyAsInt(name))
+              .build());
     }
   }
 

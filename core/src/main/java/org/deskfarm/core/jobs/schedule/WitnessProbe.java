@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * stays. A PC that has left may only have had easier input, and then one of them can stand in as a
  * witness.
  */
-final class Probe {
+final class WitnessProbe {
   private final Set<String> tried = new HashSet<>();
   private @Nullable Winner model;
   private boolean running;
