@@ -59,22 +59,37 @@ final class UsualValues {
 
   /**
    * Whether the first row has several words above figures or codes. One alone may stand for a value
-   * that isn't known yet.
+   * that isn't known yet, and so may any above codes if the row has amounts.
    */
   boolean startsWithNames() {
-    return rows.size() > LEAST_ROWS
-        && columns().filter(this::startsWithName).mapToObj(rows.getFirst()::get).distinct().count()
-            > 1;
+    if (rows.size() <= LEAST_ROWS) {
+      return false;
+    }
+    boolean aboveCodesToo = !startsWithAmounts();
+    return columns()
+            .filter(column -> startsWithName(column, aboveCodesToo))
+            .mapToObj(rows.getFirst()::get)
+            .distinct()
+            .count()
+        > 1;
   }
 
-  private boolean startsWithName(int column) {
+  private boolean startsWithName(int column, boolean aboveCodesToo) {
     String first = rows.getFirst().get(column);
     List<List<String>> beneath = rows.subList(1, rows.size());
     return !HeaderCheck.isNull(first)
         && mayBeUnit(first)
         && first.chars().anyMatch(Character::isLetter)
         && (holdsFigures(beneath, column)
-            || (!hasDigit(first) && beneath.stream().allMatch(row -> hasDigit(row.get(column)))));
+            || (aboveCodesToo
+                && !hasDigit(first)
+                && beneath.stream().allMatch(row -> hasDigit(row.get(column)))));
+  }
+
+  /** Several figures that are no years or ages, and so name no columns. */
+  private boolean startsWithAmounts() {
+    List<String> figures = rows.getFirst().stream().filter(HeaderCheck::isFigure).toList();
+    return figures.size() > 1 && !FirstRowFigures.areSeries(figures);
   }
 
   private static boolean hasDigit(String value) {

@@ -137,6 +137,17 @@ class HeadersTest {
   }
 
   @Test
+  void butNotBesideFiguresThatNameNoColumns() throws IOException {
+    var columns = DEFAULTS.toBuilder().addAllColumns(List.of("a", "b", "c", "d")).build();
+    String rows =
+        "12 High St,N1 4AB,7002,900\n7 Mill Lane,LS6 2QT,7003,113\n3 Hill,M4 1AA,7004,20\n";
+    assertThat(plainRows(columns, fetched("/a", "Rose Cottage,TBC,7001,25104\n" + rows)))
+        .hasSize(4);
+    assertThatThrownBy(() -> plainRows(columns, fetched("/a", "House,Code,2023,2024\n" + rows)))
+        .hasMessageContaining("--skip-rows 1");
+  }
+
+  @Test
   void wordsAboveCodesCountAsThoseAboveFiguresDo() throws IOException {
     var columns = DEFAULTS.toBuilder().addAllColumns(List.of("id", "line", "paid", "open")).build();
     String sas = "C0,motor,.,.\nC1,home,10,5\nC2,pet,20,7\nC3,home,35,1\n";

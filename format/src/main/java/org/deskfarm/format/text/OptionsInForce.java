@@ -45,9 +45,7 @@ public final class OptionsInForce {
     if (own.getNumberColumnsCount() == 0) {
       options.addAllNumberColumns(reader.getNumberColumnsList());
     }
-    if (own.getNullWordsCount() == 0) {
-      options.addAllNullWords(reader.getNullWordsList());
-    }
+    options.clearNullWords().addAllNullWords(OptionMerge.of(reader, own).getNullWordsList());
     if (own.getFirstYear() == 0) {
       options.setFirstYear(reader.getFirstYear());
     }

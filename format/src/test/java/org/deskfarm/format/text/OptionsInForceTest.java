@@ -41,6 +41,16 @@ class OptionsInForceTest {
           .build();
 
   @Test
+  void aFileTakesAJobsWordsForMissingValuesBesideItsOwn() {
+    var job = TextOptions.newBuilder().addNullWords("-999").addNullWords("NA").build();
+    for (TextOptions saved : List.of(TextOptions.getDefaultInstance(), SOME)) {
+      TextOptions own = saved.toBuilder().addNullWords("NA").addNullWords(".").build();
+      assertThat(OptionsInForce.of(own, job).getNullWordsList())
+          .containsExactlyInAnyOrder("NA", ".", "-999");
+    }
+  }
+
+  @Test
   void anOptionMustHoldForSomeFileThatHasText() {
     var job = TextOptions.newBuilder().setDecimalMark(",").setDateFormat("d.M.y").build();
     var plain = Manifest.newBuilder().setSize(1).build();
