@@ -52,3 +52,4 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | Indexes across `put --resume` | no bug | Run. A put was killed at 5.0 of 5.8 MB and resumed. All 102 keys were found, and one key read about 1% of the file. `ChunkSkipperTest` has outdated indexes |
 | A NUL in a name of a column stops a query with a parser's error | fixed | Run. [The page](bugs/zero_byte_in_name_gives_parser_error.md) |
 | A put of many very wide headers crawls | only slow | Read |
+| Amounts padded past 20 decimals are doubles | fixed | Run. [The page](bugs/padded_amounts_become_doubles.md) |

@@ -29,9 +29,6 @@ final class ColumnSurvey {
   /** Programs write a double with up to so many digits. */
   private static final int MOST_DOUBLE_DIGITS = 17;
 
-  /** With more, a DECIMAL has under 18 whole digits, and its sums would overflow. */
-  private static final int MOST_EXACT_DECIMALS = 20;
-
   private static final long LEAST_LONG_NUMBER = Math.powExact(10L, ColumnFacts.DOUBLE_DIGITS - 1);
 
   private static final Set<ColumnType> WITH_TIME =
@@ -321,7 +318,7 @@ final class ColumnSurvey {
       facts.add(ValueTrait.SURE_DECIMALS);
       hasSureDecimals = true;
     }
-    if (value.scale > MOST_EXACT_DECIMALS) {
+    if (value.scale > ValueJudge.MOST_EXACT_DECIMALS) {
       facts.add(ValueTrait.ENDLESS_FRACTION);
     }
     if (size < LEAST_LONG_NUMBER) {

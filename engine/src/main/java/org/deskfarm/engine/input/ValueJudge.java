@@ -3,6 +3,7 @@ package org.deskfarm.engine.input;
 import static org.deskfarm.format.scan.Digits.NOT_PLAIN;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.regex.Pattern;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.api.Text;
@@ -17,6 +18,9 @@ import org.deskfarm.format.wire.ValueTrait;
  * text.
  */
 final class ValueJudge {
+  /** With more, a DECIMAL has under 18 whole digits, and its sums would overflow. */
+  static final int MOST_EXACT_DECIMALS = 20;
+
   /** A code with a zero in front, a telephone number, an area code, and a dash with no currency. */
   private static final Pattern NO_AMOUNT =
       Pattern.compile("\\h*+(-?0\\d.*|\\+[\\d\\h]+|\\(0\\d+\\)\\h*|-\\h*)");
@@ -183,6 +187,11 @@ final class ValueJudge {
       return ColumnType.VARCHAR;
     } else {
       number = numbers.toDecimal(TypedValue.VALUE, field);
+    }
+    if (number.scale() > MOST_EXACT_DECIMALS
+        && number.stripTrailingZeros().scale() <= MOST_EXACT_DECIMALS) {
+      // A database pads an amount with zeros to its column's scale.
+      number = number.setScale(MOST_EXACT_DECIMALS, RoundingMode.UNNECESSARY);
     }
     value.large = number;
     value.scale = number.scale();

@@ -256,6 +256,16 @@ class TypesTest {
   }
 
   @Test
+  void zerosThatPadAnAmountPast20DecimalsLeaveItExact() throws IOException {
+    String values = "1234567.10#|-123456789012345.67#|0.00#".replace("#", "0".repeat(28));
+    String expected = "DECIMAL(38,20)";
+    assertThat(column(Records.DEFAULTS, values)).isEqualTo(expected);
+    assertThat(column(Records.DEFAULTS, values.split("\\|", -1))).isEqualTo(expected);
+    assertThat(FedRows.of(Records.fetched("/a", "v\n" + values.replace('|', '\n'))).toString())
+        .contains("-123456789012345.67");
+  }
+
+  @Test
   void aNumberAmongNamesIsAName() throws IOException {
     String names = IntStream.range(1, 40).mapToObj("a"::repeat).collect(Collectors.joining("|"));
     assertThat(column(Records.DEFAULTS, "1664|" + names)).isEqualTo("VARCHAR SURE");
