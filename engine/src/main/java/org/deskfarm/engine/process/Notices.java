@@ -1,13 +1,17 @@
 package org.deskfarm.engine.process;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -94,10 +98,23 @@ public final class Notices {
     }
   }
 
-  /** The lines that say that a program or library is missing, or tell of an error or a crash. */
-  public synchronized List<String> missing() {
+  /**
+   * The lines that say that a program or library is missing, or tell of an error or a crash. A
+   * shell begins with its script's path, so what lies in these folders of ours keeps only its name,
+   * and a temporary file not even that. Or no two attempts would have the same doubts.
+   */
+  public synchronized List<String> missing(Path... own) {
     examineLine();
-    return Stream.concat(programs.lines.stream(), errors.lines.stream()).toList();
+    String start =
+        Stream.of(own)
+            .map(folder -> folder.toAbsolutePath().normalize().toString().getBytes(UTF_8))
+            .map(name -> Pattern.quote(new String(name, ISO_8859_1)))
+            .collect(Collectors.joining("|", "(", "|/proc/\\S+/fd/\\d+)"));
+    return Stream.concat(programs.lines.stream(), errors.lines.stream())
+        .map(each -> each.replaceAll(start + "\\S*[/\\\\]tmp[/\\\\][^\\s:'\"]+", "\\$TMPDIR"))
+        .map(each -> each.replaceAll(start + "\\S*[/\\\\]", ""))
+        .distinct()
+        .toList();
   }
 
   public synchronized boolean noRoom() {

@@ -50,6 +50,7 @@ public final class Workers implements AutoCloseable {
   private static final long STOP_MILLIS = 2000;
 
   private final Launcher launcher;
+  private final Path folder;
   private final WorkerPool pool;
   private final Habits habits = new Habits();
 
@@ -65,6 +66,7 @@ public final class Workers implements AutoCloseable {
 
   Workers(Launcher launcher, Path folder, int slots, Duration idleLimit) {
     this.launcher = launcher;
+    this.folder = folder;
     Folders.delete(folder);
     pool = new WorkerPool(launcher, folder.toAbsolutePath(), slots, idleLimit);
   }
@@ -229,11 +231,11 @@ public final class Workers implements AutoCloseable {
   }
 
   /** Adds what the task's programs and native code printed. */
-  private static TaskResult withOutput(TaskResult result, String output) {
+  private TaskResult withOutput(TaskResult result, String output) {
     LogTail log = new LogTail();
     log.append(output);
     Set<String> doubts = new LinkedHashSet<>(result.getDoubtsList());
-    doubts.addAll(log.notices().missing());
+    doubts.addAll(log.notices().missing(folder));
     log.append(result.getLog());
     return result.toBuilder().setLog(log.text()).clearDoubts().addAllDoubts(doubts).build();
   }

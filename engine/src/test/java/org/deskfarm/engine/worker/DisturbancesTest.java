@@ -123,6 +123,14 @@ class DisturbancesTest {
   }
 
   @Test
+  void aDoubtNamesNoFolderOfOneAttempt() throws Exception {
+    String script = "echo no-such-tool >map.sh; sh $PWD/map.sh; cat $(mktemp -u); true";
+
+    assertThat(run(script(script)).getDoubtsList())
+        .contains("map.sh: 1: no-such-tool: not found", "cat: $TMPDIR: No such file or directory");
+  }
+
+  @Test
   void aScriptsOwnComplaintsAreNot() throws Exception {
     TaskResult result =
         run(
