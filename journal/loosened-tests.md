@@ -134,6 +134,7 @@ A model that wrote none of them read each change since 9c6d0c67 that removes or 
 
 **Strict again**
 
+- `DoubtedOutputsTest` had let a finished map be put out while its PC was away. It must [stay the winner](bugs/probe_reruns_finished_map.md).
 - `DisturbancesTest.whatMayBeThePcsFaultIsDoubted` ignored any number of doubts about failed starts. It now allows two: the tool's, and that of a program such as `xargs` which starts it.
 
 **Looser**

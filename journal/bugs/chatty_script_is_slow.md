@@ -6,6 +6,6 @@
 
 **Cause.** Two patterns with many alternatives were tried at each letter of each line, while the script waited on the pipe.
 
-**Fix.** `Phrases` finds all fixed words in one pass, by a hash of four letters. A pattern runs only on a line that has its words.
+**Fix.** `Phrases` finds all fixed words in one pass, by a hash of four letters. A pattern runs only on a line that has its words. The job then took 8.5 s, on cores that were shared with other tests.
 
 **Test.** None for the time. `DisturbancesTest.whatMayBeThePcsFaultIsDoubted` holds the wordings.

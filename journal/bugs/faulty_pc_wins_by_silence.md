@@ -14,4 +14,4 @@
 
 **Wrong turns.** Failing at the first shorter output would end half of all random samples that meet a PC with a nearly full disk.
 
-**Left.** That PC's own share is [still lost](bash_hides_crash_in_pipeline.md), so the tester's script still fails, with 200 missing. Two PCs that fail alike in silence are believed, and so is one whose output has as many lines.
+**Left.** That PC's own share is [still lost](pipeline_hides_status_one.md), so the tester's script still fails, with 200 missing. Two PCs that fail alike in silence are believed, and so is one whose output has as many lines.

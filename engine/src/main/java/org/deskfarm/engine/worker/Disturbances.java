@@ -62,7 +62,8 @@ final class Disturbances {
     } else if (notices.noRoom() && (littleRoom || !FullDisk.hasRoom(scratch))) {
       blamePc(result, "This PC's disk is full, so one of the task's programs could not write.");
     } else {
-      result.addAllDoubts(notices.missing(scratch, Path.of("")));
+      // Python's folders lie beside the worker's working folder.
+      result.addAllDoubts(notices.missing(scratch, Path.of("..")));
       if (littleRoom) {
         result.addDoubts("the disk was nearly full");
       }

@@ -124,10 +124,15 @@ class DisturbancesTest {
 
   @Test
   void aDoubtNamesNoFolderOfOneAttempt() throws Exception {
-    String script = "echo no-such-tool >map.sh; sh $PWD/map.sh; cat $(mktemp -u); true";
+    String script =
+        "echo no-such-tool >map.sh; sh $PWD/map.sh; cat $(mktemp -u);"
+            + " cat $(readlink /proc/$PPID/cwd | xargs dirname)/python/table; true";
 
     assertThat(run(script(script)).getDoubtsList())
-        .contains("map.sh: 1: no-such-tool: not found", "cat: $TMPDIR: No such file or directory");
+        .contains(
+            "map.sh: 1: no-such-tool: not found",
+            "cat: $TMPDIR: No such file or directory",
+            "cat: table: No such file or directory");
   }
 
   @Test
