@@ -13,6 +13,8 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | [alias_carries_double_into_having](bugs/alias_carries_double_into_having.md) | fixed | Run. `GuessedDecimalsTest` |
 | [long_quotients_overflow_their_sum](bugs/long_quotients_overflow_their_sum.md) | fixed | Run. `GuessedDecimalsTest` |
 | [union_with_empty_column_sorts_by_alphabet](bugs/union_with_empty_column_sorts_by_alphabet.md) | fixed | Run. `QueryEdgesIT` |
+| [stored_empty_column_makes_union_text](bugs/stored_empty_column_makes_union_text.md), `union_stores_empty_text_as_integer` and `empty_day_fails_report_with_dates` | fixed | Run. `QueryEdgesIT` |
+| [renamed_empty_answer_makes_union_text](bugs/renamed_empty_answer_makes_union_text.md) | open | Run. A known bug in `QueryEdgesIT` |
 | A product of two large amounts, with 24 decimals between them, overflows | fixed | Run. [The page](bugs/product_of_long_amounts_overflows.md) |
 | `%` of a widened product is a double | fixed | Run. `GuessedDecimalsTest.aRemainderOfAProductIsExact` |
 | `fill()` and `lag`'s default are cut to a guessed scale | fixed | Run. `GuessedDecimalsTest.answersAsDoublesDo` |

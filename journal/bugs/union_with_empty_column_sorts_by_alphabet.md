@@ -10,4 +10,4 @@
 
 **Test.** `QueryEdgesIT.aColumnWithNoValuesDoesNotMakeTextOfAUnion`.
 
-**Cost.** A column that is empty throughout such an answer has the type `INTEGER`. A statement that needs one empty column as a number and `year` of another is still refused.
+**Cost.** It chose for all empty columns at once, which [bred another bug](stored_empty_column_makes_union_text.md).

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Sound statements on unusual columns are answered. */
@@ -71,6 +74,60 @@ final class QueryEdgesIT extends InOwnFolders {
     assertAnswer(
         "SELECT max(recovered) FROM (FROM '~/may.csv' UNION ALL FROM '~/june.csv')", "200.00");
     assertAnswer("SELECT count(year(closed)) FROM '~/june.csv'", "0");
+  }
+
+  @Test
+  void norDoesOneThatWasStoredOrFetched() throws Exception {
+    put("may.csv", "claim,recovered\nA1,200.00\nB2,9.00\n");
+    put("june.csv", "claim,recovered\nC3,\nD4,\n", "--has-header");
+    run("sql", "FROM '~/june.csv'", "--output=~/june");
+    run("sql", "FROM '~/june.csv' WHERE claim = 'E5'", "--output=~/july");
+    run("get", "--table", "~/june.csv", local("june.parquet").toString());
+    run("put", local("june.parquet").toString(), "~/june.parquet");
+    for (String other : List.of("june", "july", "june.parquet")) {
+      assertAnswer(
+          "SELECT max(recovered) FROM (FROM '~/may.csv' UNION ALL FROM '~/%s')".formatted(other),
+          "200.00");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "renamed_empty_answer_makes_union_text",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "As in DuckDB, a stored answer's text column that is all NULL makes text of the numbers"
+              + " that it meets in a UNION, if their column has another name.",
+      failsWith = "9.00")
+  void norOneThatWasStoredUnderAnotherName() throws Exception {
+    put("may.csv", "claim,recovered\nA1,200.00\nB2,9.00\n");
+    put("june.csv", "claim,salvage\nC3,\nD4,\n", "--has-header");
+    run("sql", "FROM '~/june.csv'", "--output=~/june");
+    assertAnswer("SELECT max(recovered) FROM (FROM '~/may.csv' UNION ALL FROM '~/june')", "200.00");
+  }
+
+  @Test
+  void eachColumnWithNoValuesTakesTheTypeThatItsUseNeeds() throws Exception {
+    put("may.csv", "claim,paid,closed,note\nA1,200,2024-05-07,\nB2,9,2024-05-08,\n");
+    put("june.csv", "claim,paid,closed,note\nC3,,,\nD4,,,\n", "--has-header");
+    run("sql", "FROM '~/may.csv' UNION ALL FROM '~/june.csv'", "--output=~/both");
+    assertAnswer("SELECT max(coalesce(note, '007')) FROM '~/both' WHERE paid > 10", "007");
+    assertAnswer(
+        "SELECT coalesce(note, '007') FROM (SELECT year(closed), note, sum(paid) FROM '~/june.csv'"
+            + " GROUP BY ALL)",
+        "007");
+    assertAnswer(
+        "SELECT max(y + paid) FROM (SELECT year(closed) y, paid FROM '~/may.csv' UNION ALL SELECT"
+            + " year(closed), paid FROM '~/june.csv')",
+        "2224");
+    assertAnswer(
+        "SELECT max(n) FROM (SELECT 10 n UNION ALL SELECT 9 UNION ALL SELECT note FROM"
+            + " '~/june.csv')",
+        "10");
+    assertAnswer(
+        "SELECT max(n) FROM (SELECT paid n FROM '~/may.csv' UNION ALL SELECT note FROM"
+            + " '~/june.csv')",
+        "200");
   }
 
   @Test

@@ -23,6 +23,15 @@ final class OddAnswers {
 
   /** Tells which of a table's files must be read to join their types. */
   static Predicate<NamedFile> among(List<NamedFile> files) {
+    return among(files, ColumnTypes::isFloating);
+  }
+
+  /** The same for the files of tables that a UNION may join. It makes doubles of any numbers. */
+  static Predicate<NamedFile> amongUnited(List<NamedFile> files) {
+    return among(files, _ -> false).and(file -> !file.getManifest().getSummary().getRevised());
+  }
+
+  private static Predicate<NamedFile> among(List<NamedFile> files, Predicate<ColumnType> rounds) {
     Map<ByteString, List<TypedColumn>> lists = new HashMap<>();
     files.forEach(
         file ->
@@ -35,7 +44,7 @@ final class OddAnswers {
       if (column.getType() != ColumnType.VARCHAR && column.getType() != ColumnType.NO_VALUES) {
         typed.add(key(column));
       }
-      if (ColumnTypes.isFloating(column.getType())) {
+      if (rounds.test(column.getType())) {
         floating.add(key(column));
       }
     }

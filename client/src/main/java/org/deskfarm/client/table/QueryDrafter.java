@@ -8,6 +8,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Store;
 import org.deskfarm.client.get.NotATable;
@@ -36,6 +38,9 @@ final class QueryDrafter {
 
   /** Half the chunks that a stage may broadcast, since a file may have several. */
   private static final int MOST_BROADCAST_FILES = 10_000;
+
+  /** A false match only has some answers read once more. */
+  private static final Pattern UNION = Pattern.compile("(?i)\\b(UNION|INTERSECT|EXCEPT)\\b");
 
   private record DescribedTable(
       TableDescription description, TableSchema schema, QueryTable table) {}
@@ -66,7 +71,11 @@ final class QueryDrafter {
       throws IOException, InterruptedException {
     SubmitJob.Builder query = job.toBuilder();
     List<DescribedTable> read = new ArrayList<>();
-    for (String path : planner.paths(statement.text())) {
+    List<String> paths = planner.paths(statement.text());
+    if (UNION.matcher(statement.text()).find()) {
+      findEmptyTexts(paths);
+    }
+    for (String path : paths) {
       read.add(describe(path));
       query.addInputs(path);
     }
@@ -141,17 +150,37 @@ final class QueryDrafter {
 
   private DescribedTable describe(String path) throws IOException, InterruptedException {
     DescribedTable known = described.get(path);
-    if (known == null) {
-      TableDescription description = tables.outline(path, forOutputs, watcher);
-      TableSchema schema = description.table();
-      QueryTable table = QueryTables.of(path, schema);
-      if (OptionsInForce.any(forOutputs)) {
-        table = table.toBuilder().setForOutputs(forOutputs).build();
-      }
-      known = new DescribedTable(description, schema, table);
-      described.put(path, known);
+    return known != null ? known : describe(path, _ -> false);
+  }
+
+  private DescribedTable describe(String path, Predicate<NamedFile> wanted)
+      throws IOException, InterruptedException {
+    TableDescription description = tables.outline(path, forOutputs, wanted, watcher);
+    TableSchema schema = description.table();
+    QueryTable table = QueryTables.of(path, schema);
+    if (OptionsInForce.any(forOutputs)) {
+      table = table.toBuilder().setForOutputs(forOutputs).build();
     }
-    return known;
+    var found = new DescribedTable(description, schema, table);
+    DescribedTable earlier = described.put(path, found);
+    if (earlier != null && earlier.description.version() != description.version()) {
+      throw Tables.changed(path);
+    }
+    return found;
+  }
+
+  /** A stored answer's text that is all NULL must not make text of another table's numbers. */
+  private void findEmptyTexts(List<String> paths) throws IOException, InterruptedException {
+    List<NamedFile> files = new ArrayList<>();
+    for (String path : paths) {
+      files.addAll(describe(path).description.files());
+    }
+    Predicate<NamedFile> odd = OddAnswers.amongUnited(files);
+    for (String path : paths) {
+      if (paths.size() > 1 && describe(path).description.files().stream().anyMatch(odd)) {
+        var _ = describe(path, odd);
+      }
+    }
   }
 
   /**

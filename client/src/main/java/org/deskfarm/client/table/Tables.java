@@ -58,17 +58,19 @@ public final class Tables {
    */
   public TableDescription describe(String path, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    return describe(path, false, TextOptions.getDefaultInstance(), watcher);
+    return describe(path, false, TextOptions.getDefaultInstance(), _ -> false, watcher);
   }
 
   /**
    * As {@link #describe}, but a large table's files list only their first chunks.
    *
    * @param forOutputs how a query is to read those files that jobs wrote
+   * @param wanted the files that are to be read though they have their types
    */
-  TableDescription outline(String path, TextOptions forOutputs, Jobs.Watcher watcher)
+  TableDescription outline(
+      String path, TextOptions forOutputs, Predicate<NamedFile> wanted, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    return describe(path, true, forOutputs, watcher);
+    return describe(path, true, forOutputs, wanted, watcher);
   }
 
   /** Some files of an outline. It is refused as CHANGED if one has gone. */
@@ -89,14 +91,21 @@ public final class Tables {
         .getFilesList()
         .forEach(file -> whole.put(start.apply(file), file));
     if (!files.stream().map(start).allMatch(whole::containsKey)) {
-      throw new Refused(
-          Refusal.Reason.CHANGED, path + " changed while the query was being planned");
+      throw changed(path);
     }
     return files.stream().map(start).map(whole::get).toList();
   }
 
+  static Refused changed(String path) {
+    return new Refused(Refusal.Reason.CHANGED, path + " changed while the query was being planned");
+  }
+
   private TableDescription describe(
-      String path, boolean outlines, TextOptions forOutputs, Jobs.Watcher watcher)
+      String path,
+      boolean outlines,
+      TextOptions forOutputs,
+      Predicate<NamedFile> wanted,
+      Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
       try {
@@ -104,6 +113,7 @@ public final class Tables {
             path,
             outlines ? names.outline(path) : names.openWithColumns(path),
             forOutputs,
+            wanted,
             watcher);
       } catch (Refused refused) {
         if (refused.reason() != Refusal.Reason.CHANGED || tries == Jobs.MOST_SUBMITS) {
@@ -157,11 +167,15 @@ public final class Tables {
   }
 
   private TableDescription describe(
-      String path, OpenedFiles opened, TextOptions forOutputs, Jobs.Watcher watcher)
+      String path,
+      OpenedFiles opened,
+      TextOptions forOutputs,
+      Predicate<NamedFile> wanted,
+      Jobs.Watcher watcher)
       throws IOException, InterruptedException {
     var input = InputFiles.of(opened);
     long version = OpenedVersion.of(opened);
-    Predicate<NamedFile> odd = OddAnswers.among(input.files());
+    Predicate<NamedFile> odd = OddAnswers.among(input.files()).or(wanted);
     Predicate<NamedFile> readOtherwise =
         file ->
             OptionsInForce.any(forOutputs)

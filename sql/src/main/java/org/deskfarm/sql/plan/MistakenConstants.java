@@ -137,25 +137,22 @@ final class MistakenConstants {
   }
 
   private void readCasts(JsonObject plan) {
-    var _ =
-        SyntaxTrees.copy(
-            plan,
-            (node, copy) -> {
-              hasOr |= word(node, "type").equals("conjunction_or");
-              if (word(node, "type").equals("operator_cast")) {
-                PlanJson cast = PlanJson.of(node);
-                PlanJson value = cast.objects("children").getFirst();
-                String type = cast.object("return_type").text("id");
-                if (value.has("return_type")) {
-                  takesDates |=
-                      type.equals("DATE")
-                          && value.object("return_type").text("id").equals("TIMESTAMP");
-                } else if (TYPES.contains(type) && value.has("query_location")) {
-                  typesOfTexts.put(value.text("query_location"), type);
-                }
-              }
-              return copy;
-            });
+    SyntaxTrees.visit(
+        plan,
+        node -> {
+          hasOr |= word(node, "type").equals("conjunction_or");
+          if (word(node, "type").equals("operator_cast")) {
+            PlanJson cast = PlanJson.of(node);
+            PlanJson value = cast.objects("children").getFirst();
+            String type = cast.object("return_type").text("id");
+            if (value.has("return_type")) {
+              takesDates |=
+                  type.equals("DATE") && value.object("return_type").text("id").equals("TIMESTAMP");
+            } else if (TYPES.contains(type) && value.has("query_location")) {
+              typesOfTexts.put(value.text("query_location"), type);
+            }
+          }
+        });
   }
 
   private void find(JsonElement element) {

@@ -11,19 +11,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.deskfarm.format.Digests;
 import org.deskfarm.format.wire.CutLimits;
 import org.deskfarm.format.wire.PlanExpression;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.format.wire.QueryTable;
-import org.deskfarm.format.wire.SqlColumn;
-import org.deskfarm.format.wire.SqlType.Kind;
 import org.deskfarm.query.FragmentSettings;
 import org.deskfarm.query.RecursiveSteps;
 import org.deskfarm.query.SqlText;
-import org.deskfarm.query.SqlTypes;
 import org.deskfarm.sql.TextDatabase;
 import org.deskfarm.sql.plan.OperatorReader.ReadPlan;
 
@@ -161,42 +157,15 @@ public final class QueryPlanner implements AutoCloseable {
     return new SyntaxTrees(value -> select(value).getFirst());
   }
 
-  /**
-   * A column with no type is text, as in DuckDB, unless the statement can't be planned that way, or
-   * has a UNION, which would make text of whatever meets the column.
-   */
+  /** Also notes in the plan how the views show its tables' empty columns. */
   private void makeViews(String statement, QueryPlan.Builder plan) {
-    List<QueryTable> given = plan.build().getTablesList();
-    List<QueryTable> asText = withUntyped(given, SqlColumn.Builder::clearUntyped);
-    makeViews(plan.clearTables().addAllTables(asText).getTablesList());
-    if (given.equals(asText) || tried(statement, plan).filter(own -> !unites(own)).isPresent()) {
-      return;
-    }
-    // For year(x), a bare NULL is too vague.
-    List<QueryTable> asDates = withUntyped(given, each -> each.setOriginal(SqlTypes.of(Kind.DATE)));
-    for (List<QueryTable> tables : List.of(given, asDates, asText)) {
-      makeViews(plan.clearTables().addAllTables(tables).getTablesList());
-      if (tried(statement, plan).isPresent()) {
-        return;
-      }
-    }
-    // Their refusal is the likeliest to be about something else.
-    makeViews(plan.clearTables().addAllTables(given).getTablesList());
-  }
-
-  private static boolean unites(QueryPlan plan) {
-    return plan.getNodesList().stream()
-        .anyMatch(each -> each.hasSetOperation() || each.hasRecursion());
-  }
-
-  private static List<QueryTable> withUntyped(
-      List<QueryTable> tables, Consumer<SqlColumn.Builder> change) {
-    List<QueryTable.Builder> changed = tables.stream().map(QueryTable::toBuilder).toList();
-    changed.stream()
-        .flatMap(each -> each.getColumnsBuilderList().stream())
-        .filter(SqlColumn.Builder::getUntyped)
-        .forEach(change);
-    return changed.stream().map(QueryTable.Builder::build).toList();
+    new EmptyColumns(
+            statement,
+            trees(),
+            plan.build().getTablesList(),
+            tables -> makeViews(plan.clearTables().addAllTables(tables).getTablesList()),
+            each -> tried(each, plan))
+        .makeViews();
   }
 
   private void makeViews(List<QueryTable> tables) {

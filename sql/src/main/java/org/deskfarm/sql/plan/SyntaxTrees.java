@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.deskfarm.query.SqlText;
@@ -117,6 +118,16 @@ final class SyntaxTrees {
       return editor.apply(node, copy);
     }
     return tree;
+  }
+
+  /** Shows each object of a tree, from its leaves upwards. */
+  static void visit(JsonElement tree, Consumer<JsonObject> visitor) {
+    if (tree instanceof JsonArray list) {
+      list.forEach(each -> visit(each, visitor));
+    } else if (tree instanceof JsonObject node) {
+      node.asMap().values().forEach(each -> visit(each, visitor));
+      visitor.accept(node);
+    }
   }
 
   private void keepNames(@Nullable JsonElement written, @Nullable JsonElement edited) {

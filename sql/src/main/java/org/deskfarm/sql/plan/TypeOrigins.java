@@ -52,7 +52,10 @@ final class TypeOrigins {
     TypedColumn joined = schema.fields().get(field).column();
     Set<TypedColumn> files = own.getOrDefault(field, Set.of());
     List<String> originals = files.stream().map(TypedColumn::getOriginalType).distinct().toList();
-    column.setUntyped(joined.getType() == ColumnType.NO_VALUES);
+    // An answer or a Parquet file must have a type, and has text for a column that had none.
+    column.setUntyped(
+        joined.getType() == ColumnType.NO_VALUES
+            || (joined.getType() == ColumnType.VARCHAR && joined.getAllNull()));
     if (originals.size() == 1 && !originals.getFirst().isEmpty()) {
       column.setOriginal(SqlTypes.of(Kind.valueOf(originals.getFirst())));
     } else if (joined.getType() == ColumnType.DECIMAL) {
