@@ -16,3 +16,5 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | A correction in parts is refused | fixed | Run. `OwnOptionsIT.evenIfEachPartHasOneDay`. Files that 0.4.0 stored need `--drop-options` |
 | Holes in a small gzip, or in a table of any name | fixed | Earlier. Run: `WholeDaysIT.aHoleIsFoundInAnyTable` |
 | A failed read waits for memory | fixed | Earlier. Read: `CrewTest.aFailureEndsTheWaitForALoan` |
+| Parquet in S3 is checked with a request for each column | fixed | Run. [The page](bugs/s3_parquet_checked_column_by_column.md) |
+| A log that begins with zeros holds back its day | no bug | Run. A copy whose first blocks never came has the same bytes, and lacks rows. The refusal names the zeros and `--unended`, which stores it. [The manual](../docs/sync.md#bad-files) |

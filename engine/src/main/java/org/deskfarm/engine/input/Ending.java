@@ -113,7 +113,7 @@ public record Ending(String flaw, boolean certain) {
 
   /** A footer of a later version of the format looks damaged too, so this is never certain. */
   private static Ending ofParquet(File file) {
-    try (var parquet = new ParquetFile(file.name, file.bytes)) {
+    try (var parquet = new ParquetFile(file.name, new ReadAhead(file.bytes))) {
       parquet.verifyPages();
       return WHOLE;
     } catch (TaskException refused) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.IOUtils;
 import org.deskfarm.format.wire.TextOptions;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,31 @@ final class EndingTest {
     byte[] inPage = parquet("spark");
     inPage[40] ^= 1;
     assertThat(isWhole("a.parquet", inPage)).isFalse();
+  }
+
+  @Test
+  void parquetIsNotFetchedColumnByColumn() throws IOException {
+    FileBytes whole = FileBytes.of(parquet("spark"));
+    var reads = new AtomicInteger();
+    var counted =
+        new FileBytes() {
+          @Override
+          public long size() {
+            return whole.size();
+          }
+
+          @Override
+          public byte[] read(long position, int length) throws IOException {
+            reads.incrementAndGet();
+            return whole.read(position, length);
+          }
+        };
+    var file =
+        new Ending.File(
+            "a.parquet", counted, whole::asStream, TextOptions.getDefaultInstance(), 1 << 30);
+    assertThat(Ending.of(file, new TextEdges(), null)).isEqualTo(Ending.WHOLE);
+    // Its start, its end, and the pass.
+    assertThat(reads).hasValue(3);
   }
 
   private static byte[] parquet(String name) throws IOException {
