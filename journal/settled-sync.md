@@ -18,3 +18,5 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | A failed read waits for memory | fixed | Earlier. Read: `CrewTest.aFailureEndsTheWaitForALoan` |
 | Parquet in S3 is checked with a request for each column | fixed | Run. [The page](bugs/s3_parquet_checked_column_by_column.md) |
 | A log that begins with zeros holds back its day | no bug | Run. A copy whose first blocks never came has the same bytes, and lacks rows. The refusal names the zeros and `--unended`, which stores it. [The manual](../docs/sync.md#bad-files) |
+| A doubted month counts a day twice, and a doubted year lets half days in | fixed | Run. [The page](bugs/bare_month_counts_restated_day_twice.md) |
+| An emptied month that isn't written `YYYY/MM` stops every day | fixed | Run. `BareFoldersIT.aMonthMayBeNamedInAnyWay` |

@@ -223,6 +223,43 @@ final class BareFoldersIT extends InOwnFolders {
   }
 
   @Test
+  void aMonthMayBeNamedInAnyWay() throws Exception {
+    List<String> months =
+        List.of(
+            "a/2023/04", "b/2023-04", "c/month=2023-04", "d/2023/202304", "e/year=2023/month=4");
+    for (String month : months) {
+      file("export/" + month + "/2023-04-30/claims.csv", ROW);
+      file("export/" + month.charAt(0) + "/2023-05-01.csv", ROW);
+    }
+    sync("--delete");
+    for (String month : months) {
+      Files.move(local("export/" + month + "/2023-04-30"), local("old" + month.charAt(0)));
+    }
+    sync("--delete");
+    assertAnswer("SELECT count(*) FROM '~/t'", "5");
+  }
+
+  @Test
+  void aDoubtedYearHoldsBackItsDaysAndNothingElse() throws Exception {
+    for (String name :
+        List.of("north/2022/12/31", "north/2023/05/01", "north/2023/05/02", "south/2023/05/01")) {
+      file("export/" + name + "/first.csv", ROW);
+    }
+    sync("--delete");
+    Files.move(local("export/north/2023"), local("unmounted"));
+    file("export/north/2023/again-2023-05-02.csv", ROW);
+    file("export/south/2023/05/03/half.csv", ROW);
+    file("export/south/2024/01/01/later.csv", ROW);
+    file("export/rates.csv", ROW);
+
+    assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("--mounted north/2023");
+
+    assertThat(run("ls", "~/t")).contains("rates.csv");
+    assertThat(run("ls", "~/t/south")).contains("2024");
+    assertAnswer("SELECT count(*) FROM '~/t'", "6");
+  }
+
+  @Test
   void theVeryFolderThatHadTheFilesMayBeEmptied() throws Exception {
     file("export/motor/all.csv", ROW);
     Path pending = file("export/medical/pending.csv", ROW);

@@ -68,7 +68,16 @@ final class MountPointsIT extends InOwnFolders {
   }
 
   @Test
-  void orBehindALink() throws Exception {
+  void aMonthThatIsAwayKeepsItsDaysAsTheyWere() throws Exception {
+    file("export/2023/04/30/first.csv", ROW);
+    file("share/01/first.csv", ROW);
+    syncMounted("export/2023/05", "export");
+    file("export/2023/05/01/second.csv", ROW);
+    assertRefused("export", "2023/05", 2);
+  }
+
+  @Test
+  void theShareMayLieBehindALink() throws Exception {
     file("export/south/2023-03-01.csv", ROW);
     file("share/claims/2023-03-01.csv", ROW);
     Files.createSymbolicLink(local("export/north"), local("mount/claims"));

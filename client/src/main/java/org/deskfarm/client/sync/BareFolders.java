@@ -66,7 +66,10 @@ final class BareFolders {
         if (known) {
           unmounted.add(folder);
         }
-        if (lost.stream().anyMatch(file -> isDatedWithin(stored, folder, file.getName()))) {
+        NamedDays named = NamedDays.of(stored, folder);
+        if (lost.stream()
+            .map(file -> stored.dayOf(file.getName()))
+            .anyMatch(day -> day != Days.UNDATED && !named.has(day))) {
           ofEveryDay.add(folder);
         }
       }
@@ -100,25 +103,14 @@ final class BareFolders {
    */
   private static boolean isAccountedFor(
       StoredFolder stored, SourcePlaces places, String folder, StampedFile file) {
-    if (folder.isEmpty()) {
-      return false;
+    String nearest = StoredFolder.parentOf(file.getName());
+    while (!places.folders().contains(nearest)) {
+      nearest = StoredFolder.parentOf(nearest);
     }
-    String day = null;
-    for (String above = StoredFolder.parentOf(file.getName());
-        !above.isEmpty() && stored.dayOf(above) != Days.UNDATED;
-        above = StoredFolder.parentOf(above)) {
-      day = above;
-    }
-    return places.wasRemoved(file)
-        || (day != null
-            && !isDatedWithin(stored, folder, file.getName())
-            && places.folders().contains(StoredFolder.parentOf(day)));
-  }
-
-  private static boolean isDatedWithin(StoredFolder stored, String folder, String file) {
-    String below = folder.isEmpty() ? file : file.substring(folder.length() + 1);
-    boolean byFolders = stored.dayOf(StoredFolder.parentOf(file)) != Days.UNDATED;
-    return stored.dayOf(byFolders ? StoredFolder.parentOf(below) : below) != Days.UNDATED;
+    return !folder.isEmpty()
+        && (places.wasRemoved(file)
+            || (NamedDays.of(stored, folder).has(stored.dayOf(file.getName()))
+                && NamedDays.of(stored, nearest).isAtMostAMonth()));
   }
 
   /** A file shows nothing if its sync began further down, and so never judged this folder. */
@@ -158,7 +150,7 @@ final class BareFolders {
                 file -> Ending.isNameOfTable(file.name()) || (!onlyTables && file.size() > 0));
   }
 
-  private static <T> Collection<T> within(String folder, NavigableMap<String, T> files) {
+  static <T> Collection<T> within(String folder, NavigableMap<String, T> files) {
     return (folder.isEmpty() ? files : files.subMap(folder + "/", folder + (char) ('/' + 1)))
         .values();
   }

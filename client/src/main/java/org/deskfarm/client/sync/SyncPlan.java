@@ -87,6 +87,10 @@ final class SyncPlan {
     places = new SourcePlaces(listing, stored);
     var bare = new BareFolders(stored, places, files, gone, mounted);
     if (options.missing() == SyncOptions.Missing.DELETE && !mounted.contains("")) {
+      if (!bare.names.isEmpty()) {
+        // So that each day has a step to hold back.
+        Stream.concat(names.stream(), stored.files.keySet().stream()).forEach(this::stepOf);
+      }
       holdBack(bare, source);
     }
     gone.keySet().removeIf(name -> !isGone(name));
@@ -240,9 +244,23 @@ final class SyncPlan {
       if (bare.ofEveryDay.contains(folder)) {
         unseenFolder(folder, why);
       } else {
-        fault(folder, why);
+        holdBackDaysOf(folder, why);
       }
     }
+  }
+
+  /** Those that it has or had files of, and those that its name says it may hide a part of. */
+  private void holdBackDaysOf(String folder, IOException why) {
+    unlisted.add(folder);
+    Stream.concat(
+            BareFolders.within(folder, files).stream().map(SourceFile::name),
+            BareFolders.within(folder, stored.files).stream().map(StampedFile::getName))
+        .filter(SyncPlan::isData)
+        .forEach(name -> stepOf(name).faults.put(folder, why));
+    NamedDays named = NamedDays.of(stored, folder);
+    steps.values().stream()
+        .filter(step -> step.isDay() && named.has(SyncUnit.dayOf(step.key)))
+        .forEach(day -> day.faults.put(folder, why));
   }
 
   private boolean isDated(String name) {
