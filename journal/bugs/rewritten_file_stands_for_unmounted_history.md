@@ -6,7 +6,7 @@
 
 **Cause.** `BareFolders` counted a rewritten file as a replacement for lost ones.
 
-**Fix.** Files [remember their mount point](../bare-folders.md), and nothing stands for a share that is away. The tester's script mounts nothing, but renames a plain folder, and still fails: that is [the bug that stays open](sync_delete_trashes_share_behind_full_mount_point.md).
+**Fix.** Files [remember their mount point](../bare-folders.md), and nothing stands for a share that is away. In a stored folder whose own name has a date, one file also counted as a whole day, and now doesn't (`BareFoldersIT.oneBatchIsNoDayThoughTheStoredFolderHasADate`). The tester's script mounts nothing, but renames a plain folder, so its two cases of rewritten files still fail. An export that makes its folder anew with a shorter history does just the same: that is [the bug that stays open](sync_delete_trashes_share_behind_full_mount_point.md).
 
 **What failed.** Counting a file only against its own earlier version refused a sound source in `SyncIT.aSourceThatIsNotMountedRemovesNothing`, and was undone.
 

@@ -260,6 +260,18 @@ final class BareFoldersIT extends InOwnFolders {
   }
 
   @Test
+  void oneBatchIsNoDayThoughTheStoredFolderHasADate() throws Exception {
+    for (String name : List.of("south/1", "north/1", "north/2", "north/3")) {
+      file("export/" + name + ".csv", ROW);
+    }
+    Steps load = () -> run("sync", local("export"), "~/2023-03-01", "--settle=0s", "--delete");
+    load.run();
+    Files.move(local("export/north"), local("unmounted"));
+    file("export/north/4.csv", ROW);
+    assertThatThrownBy(load::run).hasMessageContaining("--mounted north");
+  }
+
+  @Test
   void theVeryFolderThatHadTheFilesMayBeEmptied() throws Exception {
     file("export/motor/all.csv", ROW);
     Path pending = file("export/medical/pending.csv", ROW);

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.core.store.state.Days;
@@ -61,7 +62,7 @@ final class BareFolders {
               .filter(file -> SyncPlan.isData(file.getName()))
               .filter(file -> known || !isAccountedFor(stored, places, folder, file))
               .toList();
-      if (!lost.isEmpty() && (known || !mayReplace(stored, within(folder, found), lost))) {
+      if (!lost.isEmpty() && (known || !mayReplace(stored, folder, within(folder, found), lost))) {
         names.add(folder);
         if (known) {
           unmounted.add(folder);
@@ -130,7 +131,10 @@ final class BareFolders {
   }
 
   private static boolean mayReplace(
-      StoredFolder stored, Collection<SourceFile.Rereadable> found, List<StampedFile> lost) {
+      StoredFolder stored,
+      String folder,
+      Collection<SourceFile.Rereadable> found,
+      List<StampedFile> lost) {
     List<SourceFile> fresh = new ArrayList<>();
     for (SourceFile.Rereadable file : found) {
       Stamp stamp = Stamp.on(stored.files.get(file.name()), file);
@@ -140,10 +144,13 @@ final class BareFolders {
       }
     }
     boolean onlyTables = lost.stream().map(StampedFile::getName).allMatch(Ending::isNameOfTable);
+    // If all that is synced is one day, then a count of days can't compare its folders' files.
+    boolean byDays = folder.isEmpty() || stored.dayOf("") == Days.UNDATED;
+    ToIntFunction<String> dayOf = name -> byDays ? stored.dayOf(name) : Days.UNDATED;
     var had = new Extent();
     var has = new Extent();
-    lost.forEach(file -> had.add(stored.dayOf(file.getName()), file.getSize()));
-    fresh.forEach(file -> has.add(stored.dayOf(file.name()), file.size()));
+    lost.forEach(file -> had.add(dayOf.applyAsInt(file.getName()), file.getSize()));
+    fresh.forEach(file -> has.add(dayOf.applyAsInt(file.name()), file.size()));
     return has.mayReplace(had)
         && fresh.stream()
             .anyMatch(
