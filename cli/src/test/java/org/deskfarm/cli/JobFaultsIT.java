@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.ListedRun;
 import org.deskfarm.format.wire.OpenFiles;
+import org.deskfarm.format.wire.Presence;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.net.Credentials;
@@ -244,8 +245,17 @@ final class JobFaultsIT {
         farm.peer(holder).crash();
       }
       farm.awaitQuorumWithout(Set.copyOf(holders));
-      farm.peer(holders.get(0)).sleep();
-      farm.peer(holders.get(1)).sleep();
+      Rollout.shell(
+          folder.resolve("cluster/pids"),
+          "kill -STOP $(cat %d %d)".formatted(holders.get(0), holders.get(1)));
+      // Until then, a task on this machine may read a sleeper's copy straight from its folder.
+      Farm.eventually(
+          "the holders count as away",
+          () ->
+              cluster.status().getPeersList().stream()
+                  .filter(peer -> peer.getPresence() == Presence.PRESENT)
+                  .map(peer -> Integer.valueOf(peer.getInfo().getContact().getName()))
+                  .noneMatch(holders::contains));
 
       Deskfarm job = farm.begin("stream", "--mapper=cat", "--input=/rare", "--output=/out");
 
