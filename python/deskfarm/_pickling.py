@@ -46,16 +46,18 @@ def members(call: _task.Call, shares: Sequence[object], classes: list[type]) -> 
                                    " Give each its own, as by rng.spawn(n).")
         whole = _Pickler(common)
         whole.dump((call, common.objects, common.variables, decimal.getcontext()))
-        watched = _not_of_one_share(whole.generators, shares)
-        seeds = [each for each in watched if shares and _is_seed(each)]
-        whole.dump((list(classes), [each for each in watched if not (shares and _is_seed(each))], seeds))
+        whole.dump((list(classes), *_watched(whole.generators, shares)))
         return made | {"call": whole.file.getvalue()}
 
 
-def _not_of_one_share(generators: list[object], shares: Sequence[object]) -> list[object]:
-    """No task may draw from these. One that only its own items hold is that task's."""
+def _watched(generators: list[object], shares: Sequence[object]) -> tuple[list[object], list[object]]:
+    """Those that no task may draw from, and those that only one may: seeds, and what one share's items hold."""
     holders = Counter(map(id, _held_by(shares if generators else ())))
-    return [generator for generator in generators if holders[id(generator)] != 1]
+    for_none: list[object] = []
+    for_one: list[object] = []
+    for each in generators:
+        (for_one if shares and (_is_seed(each) or holders[id(each)] == 1) else for_none).append(each)
+    return for_none, for_one
 
 
 def _seeds_of_several(shares: Sequence[object]) -> dict[int, object]:

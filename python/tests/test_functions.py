@@ -120,6 +120,11 @@ class Map(unittest.TestCase):
         own = shared.spawn(3)
         self.assertEqual(farm.map(lambda rng: rng.random() * len(own), own), [rng.random() * 3 for rng in own])
 
+    def test_nor_if_an_item_holds_the_functions_generator_too(self) -> None:
+        rng, seed = numpy.random.default_rng(1), numpy.random.SeedSequence(1)
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: rng.random(), [rng, 1, 2])
+        self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda _: len(seed.spawn(1)), [seed, 1, 2])
+
     def test_items_may_share_a_seed_only_to_read_it(self) -> None:
         seed, bits = numpy.random.SeedSequence(1), numpy.random.PCG64(1)
         self.assertRaisesRegex(deskfarm.Error, "same numbers", farm.map, lambda own: len(own.spawn(1)), [seed] * 2)
