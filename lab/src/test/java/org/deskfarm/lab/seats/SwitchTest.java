@@ -19,6 +19,10 @@ import org.deskfarm.core.quorum.recovery.Survey;
 import org.deskfarm.format.wire.Message;
 import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Release;
+import org.deskfarm.format.wire.ReleaseSwitch;
+import org.deskfarm.lab.sim.VirtualLoop;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -309,6 +313,37 @@ class SwitchTest {
     switchOffice(office);
     assertThat(clientOfNext(office).change()).isEqualTo(count + 3);
     office.assertOneHistory();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "called_off_stop_strands_next_upgrade",
+      rank = Rank.HANG_OR_CRASH,
+      summary =
+          "If a stop for a number above 0.5.0 was called off under 0.4.0, the office has no leader"
+              + " after its upgrade, until `admin recover`.",
+      failsWith = "an answer after the restart")
+  void soItIsIfThePcsStillRememberTheSwitch() {
+    var office = new Office(1, 3);
+    switchOffice(office);
+    Client admin = office.admin();
+    assertThat(admin.survey().awaitsLaterRelease()).isTrue();
+    ReleaseSwitch calledOff = admin.directory.lastSwitch();
+    assertThat(calledOff.getRelease()).isEqualTo(NEXT.getVersion());
+    assertThat(admin.recover()).isTrue();
+    office.awaitFullSeats();
+    office.timeline.runFor(15_000);
+
+    // Release 0.4.0 saves the highest number that it has ever heard.
+    for (Pc pc : office.pcs) {
+      pc.crash();
+      var mount = pc.disk.mount(new VirtualLoop(office.timeline));
+      mount.memory().save(mount.memory().load().toBuilder().setLastSwitch(calledOff).build());
+      mount.saveDirectory();
+    }
+    office.pcs.forEach(Pc::start);
+
+    assertThat(office.client().await(true, 30_000)).as("an answer after the restart").isPresent();
   }
 
   @Test
