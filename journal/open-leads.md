@@ -19,8 +19,3 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 - Joins on ranges alone compare every pair.
 - Statements on judged decimals are planned several times. TPC-H on CSV has not been timed since.
-
-## A test that failed once
-
-`JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` once saw its job commit, at a load of 110, although all five holders of its input had been stopped. The output wasn't checked.
-Repair was blamed first, but it makes no copy in six seconds while two holders are left. Twenty more runs under load all stalled as they should, and then gave the right output. A sixth copy in flight is a guess.

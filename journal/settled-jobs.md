@@ -90,6 +90,11 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | `POST /sql` gives 400 for an answer that a recovery lost | fixed | Read, and no test. The same page |
 | A backup's message if a folder can't be synced | fixed | Run. [The page](bugs/unsyncable_backup_folder_is_not_named.md) |
 | `list_zip` with NULL | fixed | Read: `QueryPlannerTest.rareFormsAnswerAsInDuckDb`; [the page](bugs/list_zip_of_null_fails.md) |
-| `DivisibleGroups` with a random map that runs again; two jobs in `LastingMemory.free` | not tried | |
+| `DivisibleGroups` with a random map that runs again | no bug | Run, in the simulator: `BusyKeysTest.aMergeOfSummariesThatWerePutOutIsDoneAgain`. The commit compares each merge's digest with its segments' winners |
+| Two jobs in `LastingMemory.free` | fixed | Run. [The page](bugs/idle_worker_deletes_anothers_shared_memory.md) |
+| `map` fails on a seed of the caller's own class | fixed | Run. [The page](bugs/map_fails_on_own_seed_class.md) |
+| A generator that the function and one item hold | fixed | Run. [The page](bugs/generator_of_one_item_repeats_draws.md) |
 | `IncrementalTest`'s known bug doesn't always show | fixed | Run. Its one seed's sample hit the changed split, so it now tries five |
-| The unsteady `PolicyIT`, `WorkersTest` and `ControlTest` | not tried | |
+| The unsteady `WorkersTest` | fixed | Earlier, and run. [It was starved](test-tiers.md#causes-that-were-found-later) |
+| The unsteady `ControlTest` | only slow | Run. The same page |
+| The unsteady `PolicyIT` | fixed | Earlier, by [an inferred cause](bugs/starting_program_doubles_memory.md). Run: it did not fail again under load, so that is still unproven |

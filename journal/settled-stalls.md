@@ -32,8 +32,13 @@ A model, as fixer, went through these for 0.5.0.
 | `small_job_fetches_short_chunk` | only slow | Reading. Its test is still expected to fail |
 | `rerun_waits_in_idle_office`, `nights_missed`, `slow_link_overrun`, `untraced_waits` | only slow | Reading of their journal pages. None was run again |
 | Many jobs at once are slow | only slow | Reading. All of them committed |
-| `fleet_storms_barely_commit`, `workday_recovery_timeouts` | not tried | The seeds of endless churn pass, on up to 120 PCs |
-| `unchecked_answers`: the job on three sites | not tried | That output is gone, and its bed was not run again. A small job on 12 real peers in three sites, half of which left, had each record once |
-| Two threads for each job that a PC gathers for | not tried | By reading, it is still so |
+| `fleet_storms_barely_commit` | only slow | Run, in the model only. `sim --full-size` played the Fleet's storms 1, 2, 3 and 5 on 1,000 PCs with a fifth of a core each. All committed, in 81 to 90 s, with no promise broken and 0.7 to 4.5% of the maps run again. It has no change of leader; the last six real storms, which had them, [committed too](fleet-runs.md) |
+| `workday_recovery_timeouts` | only slow | Run, once. The outside audit's `workday-recovery`, with 14 peers on four shared cores, had 281 calls, three recoveries and no violation. Every repeated request got through |
+| `unchecked_answers`: the job on three sites | no bug | Run, smaller. That output is gone. `bench/sites --peers 24 --gb 1 --mbit 6` ran a calm job and two evenings, in 23, 63 and 54 s, and all three equalled DuckDB's answer. Why the first was so quick is still not known |
+| Two threads for each job that a PC gathers for | only slow | Run. With 1,000 jobs at once, which is the limit, two of three peers had 2,050 threads and 460 MB each. All jobs committed the same answer, and the threads ended. The leader kept a core busy |
 | `peer drain` counts twice | fixed | Run. The second count is of tags, and [now says so](bugs/drain_counts_twice.md) |
-| `JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` | not tried | It failed in its one run, at a load of 110: no stall was told within a minute. Untraced, and these fixes may be the cause |
+| `JobFaultsIT.aJobThatCannotReachItsInputSaysWhatItWaitsForAndCarriesOn` | no bug | Run. The test was wrong, [in two ways](test-tiers.md#causes-that-were-found-later) |
+| `admin switch --stop` exits 3 after the office has gone on | fixed | Run. [Its page](bugs/stop_reports_failure_after_switch.md) |
+| A stop that was called off under 0.4.0 strands the upgrade | open | Run, in the simulator. [Its page](bugs/called_off_stop_strands_next_upgrade.md) |
+| `chatty_script_is_slow` | only slow | Run. Two million lines on standard error take 21 s, where a tester had 2.6 s under 0.4.0. [The page](bugs/java_log_words_rerun_tasks.md) |
+| `s3_parquet_checked_column_by_column` | only slow | Reading. [A lead](open-leads.md#scripts-and-clients) has the figures |

@@ -66,3 +66,13 @@ Five runs rule out only a common failure.
 
 `AwkwardFilesIT` failed at a load of about 300, where its other cases took four to nine times as long as in CI. Its put of 2,800 files, each with 100 kB of column names, was 64% done when a command's 180 s were up.
 In CI that case takes 48 s. The put was not profiled, and neither it nor the test was changed.
+
+## Causes that were found later
+
+These ran on four cores.
+
+- **`WorkersTest`** was starved. Beside 28 busy loops in its own session, one case passed its limit of 120 s. With the loops in another session, as the runner now has it, the case took 14 s.
+- **`ControlTest`** needs the processor. Its case of 100 MB took 2.6 s, and 30 s beside those loops. By reading, the decoder grows its buffer 4 MB at a time, and copies it each time.
+- **`JobFaultsIT`** once saw a job commit whose input's five holders were all stopped. With a pause of 1 to 4 s between its last two signals, 7 of 10 runs did so, each with the right output.
+  In four of them repair had rescued the last copy. In the other three no new copy was seen, which was a surprise: a task may read a neighbour's copy straight from its folder while that peer still counts as present.
+  The test now stops both with one `kill`, and submits once they count as away. It asserts the same.
