@@ -12,7 +12,6 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 ## Scripts and clients
 
 - Shown, and only slow: `sync` from S3 checks Parquet's pages with a request for each column of each row group. 30 files of 100 columns took 122 s at 30 ms a request, where 0.4.0 took 9 s.
-- Seen once: `admin switch --stop` exited 3 though the office had switched.
 - Naps were tried with SIGSTOP only.
 
 ## Tables and SQL
