@@ -53,3 +53,4 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | A NUL in a name of a column stops a query with a parser's error | fixed | Run. [The page](bugs/zero_byte_in_name_gives_parser_error.md) |
 | A put of many very wide headers crawls | only slow | Read |
 | Amounts padded past 20 decimals are doubles | fixed | Run. [The page](bugs/padded_amounts_become_doubles.md) |
+| One `MAR-1003` or `10/2024` puts keys in doubt | fixed | Run. [The page](bugs/claim_numbers_taken_for_dates.md) |

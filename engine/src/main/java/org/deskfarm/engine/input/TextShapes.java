@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.deskfarm.api.Text;
@@ -19,9 +21,10 @@ import org.deskfarm.format.wire.ValueTrait;
 final class TextShapes {
   /** Of the text that no option makes a number or a date of. */
   static final Set<ValueTrait> PLAIN =
-      EnumSet.of(ValueTrait.WORD, ValueTrait.CODED, ValueTrait.UNTYPED);
+      EnumSet.of(ValueTrait.WORD, ValueTrait.CODED, ValueTrait.UNTYPED, ValueTrait.UNTYPED_OR_CODE);
 
   private static final int MOST_PLACEHOLDERS = 32;
+  private static final int MOST_LOOKALIKES = 10_000;
   private static final int REMEMBERED_BITS = 7;
   private static final long MIXER = 0x9E3779B97F4A7C15L;
   private static final Pattern DIGIT = Pattern.compile("\\d");
@@ -31,22 +34,33 @@ final class TextShapes {
   /** The hashes of some shapes that are text whatever their digits. */
   private long[] known = {};
 
+  /** What some values add to the lead whose shape both months and codes have. */
+  private final Map<String, Integer> lookalikes = new HashMap<>();
+
   /** How many more texts there are than numbers and dates. */
   private long lead;
 
   /** Counts the field, if its shape shows that it needs no judging. */
   boolean addIfKnown(Text field) {
-    if (known.length == 0) {
-      return false;
+    if (known.length > 0) {
+      long shape = hash(field, false);
+      if (known[slot(shape)] == shape) {
+        lead++;
+        return true;
+      }
     }
-    long shape = hash(field, false);
-    boolean found = known[slot(shape)] == shape;
-    lead += found ? 1 : 0;
-    return found;
+    int weight = lookalikes.isEmpty() ? 0 : lookalikes.getOrDefault(TypedValue.string(field), 0);
+    lead += weight;
+    return weight != 0;
   }
 
   /** Counts the {@link #PLAIN} text that the judge has just seen. It uses the judge again. */
   void add(Text field, ValueJudge judge) {
+    if (judge.trait == ValueTrait.UNTYPED_OR_CODE) {
+      lead--;
+      rememberLookalike(field, -1);
+      return;
+    }
     lead++;
     if (areMany()) {
       return;
@@ -55,9 +69,10 @@ final class TextShapes {
     String ones = DIGIT.matcher(new String(field.toByteArray(), UTF_8)).replaceAll("1");
     boolean untyped = judge.trait == ValueTrait.UNTYPED;
     boolean coded = isPlainText(ones, judge);
-    if (coded
-        && isPlainText(ones.replace("1111", "2011"), judge)
-        && (untyped || judge.trait != ValueTrait.UNTYPED)) {
+    boolean alwaysText = coded && isPlainText(ones.replace("1111", "2011"), judge);
+    if (judge.trait == ValueTrait.UNTYPED_OR_CODE) {
+      rememberLookalike(field, 1);
+    } else if (alwaysText && (untyped || judge.trait != ValueTrait.UNTYPED)) {
       known = known.length == 0 ? new long[1 << REMEMBERED_BITS] : known;
       known[slot(hash(field, false))] = hash(field, false);
     }
@@ -88,6 +103,12 @@ final class TextShapes {
 
   boolean areMany() {
     return kinds.size() > MOST_PLACEHOLDERS;
+  }
+
+  private void rememberLookalike(Text field, int weight) {
+    if (lookalikes.size() < MOST_LOOKALIKES) {
+      lookalikes.put(TypedValue.string(field), weight);
+    }
   }
 
   private static boolean isPlainText(String value, ValueJudge judge) {

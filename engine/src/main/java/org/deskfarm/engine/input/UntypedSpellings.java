@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.engine.totals.Currencies;
+import org.deskfarm.format.wire.ValueTrait;
 
 /**
  * Knows numbers and dates that stay text, since a type would lose a part of them or have to guess
@@ -17,6 +18,19 @@ final class UntypedSpellings {
           .map(month -> month.name().substring(0, 3) + "|" + month.name())
           .collect(Collectors.joining("|", "(?i:SEPT|", ")"));
 
+  /** A far year stands for no end. */
+  private static final String YEAR = "(?:(?:1[89]|2[01])\\d\\d|[29]999)";
+
+  private static final String DAY_OR_YEAR = "(?:\\d\\d?|" + YEAR + ")";
+
+  private static final Pattern LIKE_CODES =
+      Pattern.compile(
+          String.join(
+              "|",
+              MONTH + "[-/'\\h]" + DAY_OR_YEAR,
+              DAY_OR_YEAR + "[-/\\h]" + MONTH,
+              "1[0-2]/" + YEAR));
+
   private static final Pattern SPELLINGS =
       Pattern.compile(
           String.join(
@@ -24,9 +38,8 @@ final class UntypedSpellings {
               NUMBER + "\\h?[%\\u2030]\\)?",
               // A ledger's fixed width.
               "-0\\d[\\d.,]*",
-              // Parts of dates.
-              MONTH + "[-/'\\h]\\d{1,4}|\\d{1,4}[-/\\h]" + MONTH,
-              "(0[1-9]|1[0-2])/(19|20)\\d\\d",
+              // A month or a week.
+              "0[1-9]/(19|20)\\d\\d",
               // A date or a version.
               "(19|20)\\d\\d\\.(\\d\\.\\d\\d?|\\d\\d\\.\\d)"));
 
@@ -34,11 +47,15 @@ final class UntypedSpellings {
 
   private UntypedSpellings() {}
 
-  static boolean include(String value) {
+  /** Of a text that has a digit, and that no option makes a number or a date of. */
+  static ValueTrait traitOf(String value) {
     if (value.length() > Currencies.LONGEST_AMOUNT) {
-      return false;
+      return ValueTrait.CODED;
     }
     String figure = Currencies.without(value);
-    return (figure.equals(value) ? SPELLINGS : AMOUNT).matcher(figure).matches();
+    if ((figure.equals(value) ? SPELLINGS : AMOUNT).matcher(figure).matches()) {
+      return ValueTrait.UNTYPED;
+    }
+    return LIKE_CODES.matcher(value).matches() ? ValueTrait.UNTYPED_OR_CODE : ValueTrait.CODED;
   }
 }

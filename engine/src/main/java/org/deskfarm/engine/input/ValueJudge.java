@@ -250,7 +250,7 @@ final class ValueJudge {
     if (fitsFormat() || Dates.mayBeDate(bare)) {
       return ValueTrait.NEEDS_DATE_FORMAT;
     }
-    return UntypedSpellings.include(written) ? ValueTrait.UNTYPED : ValueTrait.CODED;
+    return UntypedSpellings.traitOf(written);
   }
 
   private boolean fitsFormat() {

@@ -75,6 +75,23 @@ class TypeLawsTest {
     }
   }
 
+  @Test
+  void codesOutweighKeysThatLookLikeMonthsHoweverTheyAreCut() throws IOException {
+    List<String> months = List.of("MAR-2003", "10/2024", "Jan-24");
+    List<String> codes = List.of("MAR-1003", "MOT-2003", "13/2024", "899/2024", "Jan-240");
+    for (int round = 0; round < 500; round++) {
+      List<String> values = new ArrayList<>();
+      int monthCount = random.nextInt(1, 8);
+      int codeCount = random.nextInt(12);
+      Stream.generate(() -> any(months)).limit(monthCount).forEach(values::add);
+      Stream.generate(() -> any(codes)).limit(codeCount).forEach(values::add);
+      assertOneVerdictHoweverCut(values);
+      assertThat(verdictOfFiles(List.of(List.of(values))))
+          .as("%s", values)
+          .isEqualTo(codeCount > monthCount ? "VARCHAR 0" : "VARCHAR 1");
+    }
+  }
+
   private static boolean isMostlyNumbers(List<List<String>> file) {
     return file.stream()
             .flatMap(List::stream)

@@ -93,6 +93,14 @@ class TypesTest {
           12.50CR                     => VARCHAR MATCHING
           -000500.00|000012.50        => VARCHAR MATCHING
           Jan-24|Feb-24               => VARCHAR MATCHING
+          MAR-1003|MAR-1004           => VARCHAR SURE
+          MOT-2001|PRO-2002|MAR-2003  => VARCHAR SURE
+          9/2024|10/2024|100/2024     => VARCHAR SURE
+          Jan-24|Feb-24|Q1-24         => VARCHAR MATCHING
+          Jan-24|NA|NA|Q1-24          => VARCHAR MATCHING
+          Jan-2024|Dec-9999|Dec-9999  => VARCHAR MATCHING
+          01/2024|30/2024|52/2024     => VARCHAR MATCHING
+          9.5%|P7|P8                  => VARCHAR MATCHING
           September 2024              => VARCHAR MATCHING
           13/2024|01/2024             => VARCHAR MATCHING
           ABC 900|Mayor 5|>5%|2024-01|001/02/2024 => VARCHAR SURE

@@ -30,8 +30,12 @@ public record Doubt(Allowed allowed, String cause, String cure) {
           "Put its files with --types if it is text. Or read it in the query with replace() and a"
               + " cast, with strptime(), or as text with concat().");
 
-  /** The doubt that a column's values raise. */
-  static Optional<Doubt> of(TypedColumn column) {
+  /**
+   * The doubt that a column's values raise.
+   *
+   * @param mostlyText most values of the whole table can be no number or date
+   */
+  static Optional<Doubt> of(TypedColumn column, boolean mostlyText) {
     if (column.getType() != ColumnType.VARCHAR) {
       return Optional.empty();
     }
@@ -78,7 +82,12 @@ public record Doubt(Allowed allowed, String cause, String cure) {
     boolean sortAlike =
         allowed == Allowed.MATCHING && column.getDigits() > 0 && !traits.contains(ValueTrait.WORD);
     if (!moments && (!numbers || sortAlike)) {
-      return traits.contains(ValueTrait.UNTYPED) ? Optional.of(UNTYPED) : Optional.empty();
+      // Words may stand for missing months, however many they are.
+      boolean codes = mostlyText && !traits.contains(ValueTrait.WORD);
+      return traits.contains(ValueTrait.UNTYPED)
+              || (traits.contains(ValueTrait.UNTYPED_OR_CODE) && !codes)
+          ? Optional.of(UNTYPED)
+          : Optional.empty();
     }
     return ofValues(
         allowed,

@@ -83,7 +83,7 @@ final class Widening {
               .formatted(name, where));
     }
     Optional<Doubt> doubt =
-        Doubt.of(column)
+        Doubt.of(column, textLead > 0)
             .map(
                 found ->
                     examples.size() == 1
