@@ -54,3 +54,5 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | A put of many very wide headers crawls | only slow | Read |
 | Amounts padded past 20 decimals are doubles | fixed | Run. [The page](bugs/padded_amounts_become_doubles.md) |
 | One `MAR-1003` or `10/2024` puts keys in doubt | fixed | Run. [The page](bugs/claim_numbers_taken_for_dates.md) |
+| `+1200`, `EUR950.00`, `A$950.00`, `950 CR`, and amounts beside `#DIV/0!` sort as text | fixed | Run. [The page](bugs/signed_and_joined_amounts_sort_as_text.md) |
+| A column wholly of values like `+950`, or like `EUR950`, sorts as text | no fix possible | Run. Dialling codes and policy numbers have those bytes; [the manual](../docs/types.md#doubtful-columns) |

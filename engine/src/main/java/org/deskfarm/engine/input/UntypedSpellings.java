@@ -1,6 +1,7 @@
 package org.deskfarm.engine.input;
 
 import java.time.Month;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,13 +30,17 @@ final class UntypedSpellings {
               "|",
               MONTH + "[-/'\\h]" + DAY_OR_YEAR,
               DAY_OR_YEAR + "[-/\\h]" + MONTH,
-              "1[0-2]/" + YEAR));
+              "1[0-2]/" + YEAR,
+              NUMBER + "[CD]R"));
 
   private static final Pattern SPELLINGS =
       Pattern.compile(
           String.join(
               "|",
               NUMBER + "\\h?[%\\u2030]\\)?",
+              "[-+(]?\\p{Lu}{1,2}\\p{Sc}" + NUMBER,
+              // Too long for a country's dialling code, and too short for a telephone number.
+              "\\+[1-9]\\d{3,5}",
               // A ledger's fixed width.
               "-0\\d[\\d.,]*",
               // A month or a week.
@@ -44,6 +49,13 @@ final class UntypedSpellings {
               "(19|20)\\d\\d\\.(\\d\\.\\d\\d?|\\d\\d\\.\\d)"));
 
   private static final Pattern AMOUNT = Pattern.compile(NUMBER);
+
+  /** With no decimals, letters in front make a code, as in PEN1001. */
+  private static final Pattern JOINED_TO_LETTERS =
+      Pattern.compile(
+          "[-+(]?(?<before>\\p{Lu}{3})-?\\d[\\d.,']*[.,]\\d{2,3}\\)?|"
+              + NUMBER
+              + "(?<after>\\p{L}{2,3})");
 
   private UntypedSpellings() {}
 
@@ -55,6 +67,11 @@ final class UntypedSpellings {
     String figure = Currencies.without(value);
     if ((figure.equals(value) ? SPELLINGS : AMOUNT).matcher(figure).matches()) {
       return ValueTrait.UNTYPED;
+    }
+    Matcher joined = JOINED_TO_LETTERS.matcher(value);
+    if (joined.matches()
+        && Currencies.isName(joined.group(joined.group("before") != null ? "before" : "after"))) {
+      return ValueTrait.UNTYPED_OR_CODE;
     }
     return LIKE_CODES.matcher(value).matches() ? ValueTrait.UNTYPED_OR_CODE : ValueTrait.CODED;
   }

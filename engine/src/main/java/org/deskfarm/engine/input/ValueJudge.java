@@ -28,6 +28,9 @@ final class ValueJudge {
   /** An open range or a negative amount; and a telephone number or thousands. */
   private static final Pattern OPEN_ENDED = Pattern.compile("(?!.*[.,]\\d\\d-).*\\d-\\D*");
 
+  /** What a spreadsheet or an old C library writes for a failed sum. Its digits make it no code. */
+  private static final Pattern ERROR = Pattern.compile("#\\D+/0!|Err:\\d+|-?1\\.#[A-Z]+0*");
+
   private static final Pattern SPACED_DIGITS = Pattern.compile("\\d+(\\h\\d+)+");
 
   /**
@@ -236,7 +239,7 @@ final class ValueJudge {
   /** Asks the parsers whether any option would make a number or a date of it. */
   private ValueTrait traitOfText() {
     String written = TypedValue.string(bare);
-    if (written.chars().noneMatch(Character::isDigit)) {
+    if (written.chars().noneMatch(Character::isDigit) || ERROR.matcher(written).matches()) {
       return ValueTrait.WORD;
     } else if (!NO_AMOUNT.matcher(written).matches()
         && (SpelledNumber.valueOf(written, ".") != null

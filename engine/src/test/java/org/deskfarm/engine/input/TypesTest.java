@@ -93,6 +93,17 @@ class TypesTest {
           12.50CR                     => VARCHAR MATCHING
           -000500.00|000012.50        => VARCHAR MATCHING
           Jan-24|Feb-24               => VARCHAR MATCHING
+          +950|+1200                  => VARCHAR MATCHING
+          EUR950.00|EUR80.00          => VARCHAR MATCHING
+          -1,250.00CHF                => VARCHAR MATCHING
+          A$950                       => VARCHAR MATCHING
+          950 CR|1,200 DR             => VARCHAR MATCHING
+          950EUR|80EUR                => VARCHAR MATCHING
+          950|#DIV/0!|800             => VARCHAR MATCHING
+          950|Err:502|800             => VARCHAR MATCHING
+          +44|+1|+353|+0100           => VARCHAR SURE
+          PEN1001|TOP10|ABC1.20|A$B1  => VARCHAR SURE
+          12CR|12AB|950XYZ            => VARCHAR SURE
           MAR-1003|MAR-1004           => VARCHAR SURE
           MOT-2001|PRO-2002|MAR-2003  => VARCHAR SURE
           9/2024|10/2024|100/2024     => VARCHAR SURE
