@@ -28,7 +28,7 @@ final class FirstRowFigures {
   static boolean areSeries(List<String> figures) {
     List<BigDecimal> steps = steps(figures);
     return steps.stream().map(BigDecimal::signum).distinct().count() == 1
-        && (steps.size() + 1 >= LONG_SERIES
+        && (areMany(figures)
             || areEvenlySpaced(figures)
             || figures.stream().allMatch(FirstRowFigures::isYear)
             || figures.stream()
@@ -38,6 +38,15 @@ final class FirstRowFigures {
   static boolean areEvenlySpaced(List<String> figures) {
     List<BigDecimal> steps = steps(figures);
     return steps.size() > 1 && steps.stream().distinct().count() == 1;
+  }
+
+  /** Small counts such as 1, 1, 2, 3, 3 are evenly spaced, but don't explain a long series. */
+  static boolean haveStepsLike(List<String> record, List<String> figures) {
+    return areEvenlySpaced(record) && (areMany(record) || !areMany(figures));
+  }
+
+  private static boolean areMany(List<String> figures) {
+    return steps(figures).size() + 1 >= LONG_SERIES;
   }
 
   /** As 12 and 24 are. */

@@ -114,7 +114,7 @@ final class HeaderCheck {
     long even =
         sample.stream()
             .map(row -> places.stream().map(row::get).toList())
-            .filter(FirstRowFigures::areEvenlySpaced)
+            .filter(row -> FirstRowFigures.haveStepsLike(row, figures))
             .count();
     boolean mayBeChance =
         !FirstRowFigures.areEvenlySpaced(figures)

@@ -67,6 +67,8 @@ class HeadersTest {
         "unknown,105,152,171,183,187\n17,120,161,190,204,209\n",
         "unknown,100,200,300\n17,150,300,450\n",
         "unknown,1,2,3\n17,2,3,4\n45,1,1,5\n23,2,2,1\n",
+        "unknown,1,2,3,4,5\n17,2,3,4,5,6\n45,1,1,2,3,3\n",
+        "prior_year,1\n2019,2\n2020,1\n",
         "Prior,10,20,30\n2019,11,22,33\n2020,12,24,36\n",
         "<1 year,0.0041,0.0035\n1,0.0032,0.0051\n2,0.0027,0.0022\n",
         "Prior year,10,20\n2019,11,25\n2020,12,21\n",
@@ -102,7 +104,8 @@ class HeadersTest {
         32,5,1,4
         40,1,3,2
         """,
-        "year,1\n2019,2\n2020,1\n"
+        "year,1\n2019,2\n2020,1\n",
+        "Issue Age,1,2,3,4,5\n20,1,1,2,3,3\n25,2,3,3,4,4\n30,2,3,4,4,5\n"
       })
   void periodsBesideTheNameOfWhatCountsTheRowsAreAHeader(String text) throws IOException {
     assertThat(plainRows(DEFAULTS, fetched("/a.csv", text)))
