@@ -13,6 +13,8 @@ import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Winner;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 class SecondOpinionsTest {
@@ -105,6 +107,20 @@ class SecondOpinionsTest {
       assertThat(judge(pc, output(9, 2, "warning", "little room"))).isEqualTo(RUNS_AGAIN);
     }
     assertThat(judge("a", output(9, 3, "warning"))).isEqualTo(COUNTS);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "one_pcs_doubt_fails_random_map",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A map that draws a random sample can fail its job with \"different outputs\" if one PC"
+              + " has a doubt that the others lack, such as a nearly full disk. Seed the sample.",
+      failsWith = "not to be an instance of")
+  void norDoesADoubtThatOnlyOnePcHas() {
+    first(output(19, 1, "warning", "the disk was nearly full"));
+
+    assertThat(judge("b", output(17, 2, "warning"))).isNotInstanceOf(Verdict.StopsJob.class);
   }
 
   @Test
