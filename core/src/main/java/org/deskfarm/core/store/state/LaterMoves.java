@@ -44,6 +44,17 @@ record LaterMoves(List<Move> moves) {
     return after.equals(before) ? this : new LaterMoves(after);
   }
 
+  /** For a restore under a new name, after which the old name may be in use too. */
+  LaterMoves alsoAt(Trash.Item item, String from, String to) {
+    LaterMoves there = after(item, from, to);
+    return there.equals(this)
+        ? this
+        : new LaterMoves(
+            Stream.concat(there.moves.stream(), there.after(item, to, from).moves.stream())
+                .distinct()
+                .toList());
+  }
+
   /** What this path was called. */
   Stream<String> formerNames(String path) {
     return moves.stream()

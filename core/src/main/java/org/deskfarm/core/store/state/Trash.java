@@ -119,6 +119,16 @@ public final class Trash {
     }
   }
 
+  /** To be told before an item is taken out. What left after it was never a part of it. */
+  void followRestore(Item restored, String to) {
+    for (Item item : items) {
+      if (item.equals(restored)) {
+        return;
+      }
+      setMoves(item, movesOf(item).alsoAt(item, restored.path, to));
+    }
+  }
+
   LaterMoves movesOf(Item item) {
     return moved.getOrDefault(item.node, LaterMoves.NONE);
   }

@@ -103,8 +103,8 @@ final class TreeChanges {
     String to = restore.getToFolder() ? inFolder(typed, path, item.node()) : typed;
     String parentOwner = parentOwner(to, item.node(), user);
     checkFits(to, item.node(), user, parentOwner);
+    names.trash.followRestore(item, to);
     names.trash.take(item);
-    names.trash.follow(path, to);
     Inode node = to.equals(path) ? item.node() : renamed(item.node());
     var arrival = new Arrival(names, names.clearance(user), to, node);
     if (to.equals(path)

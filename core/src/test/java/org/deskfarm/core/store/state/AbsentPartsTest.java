@@ -73,6 +73,27 @@ final class AbsentPartsTest {
   }
 
   @Test
+  void whatLeftTheLiveFolderDoesNotFollowAnOldVersionThatIsRestoredBesideIt() {
+    store.run("ann put /c m/a", "ann share /c/m nurse", "ann rm /c/m", "ann restore /c /old");
+    store.run("ann unshare /old nurse", "ann restore /c/m");
+    assertThat(readers("/c/m/a")).containsExactly("ann", "nurse");
+  }
+
+  @Test
+  void itStillFollowsTheLiveFolder() {
+    store.run("ann put /c m/a", "ann share /c/m nurse", "ann rm /c/m", "ann restore /c /old");
+    store.run("ann mv /c /kept", "ann unshare /kept nurse", "ann restore /c/m /kept/m");
+    assertThat(readers("/kept/m/a")).containsExactly("ann");
+  }
+
+  @Test
+  void andSoDoesWhatLeftTheOldVersion() {
+    store.run("ann share /c/m nurse", "ann rm /c/m", "ann put /c o/a", "ann restore /c /old");
+    store.run("ann mv /c /kept", "ann unshare /kept nurse", "ann restore /c/m /kept/m");
+    assertThat(readers("/kept/m/a")).containsExactly("ann");
+  }
+
+  @Test
   void aWriterCannotOpenAFileByMovingItToAMissingPart() {
     store.run("ann share-write /c bob", "ann share /c/m nurse", WITHOUT);
     assertThat(store.refusal("bob mv /c/o /c/m")).contains("exists already");
