@@ -18,7 +18,10 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | An owner is shut out of a snapshot for good | fixed | Run, on real peers too. [The page](bugs/admins_snapshot_shuts_owner_out_for_good.md) |
 | A recovery opens a snapshot's private output | fixed | Run, on real peers too. [The page](bugs/recovered_snapshot_opens_private_output.md) |
 | A failed job's code fills a quota | fixed | Run, on real peers. [The page](bugs/failed_jobs_code_fills_quota.md) |
-| A single file's grants end if one load lacks it; one writer's output stops another's `put --replace` | not tried | Both fail closed |
+| A single file's grants end if one load lacks it | no bug | Read. The file was removed, and [the manual](../docs/sharing.md#folders) says that its grants end. Keeping grants for absent names [was built, and leaked](bugs/missing_part_loses_grants_and_owner.md) |
+| One writer's output stops another's `put --replace` | no bug | Run. The put would remove what its user may not read, and the refusal names it. A sync and the owner's put pass: `ClosuresTest.aWriterWhoseReplacementWouldRemoveAnothersOutputIsToldOfIt` |
+| A restored old version misleads `unshare` | fixed | Run. [The page](bugs/look_at_old_version_misleads_unshare.md) |
+| An administrator's correction opens a guest's output | fixed | Run. [The page](bugs/admins_correction_opens_guests_output.md) |
 | A lowered right comes back from the trash | fixed | Run, on real peers too. [The page](bugs/lowered_right_returns_from_trash.md) |
 | The trash of a renamed folder comes back open | fixed | Run, on real peers too. [The page](bugs/trash_of_renamed_folder_comes_back_open.md) |
 | A closed folder is moved above a running job | fixed | Run. [The page](bugs/moved_folder_opens_running_jobs_output.md) |
@@ -52,12 +55,12 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | `recovery_leaves_unlisted_users`, `exposure_answer_incomplete` | no fix possible | Read. The record is lost, or never had the disk's image. [Revoking them](../docs/security.md#what-is-not-protected), and [what the answer omits](../docs/stolen-pc.md#3-judge-what-the-thief-can-read) |
 | `default_quota_ends_job` | fixed | Earlier. Run: `QuotaKeeperTest` |
 | `FolderMerge.place` checks each whole path | fixed | Earlier. Run: `LargePutsTest.aSyncIntoAStoredFolderCostsLittleMoreThanIntoANewOne`, `ManyNamesTest` |
-| Notices are made inside `apply` | not tried | |
+| Notices are made inside `apply` | no bug | Read. They only read the tree, by the walks that the change itself makes, and no input is known that makes them throw. A purge's notice also walks each snapshot once, which is only slow |
 | A new leader cuts all queries in one turn | only slow | Run. A draft that spread the cuts by their budget still did nine tenths of the work in one turn, and was dropped |
 | `JobInput.fileStarts` has no checksum | fixed | Run, with the fix only. [The page](bugs/damaged_split_table_goes_unseen.md) |
 | `Inode.revise` changes a verdict under running jobs | no bug | Read. A verdict can refuse a row but never changes one, and [the submit now applies the new rules first](bugs/old_verdict_hides_total.md) |
 | Jobs on over 4 GB of 0.4.0's files go by its totals | open | Run, after a real upgrade. Fixed but for a subtotal that is smaller than a record beside it: `SpanningTotalsTest.norIsASubtotalThatIsSmallerThanARecord`, and [the page](bugs/old_verdict_hides_total.md) |
-| `Peer.close` stops no attempt | not tried | Read: only clusters inside one process run tasks, close a peer and carry on |
+| `Peer.close` stops no attempt | no bug | Read. It kills the workers, and closes the loop and the transport, so no attempt can report. A real peer ends with its process; only the rehearsal that warms the start-up cache, a founding peer and tests call it |
 | Two spellings of an output and its state | fixed | Run. [The page](bugs/state_and_output_spelt_two_ways.md) |
 | Long listings push each other out | fixed | Run. [The page](bugs/long_listings_push_each_other_out.md) |
 | A snapshot's name makes a path too long | fixed | Run. [The page](bugs/snapshots_name_makes_path_too_long.md) |

@@ -167,7 +167,8 @@ final class FolderMerge {
     } else if (name.contains("@")) {
       names.snapshots.requireNoneAt(path);
     }
-    Audience deciding = audience.isGuest() ? folder.audience() : audience;
+    boolean stays = old != null && old.staysPrivateOutput(audience, put.owner);
+    Audience deciding = audience.isGuest() && !stays ? folder.audience() : audience;
     add(path, node, deciding.isCommon() ? put.owner : deciding.owner(), old);
   }
 

@@ -167,9 +167,13 @@ public final class Inode {
     return origin != null || sharing().getInputReadersCount() > 0;
   }
 
-  /** A put of his can replace it as a guest's, since its limits still mark it as an output. */
-  boolean isPrivateOutputOf(String user) {
-    return owner.equals(user) && sharing().getInputReadersCount() > 0;
+  /**
+   * Whether a put in its place is its owner's too, given its audience. Its limits then still mark
+   * it as an output. A host who took it over would get past them, so only her own put does that.
+   */
+  boolean staysPrivateOutput(Audience audience, String putter) {
+    return sharing().getInputReadersCount() > 0
+        && (owner.equals(putter) || (audience.isGuest() && !audience.host().equals(putter)));
   }
 
   public boolean hasSharing() {
@@ -285,14 +289,14 @@ public final class Inode {
 
   /**
    * For a put's draft. Each part that was given away in what it replaces stays that owner's. So
-   * does the putter's own private output.
+   * does a private output, unless its host is the putter.
    */
   void ownedLike(Inode old, Audience audience, String putter) {
     var lookup = new Spellings.Lookup(children.keySet());
     for (String name : old.childrenWithOtherRights()) {
       String same = lookup.find(name);
       Audience part = audience.below(old.child(name));
-      if (same != null && (!part.isGuest() || old.child(name).isPrivateOutputOf(putter))) {
+      if (same != null && (!part.isGuest() || old.child(name).staysPrivateOutput(part, putter))) {
         edit(
             List.of(same),
             child -> {

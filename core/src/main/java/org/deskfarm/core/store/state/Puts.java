@@ -188,8 +188,8 @@ public final class Puts {
     }
     names.checkNewNames(put.path(), node);
     String owner =
-        old != null && old.isPrivateOutputOf(put.owner)
-            ? put.owner
+        old != null && old.staysPrivateOutput(names.spot(put.path()).audience(), put.owner)
+            ? old.owner
             : names.ownerAt(put.path(), put.owner);
     node.draftedAs(owner, date, preparation.getNumber());
     if (old != null) {

@@ -2,6 +2,7 @@ package org.deskfarm.core.store.state;
 
 import static org.deskfarm.format.wire.Refusal.Reason.FORBIDDEN;
 import static org.deskfarm.format.wire.Refusal.Reason.INVALID;
+import static org.deskfarm.format.wire.Refusal.Reason.NOT_FOUND;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -104,9 +105,13 @@ public final class Rights {
   /** Who has rights to what is at a tidy path, for a user who may read it. */
   public RightsReport.Builder report(String path, Identity user) {
     Clearance clearance = names.clearance(user);
-    Kept snapshot = snapshotAt(path);
+    Kept snapshot = names.snapshots.holding(path);
     if (snapshot != null) {
-      return ofSnapshots.report(snapshot, clearance);
+      RightsReport.Builder whole = ofSnapshots.report(snapshot, clearance);
+      if (names.findReadable(path) == null) {
+        throw new Refused(NOT_FOUND, path + " does not exist");
+      }
+      return whole;
     }
     clearance.requireRead(path);
     var _ = names.get(path);

@@ -1,9 +1,11 @@
 package org.deskfarm.core.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.StampedFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,43 @@ final class ClosuresTest {
     }
     store.run("ann unshare /team bob");
     assertThat(store.refusal("bob put /team/out/more")).contains("may not write");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "it put /team out/a",
+    "it put /team/out a",
+    "it put /team/out/a",
+    "it sync /team out/a",
+    "it sync /team a"
+  })
+  void orIfAnAdministratorDoes(String correction) {
+    store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
+    store.run("bob job /his/out /his", "bob rm /team/a", "bob mv /his/out/a /team/a", correction);
+    for (String file : List.of("/team/out/a", "/team/a")) {
+      if (store.catalogue.exists(file)) {
+        assertThat(store.reads("ann", file)).as(file).isFalse();
+        assertThat(store.reads("bob", file)).as(file).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aWriterWhoseReplacementWouldRemoveAnothersOutputIsToldOfIt() {
+    store.run("ann share-write /team bob", "ann share-write /team cat");
+    store.run("bob put /his a", "bob job /team/out /his");
+    assertThat(store.refusal("cat put /team a")).contains("/team/out", "bob");
+    store.run("cat sync /team b", "ann put /team a");
+  }
+
+  @Test
+  void theRightsToAPartOfASnapshotAreThoseToAllOfIt() {
+    store.run("ann snapshot /team");
+    var rights = new Rights(store.catalogue.names);
+    var ann = new Identity(Identity.Role.USER, "ann");
+    assertThat(rights.report("/team@q/a", ann).build())
+        .isEqualTo(rights.report("/team@q", ann).build());
+    assertThatThrownBy(() -> rights.report("/team@q/none", ann)).hasMessageContaining("exist");
   }
 
   @Test
