@@ -10,4 +10,4 @@
 
 **Cost.** Such a drain is refused until repair has passed the tags on.
 
-**Left.** A new leader knows of a PC's unnamed tags only once its second sweep has ended. Until then it goes by the copies alone.
+**Under a new leader** it still happened, since a PC's unnamed tags are known only after two sweeps. The same test shows that. While anything is undecided, a drain or a revocation now waits until a sweep has accounted for the PC's tags, and is refused if the PC can't list them.

@@ -246,13 +246,19 @@ public final class StoreLeader implements SessionManager.Listener {
     DecommissionCheck decommissions = replicaReports.repairer.decommissions;
     UnnamedObjects unnamed = replicaReports.tagger.unnamed;
     if (request.getToRevokeCount() > 0) {
-      return decommissions.ofRevoked(
-          request.getToRevokeList(), unnamed.requireSpare(request.getToRevokeList(), 1));
+      List<String> leaving = request.getToRevokeList();
+      Reliance found = decommissions.ofRevoked(leaving, unnamed.requireSpare(leaving, 1));
+      return found.getShortOfCopies() + found.getUnread() == 0 && unnamed.mayHaveUnseenTags(leaving)
+          ? found.toBuilder().setUnread(1).build()
+          : found;
     }
-    var others = unnamed.requireSpare(List.of(request.getRelianceOn()), COPIES);
-    return decommissions.ofDraining(request.getRelianceOn(), others).toBuilder()
-        .setDraining(catalogue.departures().isDraining(request.getRelianceOn()))
-        .build();
+    List<String> leaving = List.of(request.getRelianceOn());
+    var others = unnamed.requireSpare(leaving, COPIES);
+    var found = decommissions.ofDraining(request.getRelianceOn(), others).toBuilder();
+    if (found.getShortOfCopies() == 0 && unnamed.mayHaveUnseenTags(leaving)) {
+      found.setShortOfCopies(1).setOfTags(true);
+    }
+    return found.setDraining(catalogue.departures().isDraining(request.getRelianceOn())).build();
   }
 
   /** How many peers that may hold a seat are present or away. */

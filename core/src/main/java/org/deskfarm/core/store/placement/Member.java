@@ -47,6 +47,9 @@ public final class Member {
   /** The objects of which it has a tag that only a lost history could judge, as last listed. */
   public final LongList unnamedTags = new LongArrayList();
 
+  /** Whether a sweep has accounted for all its tags. Until then that list says nothing. */
+  public boolean tagsAccountedFor;
+
   /** Its floor and switch, as of then. */
   List<String> switchName = List.of();
 

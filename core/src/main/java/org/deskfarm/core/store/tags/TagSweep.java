@@ -190,6 +190,8 @@ public final class TagSweep {
         long sum = member.session.disk().getTagsDigest();
         if (account.swept && sum != account.due + account.foreign) {
           differing.add(Map.entry(member, account));
+        } else if (account.swept) {
+          member.tagsAccountedFor = true;
         }
       }
     }
@@ -285,6 +287,7 @@ public final class TagSweep {
   private void dropUnneeded(Member member, Account account, Long2LongMap unneeded) {
     account.foreign = unneeded.values().longStream().sum();
     var objects = unneeded.keySet().longStream().filter(id -> !catalogue.leases.isUndecided(id));
+    member.tagsAccountedFor = true;
     member.unnamedTags.clear();
     unneeded
         .keySet()

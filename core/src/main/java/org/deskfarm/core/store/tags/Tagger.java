@@ -42,7 +42,7 @@ public final class Tagger {
     reader = new TagReader(catalogue, recorder);
     var holders = new TagHolders(catalogue, members, placer, copy);
     relay = new TagRelay(holders, reader, courier);
-    unnamed = new UnnamedObjects(catalogue, sessionManager, members, reader);
+    unnamed = new UnnamedObjects(catalogue, sessionManager, members, reader, courier);
     confirmations =
         new Confirmations(catalogue, members, recorder, holders, courier, () -> eraBegun);
     sweep =

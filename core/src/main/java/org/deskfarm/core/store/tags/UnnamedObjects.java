@@ -21,6 +21,7 @@ import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
 import org.deskfarm.core.store.placement.Member;
 import org.deskfarm.core.store.placement.Members;
+import org.deskfarm.core.store.repair.TagCourier;
 import org.deskfarm.core.store.repair.TagReader;
 import org.deskfarm.core.store.state.Catalogue;
 import org.deskfarm.core.store.state.ObjectPurpose;
@@ -39,9 +40,15 @@ public final class UnnamedObjects {
   private final SessionManager sessionManager;
   private final Members members;
   private final TagReader reader;
+  private final TagCourier courier;
 
   UnnamedObjects(
-      Catalogue catalogue, SessionManager sessionManager, Members members, TagReader reader) {
+      Catalogue catalogue,
+      SessionManager sessionManager,
+      Members members,
+      TagReader reader,
+      TagCourier courier) {
+    this.courier = courier;
     this.sessionManager = sessionManager;
     this.catalogue = catalogue;
     this.members = members;
@@ -86,6 +93,7 @@ public final class UnnamedObjects {
             .anyMatch(peer -> peer != null && !members.counts(peer));
     if (elsewhere.values().stream().anyMatch(holders -> holders.size() < copies)
         || hasScarceTag(present, others, copies)
+        || present.stream().anyMatch(peer -> mayHaveUnseenTags(peer) && !courier.serves(peer))
         || (anyAbsent && catalogue.leases.anyUndecided())) {
       throw new Refused(
           UNAVAILABLE,
@@ -93,6 +101,18 @@ public final class UnnamedObjects {
               .formatted(leaving.size() == 1 ? "peer " + leaving.getFirst() : "these PCs"));
     }
     return elsewhere;
+  }
+
+  /** Whether one of these peers may have a lost history's tag that no sweep has come to yet. */
+  public boolean mayHaveUnseenTags(List<String> leaving) {
+    return members.everyReconciled().stream()
+        .anyMatch(peer -> leaving.contains(peer.name()) && mayHaveUnseenTags(peer));
+  }
+
+  private boolean mayHaveUnseenTags(Member peer) {
+    return catalogue.leases.anyUndecided()
+        && peer.session.disk().getTagsDigest() != 0
+        && !peer.tagsAccountedFor;
   }
 
   /** No copy can be read without its tag, which alone has the key. */

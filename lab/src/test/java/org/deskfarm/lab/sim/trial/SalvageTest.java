@@ -27,6 +27,7 @@ import org.deskfarm.format.wire.ListFiles;
 import org.deskfarm.format.wire.Move;
 import org.deskfarm.format.wire.QuarantinedPeer;
 import org.deskfarm.format.wire.Reliance;
+import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.StoreRequest;
@@ -153,8 +154,9 @@ class SalvageTest {
     }
   }
 
-  @Test
-  void noPcIsGivenUpThatHasTheOnlyTagOfAnUnnamedObject() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noPcIsGivenUpThatHasTheOnlyTagOfAnUnnamedObject(boolean newLeader) {
     var scene = new Scene(1, PCS);
     Office office = scene.office;
     long chunk = put(scene, "/put", 1).getFirst();
@@ -170,6 +172,18 @@ class SalvageTest {
         Request.newBuilder()
             .setAccess(AccessRequest.newBuilder().setRelianceOn(late.getFirst().name()));
 
+    if (newLeader) {
+      Pc leader = office.leader();
+      leader.crash();
+      leader.start();
+      for (int tries = 0; tries < 400; tries++) {
+        Reply reply = admin.user.await("it is answered", done -> admin.user.ask(drain, done));
+        assertThat(reply.hasRefusal() || reply.getAccess().getReliance().getShortOfCopies() > 0)
+            .as("the PC is still needed")
+            .isTrue();
+        office.runFor(50);
+      }
+    }
     assertThatThrownBy(() -> mayGo(office, admin, drain)).hasMessageContaining("admin recover");
 
     others.forEach(pc -> pc.disk.failsTags = false);
