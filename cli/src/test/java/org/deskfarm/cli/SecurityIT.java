@@ -212,6 +212,13 @@ class SecurityIT extends InOneOffice {
 
     new Profile(Ageing.nearlyExpired(Profile.read(user).credentials(), authority), peers)
         .write(user);
+    try (var lasting = Cluster.connect(user, Duration.ofMinutes(1))) {
+      Farm.eventually(
+          "metrics would show the new expiry", () -> !lasting.credentials().isDueForRenewal());
+    }
+
+    new Profile(Ageing.nearlyExpired(Profile.read(user).credentials(), authority), peers)
+        .write(user);
     Process dashboard = new Deskfarm(folder, Map.of(), "--profile", user, "dashboard").process;
     try {
       Farm.eventually(

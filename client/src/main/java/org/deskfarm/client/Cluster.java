@@ -100,7 +100,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public Credentials credentials() {
-    return connection.profile.credentials();
+    return connection.credentials();
   }
 
   static ClusterStatus status(Requests requests) throws Unreachable, InterruptedException {

@@ -94,6 +94,11 @@ public final class Connection implements AutoCloseable {
     }
   }
 
+  /** As last renewed. */
+  Credentials credentials() {
+    return renewal == null ? profile.credentials() : renewal.current();
+  }
+
   BlockingRequests requests(Duration patience) {
     return new BlockingRequests(loop, caller, directory, patience);
   }

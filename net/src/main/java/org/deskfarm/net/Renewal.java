@@ -29,6 +29,10 @@ public final class Renewal {
     this.store = store;
   }
 
+  public Credentials current() {
+    return current;
+  }
+
   /** Runs until the thread is interrupted. */
   public void keepUp() {
     try {
