@@ -5,9 +5,8 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 ## The coordinator, jobs and rights
 
-- The notices of `rm` and `unshare` are made inside `apply`, outside the guard. A new leader cuts all waiting queries in one turn.
-- `Inode.revise` changes a verdict under running jobs.
-- `Peer.close` stops no running attempt, and the old and new folder objects number their arrivals alike.
+- A new leader cuts all waiting queries in one turn.
+- After `Peer.close`, the old and new folder objects number their arrivals alike.
 
 ## Scripts and clients
 

@@ -46,9 +46,12 @@ A model, as fixer, went through these leads. "Run" and "Read" say what each row 
 | `sync` over files of 0.1.0 stores them again | **only slow** | Read. They have no checksums to compare. It happens once |
 | `␊` in outputs of 0.3.0 | **no fix possible** | Read. The stored bytes don't say whether the sign was real. Such jobs must be run again: see [the changelog](../CHANGELOG.md) |
 | `put --replace` skips the first file of an old shared object | **fixed** | By another fix. [It is stored again](bugs/replace_skips_first_file_of_old_pack.md) |
-| A drain doesn't count unnamed objects' tags | **fixed** | Run. [It does](bugs/drain_gives_up_last_tag.md), once a new leader has swept twice |
+| A drain doesn't count unnamed objects' tags | **fixed** | Run. [It does](bugs/drain_gives_up_last_tag.md), under a new leader too |
 | An unreadable `inherited` fails every backup | **fixed** | Run. [It counts as damaged](bugs/unreadable_inherited_note_fails_backup.md) |
 | A damaged header of 0.4.0 stops the first `--prune` | **no fix possible** | Read. With no checksum it can't be told from another cluster's moment. The refusal names the file, and changes nothing |
 | A stray backup under a bare mount point becomes known | **no fix possible** | Read. On a profile's first night, a folder with this cluster's moments looks just like the share |
-| `share` inside a snapshot says that the folder doesn't exist; `metrics` gives the old expiry after a renewal | **not tried** | Read, and both look real: `Rights.report` looks only in the tree, and the metric goes by the connection |
-| A large restore may fill the leader's heap; a restore that is killed while it awaits its tags; a recovery from a copy made in mid-restore | **not tried** | Read: `Footprint.ofRestore` counts the logged parts once |
+| `share` inside a snapshot says that the folder doesn't exist | **fixed** | Run. [The page](bugs/share_inside_snapshot_finds_nothing.md) |
+| `metrics` gives the old expiry after a renewal | **fixed** | Run, with the fix only. [The page](bugs/metrics_keep_old_expiry.md) |
+| A large restore may fill the leader's heap | **fixed** | Run, on a modelled log. [Its parts are weighed](bugs/restores_parts_fill_the_log.md) |
+| A restore that is killed while it awaits its tags | **no bug** | Read. Its files have their names, and the leader's sweep writes the tags with no client. A repeat is refused, as after any restore that has ended: see [the manual](../docs/backup.md#restore) |
+| A recovery from a copy made in mid-restore | **open** | Run, in the simulator. `RestorationTest.itCanBeRunAgainAfterARecoveryFromACopyOfItsMiddle`; [the page](bugs/restore_stuck_after_recovery_from_its_middle.md) |

@@ -17,7 +17,7 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | Long decimals beside an exponent are text | fixed | Run. [The page](bugs/long_decimals_beside_exponent_become_text.md) |
 | `band,250,500,1000` above such premiums needs an option | open | Run. It has two readings; [the page](bugs/tariff_by_excess_needs_has_header.md) |
 | One `50%`, `12a` or `3000/01/01` stops a sort, or a download as Parquet | open | Run. Each has two readings; [the page](bugs/sound_column_is_in_doubt.md) |
-| Jobs on over 4 GB go by 0.4.0's totals | open | Run. Cured for a user who may write the files. `TotalsTest.soIsOneOfSeveralChunks`; [the page](bugs/old_verdict_hides_total.md) |
+| Jobs on over 4 GB go by 0.4.0's totals | open | Run. Cured but for one kind of subtotal. `SpanningTotalsTest.norIsASubtotalThatIsSmallerThanARecord`; [the page](bugs/old_verdict_hides_total.md) |
 | `FLOAT` takes 1e50, and `DECIMAL(38,0)` a rounded id | fixed | Run. [The page](bugs/declared_types_lose_values.md) |
 | `--number-columns` leaves `-00950` as text | fixed | Run. [The page](bugs/number_columns_ignore_padded_amounts.md) |
 | A header is a record under `--columns` | fixed | Run. [The page](bugs/header_of_other_names_is_a_record.md) |

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,7 @@ import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Purpose;
+import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.RestoreBegin;
 import org.deskfarm.format.wire.RestoreStep;
@@ -46,6 +48,9 @@ public final class RestoreRun {
   private static final int OBJECTS_PER_RECORD = 100;
 
   private static final int MOST_ROUNDS = 5;
+
+  /** Seats take minutes to shorten their logs. */
+  private static final int MOST_SECONDS_FOR_ROOM = 1_800;
 
   /** {@code damaged} are the files that lack a chunk. */
   public record Done(String moment, long bytes, long sentBytes, SortedSet<String> damaged) {}
@@ -108,8 +113,10 @@ public final class RestoreRun {
                   damaged.first(),
                   damaged.size() == 1 ? "" : ", and " + (damaged.size() - 1) + " more"));
     }
+    long toCome = moment.head().getFootprint() + partBytes;
     for (ByteString part : moment.parts()) {
-      log(RestoreStep.newBuilder().setPart(part));
+      logWhenRoom(RestoreStep.newBuilder().setPart(part).setFootprint(toCome));
+      toCome -= part.size();
     }
     log(RestoreStep.newBuilder().setFinish(!damaged.isEmpty()));
     awaitTags();
@@ -193,6 +200,20 @@ public final class RestoreRun {
     List<StoredObject> arrived = new ArrayList<>();
     unlogged.drainTo(arrived);
     log(RestoreStep.newBuilder().setObjects(RestoredObjects.newBuilder().addAllObjects(arrived)));
+  }
+
+  private void logWhenRoom(RestoreStep.Builder step) throws IOException, InterruptedException {
+    for (int pauses = 0; ; pauses++) {
+      try {
+        log(step);
+        return;
+      } catch (Refused refused) {
+        if (refused.reason() != Refusal.Reason.UNAVAILABLE || pauses == MOST_SECONDS_FOR_ROOM) {
+          throw refused;
+        }
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+    }
   }
 
   private void log(RestoreStep.Builder step) throws IOException, InterruptedException {

@@ -26,6 +26,9 @@ import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.PutBegun;
 import org.deskfarm.format.wire.PutChunk;
 import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.Request;
+import org.deskfarm.format.wire.RestoreBegin;
+import org.deskfarm.format.wire.RestoreStep;
 import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.TextOptions;
@@ -173,6 +176,22 @@ class LargePutsTest {
     assertThat(refusal.getReason()).isEqualTo(Refusal.Reason.UNAVAILABLE);
     seat.loop.run(3_000);
     seat.have(ANN, begin(put));
+  }
+
+  @Test
+  void aRestoreWaitsWhileItsOwnPartsFillTheLog() {
+    var begin = RestoreStep.newBuilder().setRun(1).setBegin(RestoreBegin.getDefaultInstance());
+    seat.have(LoneSeat.ADMIN, restore(begin));
+    seat.tailBytes = 30_000_000;
+    var part = RestoreStep.newBuilder().setRun(1).setPart(ByteString.copyFromUtf8("part"));
+    assertThat(seat.ask(LoneSeat.ADMIN, restore(part)).getRefusal().getMessage())
+        .contains("in a few minutes");
+    seat.loop.run(3_000);
+    seat.have(LoneSeat.ADMIN, restore(part));
+  }
+
+  private static Request.Builder restore(RestoreStep.Builder step) {
+    return Request.newBuilder().setStore(StoreRequest.newBuilder().setRestoreStep(step));
   }
 
   /** Pages were cut by their number of files alone, and the first had every empty folder. */

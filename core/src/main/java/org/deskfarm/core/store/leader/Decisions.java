@@ -109,6 +109,9 @@ final class Decisions {
                 "this restore",
                 asked.getRestoreStep().getBegin().getFootprint()
                     - catalogue.restoration.footprint());
+          } else if (asked.getRestoreStep().hasPart()) {
+            // The earlier parts are in the log too, until that is shortened.
+            memory.check("this restore", asked.getRestoreStep().getFootprint());
           }
         }
         case MOVE -> respell(asked.getMoveBuilder());

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.ObjectRef;
+import org.deskfarm.format.wire.OpenFiles;
 import org.deskfarm.format.wire.Place;
 import org.deskfarm.format.wire.Purpose;
 import org.deskfarm.format.wire.Reply;
@@ -19,7 +21,11 @@ import org.deskfarm.format.wire.StoreReply;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.StoredObject;
 import org.deskfarm.lab.pc.ModelWrite;
+import org.deskfarm.lab.sim.VirtualSeatDisk;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** One office's backup goes into another, whose leader dies at every step. */
 @Tag("slow")
@@ -28,6 +34,62 @@ class RestorationTest {
 
   @EverySeed
   void aRestoreOutlastsItsLeadersAndLeavesNoGarbage(long seed) {
+    Restored restored = restore(seed);
+    new Convergence(restored.office).require();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "restore_stuck_after_recovery_from_its_middle",
+      rank = Rank.OUTAGE,
+      summary =
+          "If a recovery has only a catalogue from the middle of a restore that had ended, files"
+              + " come back below /recovered as far as that catalogue has their chunks, and the"
+              + " restore can't be run again there. Restore into another new cluster.",
+      failsWith = "lost a copy during the restore")
+  void itCanBeRunAgainAfterARecoveryFromACopyOfItsMiddle() {
+    Restored restored = restore(1);
+    Rescuer admin = recoverFromMiddle(restored);
+    restored.steps.forEach(step -> step(restored.office, admin.user, step));
+    restored.office.runFor(Salvaging.CALM_MILLIS);
+    assertThat(restored.names.all())
+        .isNotEmpty()
+        .allSatisfy(
+            name ->
+                assertThat(Salvaging.chunks(admin, name))
+                    .isEqualTo(restored.names.chunks(name))
+                    .allMatch(restored.office.contents::safe));
+  }
+
+  @Test
+  void filesWhoseObjectsThatCopyHasComeBackFromTheirTags() {
+    Rescuer admin = recoverFromMiddle(restore(1));
+    var list = StoreRequest.newBuilder().setOpen(OpenFiles.newBuilder().setPath("/"));
+    assertThat(User.chunksIn(ask(admin.user, list))).as("what has come back").isNotEmpty();
+  }
+
+  private record Restored(
+      Office office,
+      NamespaceModel names,
+      Map<Pc, VirtualSeatDisk> middle,
+      List<RestoreStep.Builder> steps) {}
+
+  private static Rescuer recoverFromMiddle(Restored restored) {
+    Office office = restored.office;
+    office.ledger.names.all().stream()
+        .toList()
+        .forEach(name -> office.ledger.names.remove(name, true));
+    Salvaging.putBack(office, restored.middle, List.of());
+    var admin = new Rescuer(office);
+    office.runFor(Salvaging.CALM_MILLIS);
+    var _ = admin.recover();
+    office.runFor(Salvaging.CALM_MILLIS);
+    admin.salvage(false);
+    office.runFor(Salvaging.CALM_MILLIS);
+    return admin;
+  }
+
+  private static Restored restore(long seed) {
     var old = new Scene(seed, 6);
     long job = old.submit(old.job(Code.Kind.STEADY, 100, 2));
     old.awaitCommit(job);
@@ -57,14 +119,18 @@ class RestorationTest {
         .as("what has yet to be logged is no garbage")
         .allMatch(office.contents::safe);
     step(office, admin, RestoreStep.newBuilder().setObjects(arrived));
-    step(office, admin, RestoreStep.newBuilder().setPart(backup.getBackup().getPart()));
-    step(office, admin, RestoreStep.newBuilder().setFinish(false));
+    Map<Pc, VirtualSeatDisk> middle = Salvaging.backUp(office);
+    var part = RestoreStep.newBuilder().setPart(backup.getBackup().getPart());
+    var finish = RestoreStep.newBuilder().setFinish(false);
+    step(office, admin, part);
+    step(office, admin, finish);
 
     NamespaceModel names = old.office.ledger.names;
     names.all().forEach(name -> office.ledger.names.create(name, names.chunks(name)));
     office.await(
         "all is tagged", 120_000, () -> names.kept().allMatch(id -> office.contents.tags(id) >= 3));
-    new Convergence(office).require();
+    return new Restored(
+        office, names, middle, List.of(RestoreStep.newBuilder().setBegin(begin), part, finish));
   }
 
   private static void store(User user, ModelWrite write, Consumer<StoredObject> done) {
