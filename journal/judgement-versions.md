@@ -20,7 +20,7 @@ The first three were reasoned about, not built. That left a job on a larger inpu
 
 ## One map for each file
 
-A split can't find totals, and it can't prove a header. So a survey reads each file of up to 4 GB in one task, which loses locality. A larger one is still read by splits, and keeps its put's verdict.
+A split can't find totals, and it can't prove a header. So a survey reads each file of up to 4 GB in one task, which loses locality. A larger one is still read by splits, and keeps its put's verdict unless [their sums cast doubt on it](bugs/old_verdict_hides_total.md).
 Files that never had a verdict get none, so a `describe` can't change how jobs read an output or a file from 0.3.0.
 
 ## Indexes

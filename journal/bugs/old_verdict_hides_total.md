@@ -24,7 +24,7 @@
 That takes a record larger than the sum, as in a ledger that stays near zero. Testing every row needs the earlier splits' sums first, which is a second reading of all files.
 `SpanningTotalsTest.norIsASubtotalThatIsSmallerThanARecord` shows it, and is expected to fail.
 
-**Tests.** `OldVerdictsIT`, which fails without the fix; `SpanningTotalsTest` compares the splits with a put on seven kinds of amounts. With the real 0.4.0, two files of 4.05 GB were stored: after the upgrade the one with a control total was refused and the sound one was read, for a reader and for the owner.
+**Tests.** `OldVerdictsIT`; `SpanningTotalsTest` compares the splits with a put on seven kinds of amounts. With the real 0.4.0, two files of 4.05 GB were stored: after the upgrade the one with a control total was refused and the sound one was read, for a reader and for the owner.
 
 **Cost.** The first job on an old table that nobody has described reads it twice, and a reader's does so every night until the owner runs `describe`. On 60 TB that would probably miss the night. It wasn't timed.
 A submit by day with `--detach` waits for a free PC. A false alarm streams one file through the client.

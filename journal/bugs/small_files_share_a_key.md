@@ -15,6 +15,7 @@
 **Files of earlier releases.** Whoever can decode one of them has decoded its neighbours, so no choice of keys can part them. `put --replace` no longer calls them unchanged, and so stores them again.
 Doing that unasked needs a client that may read them all, and would change their versions and miss their snapshots. Refusing their readers would close files that 0.4.0 opened.
 Nor can a peer serve only one file's bytes: it has no key, and the seal covers the whole frame. Giving it the keys would undo what protects a stolen PC.
+So a fix is **impossible** while those bytes stay as they are and clients decode them. Two fixes remain, for which there was **no time**: the leader decodes each such frame for its reader, or a job of the cluster's own stores the files again under their old versions, in snapshots and the trash too.
 These were thought through and not built. The bug is open as `old_small_files_share_a_key`: `HandedOutKeysTest.norDoesThatOfOneThatAnEarlierReleaseStored`.
 
 **Passed over.** A section and a key for each file. The check of a copy's seal would then need all its files' keys, and a reader of a folder one fetch for each file.
