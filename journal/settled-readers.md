@@ -58,3 +58,4 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | A column wholly of values like `+950`, or like `EUR950`, sorts as text | no fix possible | Run. Dialling codes and policy numbers have those bytes; [the manual](../docs/types.md#doubtful-columns) |
 | `Issue Age,1,2,3,4,5` above small counts is refused | fixed | Run. [The page](bugs/long_series_above_small_counts_is_refused.md) |
 | `accident_year,1` is refused | no fix possible | Run: `HeadersTest`. The record `prior_year,1` differs only in meaning, and would be lost in silence. The refusal names `--has-header`; [the manual](../docs/input-files.md#headers) |
+| `farm.map` drops a frame's class, an index's `freq` and Arrow's types | fixed | Run. [The page](bugs/map_changes_frames.md) |

@@ -4,10 +4,12 @@ Only columns of one type go through Arrow, which would force labels and mixed va
 """
 
 import importlib
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-BUILDERS = "cells _frame _series _index _levels _categories _objects _from_arrow _only_value _missing"
+BUILDERS = ("cells _frame _series _of_class _index _regular _offset _levels _categories _objects _from_arrow _in_arrow"
+            " _calendar _only_value _missing")
 
 
 @dataclass
@@ -21,6 +23,8 @@ def reduce(value: Any) -> Any:
     pandas = _pandas()
     if isinstance(value, _Values):
         return _reduce_values(value.of)
+    if isinstance(value, (pandas.DataFrame, pandas.Series)) and type(value) not in (pandas.DataFrame, pandas.Series):
+        return _reduce_subclass(value)
     if isinstance(value, pandas.DataFrame):
         return _frame, (_columns(value), value.index, value.columns, value.attrs)
     if isinstance(value, pandas.Series):
@@ -29,6 +33,13 @@ def reduce(value: Any) -> Any:
         return _levels, (list(value.levels), list(value.codes), list(value.names))
     if isinstance(value, pandas.RangeIndex):
         return _index, (range(value.start, value.stop, value.step), value.name)
+    if isinstance(value, (pandas.DatetimeIndex, pandas.TimedeltaIndex)) and value.freq is not None:
+        return _regular, (_Values(value), value.name, value.freq)
+    if isinstance(value, pandas.offsets.BaseOffset) and type(value) is getattr(pandas.offsets, type(value).__name__, 0):
+        # Its short name, such as "C", leaves out holidays and opening hours.
+        return _offset, (type(value).__name__, dict(value.kwds, n=value.n, normalize=value.normalize))
+    if isinstance(value, importlib.import_module("numpy").busdaycalendar):
+        return _calendar, (value.weekmask, value.holidays)
     if isinstance(value, pandas.Index):
         return _index, (_Values(value), value.name)
     if value is pandas.NA or value is pandas.NaT:
@@ -36,6 +47,13 @@ def reduce(value: Any) -> Any:
     if isinstance(value, (pandas.Timestamp, pandas.Timedelta, pandas.Period, pandas.Interval)):
         return _only_value, (_Values(pandas.Series([value])),)
     return NotImplemented
+
+
+def _reduce_subclass(value: Any) -> Any:
+    plain = (_pandas().DataFrame if value.ndim == 2 else _pandas().Series)(value)
+    plain.attrs = value.attrs
+    of_pandas = vars(plain).keys() | plain._internal_names_set | plain._accessors
+    return _of_class, (type(value), plain, {name: each for name, each in vars(value).items() if name not in of_pandas})
 
 
 def _columns(frame: Any) -> Any:
@@ -53,6 +71,8 @@ def _reduce_values(values: Any) -> Any:
     if pandas.api.types.is_object_dtype(values.dtype):
         return _objects, (list(values),)
     import pyarrow as pa  # type: ignore[import]
+    if isinstance(values.dtype, getattr(pandas, "ArrowDtype", ())):
+        return _in_arrow, (pa.table({"values": pa.array(values.array)}),)
     return _from_arrow, (pa.Table.from_pandas(pandas.DataFrame({"values": values.array}, dtype=values.dtype)),)
 
 
@@ -71,10 +91,39 @@ def _series(series: Any, index: Any, name: object, attrs: dict[Any, Any]) -> Any
     return series
 
 
+def _of_class(kind: Any, plain: Any, attributes: dict[str, object]) -> Any:
+    """As with any pickle, the class's own constructor isn't called."""
+    made = kind.__new__(kind)
+    type(plain).__init__(made, plain)
+    made.attrs = plain.attrs
+    vars(made).update(attributes)
+    return made
+
+
 def _index(values: Any, name: object) -> Any:
     index = _pandas().Index(values, dtype=getattr(values, "dtype", None), tupleize_cols=False)
     index.name = name
     return index
+
+
+def _regular(values: Any, name: object, frequency: Any) -> Any:
+    index = _index(values, name)
+    # pandas refuses a frequency that the values no longer have, as after a change of the clocks.
+    with suppress(ValueError):
+        index.freq = frequency
+    return index
+
+
+def _offset(name: str, settings: dict[str, object]) -> Any:
+    offsets = _pandas().offsets
+    kind = getattr(offsets, name)
+    if not issubclass(kind, offsets.BaseOffset):
+        raise TypeError(f"{name} is no frequency")
+    return kind(**settings)
+
+
+def _calendar(weekmask: Any, holidays: Any) -> Any:
+    return importlib.import_module("numpy").busdaycalendar(weekmask, holidays)
 
 
 def _levels(levels: list[Any], codes: list[Any], names: list[object]) -> Any:
@@ -96,6 +145,10 @@ def _objects(values: list[object]) -> Any:
 
 def _from_arrow(table: Any) -> Any:
     return table.to_pandas()["values"]
+
+
+def _in_arrow(table: Any) -> Any:
+    return _pandas().Series(_pandas().arrays.ArrowExtensionArray(table["values"]))
 
 
 def _only_value(series: Any) -> Any:

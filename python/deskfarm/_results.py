@@ -18,6 +18,7 @@ _ALLOWED = {
     "builtins": "bool int float complex str bytes bytearray list tuple dict set frozenset range slice",
     "collections": "Counter OrderedDict defaultdict deque",
     "datetime": "date datetime time timedelta timezone",
+    "dateutil._common": "weekday",
     "decimal": "Decimal",
     "fractions": "Fraction",
     "types": "SimpleNamespace",

@@ -73,6 +73,36 @@ class Map(unittest.TestCase):
             back = deskfarm._results.load(deskfarm._results.dump(sent, []), [])
             pandas.testing.assert_frame_equal(back, sent, check_exact=True)
 
+    def test_own_kinds_of_frames_and_series_keep_their_class_and_attributes(self) -> None:
+        class Triangle(pandas.DataFrame):  # type: ignore[misc]
+            def __init__(self, paid: list[int], line: str) -> None:
+                super().__init__({"paid": paid})
+                self.line = line
+
+        class Factors(pandas.Series):  # type: ignore[misc]
+            _metadata = ["tail"]
+
+        def develop(paid: int) -> Any:
+            factors = Factors([1.5], name="ratio")
+            factors.tail, factors.attrs = 1.05, {"basis": "paid"}
+            return Triangle([paid], "motor"), factors
+
+        [(triangle, factors)] = farm.map(develop, [7])
+        self.assertEqual((type(triangle), triangle.line, triangle.to_dict("list")), (Triangle, "motor", {"paid": [7]}))
+        self.assertEqual((type(factors), factors.tail, factors.attrs, factors.name, factors.tolist()),
+                         (Factors, 1.05, {"basis": "paid"}, "ratio", [1.5]))
+
+    def test_frequencies_and_arrow_types_are_kept(self) -> None:
+        working = numpy.busdaycalendar("1111001", ["2024-04-01"])
+        steps = ["D", "QS-APR", "-2h", "W-WED", "bh", pandas.DateOffset(months=3)]
+        steps.append(pandas.offsets.CDay(calendar=working))
+        indexes = [pandas.date_range("2024-03-29", periods=3, freq=step, tz="Europe/London") for step in steps]
+        for index in [*indexes, pandas.timedelta_range(0, periods=3), pandas.period_range("2024", periods=3, freq="M")]:
+            sent = pandas.Series([Decimal("1.10"), None, 3], index, pandas.ArrowDtype(pa.decimal128(9, 2)))
+            back = deskfarm._results.load(deskfarm._results.dump(sent, []), [])
+            self.assertEqual(list(back.index.shift(2)), list(index.shift(2)))
+            pandas.testing.assert_series_equal(back, sent, check_exact=True)
+
     def test_a_task_has_one_copy_of_everything(self) -> None:
         table = {"rate": 0}
 
