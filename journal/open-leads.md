@@ -15,5 +15,6 @@ Bugs that have been shown are in [the known issues](../docs/known-issues.md).
 
 ## Tables and SQL
 
+- A job that was submitted under 0.4.0, and runs or is retried after the switch, goes by 0.4.0's totals in files of over 4 MB.
 - Joins on ranges alone compare every pair.
 - Statements on judged decimals are planned several times. TPC-H on CSV has not been timed since.

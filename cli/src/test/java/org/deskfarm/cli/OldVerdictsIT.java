@@ -1,5 +1,7 @@
 package org.deskfarm.cli;
 
+import com.google.gson.JsonElement;
+import com.google.gson.JsonParser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,21 @@ final class OldVerdictsIT extends InOwnFolders {
       run("admin", "policy", "paused=false");
     }
     assertThatThrownBy(counted::join).hasMessageContaining(TOTAL);
+  }
+
+  @Test
+  void aSurveyHasThePriorityOfTheJobOrQueryThatWaitsForIt() throws Exception {
+    putOld("job.csv", 2_500_000, "");
+    putOld("query.csv", 2_500_000, "");
+
+    assertThat(count(farm.profile(), "job.csv", "--priority=7")).isEqualTo("2500000");
+    run("sql", "SELECT sum(paid) FROM '/%s/query.csv'".formatted(own), "--priority=8");
+
+    assertThat(JsonParser.parseString(run("job", "list", "--json")).getAsJsonArray().asList())
+        .map(JsonElement::getAsJsonObject)
+        .filteredOn(job -> job.get("name").getAsString().equals("find columns' types"))
+        .map(job -> job.get("priority").getAsInt())
+        .contains(7, 8);
   }
 
   private String count(Path profile, String name, String... options) {

@@ -44,9 +44,9 @@ public final class OutdatedVerdicts {
   private final Names names;
   private final Surveys surveys;
 
-  public OutdatedVerdicts(Names names, Store store, Jobs jobs) {
+  public OutdatedVerdicts(Names names, Store store, Jobs jobs, int priority) {
     this.names = names;
-    surveys = new Surveys(names, store, jobs);
+    surveys = new Surveys(names, store, jobs, priority);
   }
 
   /** Gives a notice if that takes a job. Throws if the job might add a total to its records. */

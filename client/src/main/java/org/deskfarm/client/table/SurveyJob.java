@@ -32,7 +32,7 @@ import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Has the peers find the schemas of files that are too large, or too many, to fetch. */
-record SurveyJob(Names names, Store store, Jobs jobs) {
+record SurveyJob(Names names, Store store, Jobs jobs, int priority) {
   /** With more files the job reads all of the path, since a submit must be small. */
   static final int MOST_NAMED = 100;
 
@@ -57,6 +57,7 @@ record SurveyJob(Names names, Store store, Jobs jobs) {
             .setCurrentInput(true)
             .setWholeFileBytes(WHOLE_FILE_BYTES)
             .setOutput(output)
+            .setPriority(priority)
             .setReducers(0);
     // A task reports only between files.
     job.getProgramBuilder()

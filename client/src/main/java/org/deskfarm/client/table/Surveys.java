@@ -35,10 +35,11 @@ final class Surveys {
   private final Store store;
   private final SurveyJob job;
 
-  Surveys(Names names, Store store, Jobs jobs) {
+  /** A job that it needs has the priority of the work that waits for it. */
+  Surveys(Names names, Store store, Jobs jobs, int priority) {
     this.names = names;
     this.store = store;
-    job = new SurveyJob(names, store, jobs);
+    job = new SurveyJob(names, store, jobs, priority);
   }
 
   /**

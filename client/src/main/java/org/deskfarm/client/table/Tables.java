@@ -42,12 +42,23 @@ import org.deskfarm.format.wire.TextOptions;
 public final class Tables {
   private final Names names;
   private final Store store;
+  private final Jobs jobs;
   private final Surveys surveys;
 
   public Tables(Names names, Store store, Jobs jobs) {
+    this(names, store, jobs, 0);
+  }
+
+  private Tables(Names names, Store store, Jobs jobs, int priority) {
     this.names = names;
     this.store = store;
-    surveys = new Surveys(names, store, jobs);
+    this.jobs = jobs;
+    surveys = new Surveys(names, store, jobs, priority);
+  }
+
+  /** For a query of this priority. */
+  Tables withPriority(int priority) {
+    return new Tables(names, store, jobs, priority);
   }
 
   /**
