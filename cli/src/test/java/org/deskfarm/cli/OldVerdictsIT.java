@@ -1,10 +1,10 @@
 package org.deskfarm.cli;
 
-import com.google.gson.JsonElement;
-import com.google.gson.JsonParser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.JsonElement;
+import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;

@@ -99,7 +99,8 @@ public final class Jobs {
     if (job.hasIncremental()) {
       submit.setPureMap(true).getIncrementalBuilder().setKey(Secrets.newKey());
     }
-    new OutdatedVerdicts(new Names(requests), store, this, job.getPriority()).renewFor(job, notices);
+    new OutdatedVerdicts(new Names(requests), store, this, job.getPriority())
+        .renewFor(job, notices);
     submit.putAllMapsByFile(MapsByLines.count(job, new Names(requests), store));
     for (ShippedFile.Builder file : submit.getShippedBuilderList()) {
       ship(file, file.getCopiedFromCount() > 0 ? job.getReadMap() : Map.of());

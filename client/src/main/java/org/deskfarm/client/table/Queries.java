@@ -96,7 +96,13 @@ public final class Queries {
   public SubmitJob plan(
       QueryPlanner planner, Statement statement, SubmitJob job, Jobs.Watcher watcher)
       throws IOException, InterruptedException {
-    var drafter = new QueryDrafter(tables.withPriority(job.getPriority()), store, planner, job.getProgram().getText(), watcher);
+    var drafter =
+        new QueryDrafter(
+            tables.withPriority(job.getPriority()),
+            store,
+            planner,
+            job.getProgram().getText(),
+            watcher);
     SubmitJob lookUp =
         job.toBuilder()
             .clearOutput()
