@@ -19,6 +19,7 @@ from . import _task
 from ._errors import ProgrammingError
 
 _CACHED_FUNCTION = type(functools.cache(abs))
+_DISPATCHING_CODE = getattr(functools.singledispatch(abs), "__code__")
 
 _registry_lock = threading.Lock()
 
@@ -133,6 +134,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _task.same, (self.common.namespace(vars(value)),), state, None, None, _task.set_variables
         elif _is_own_cached_function(value):
             return _task.cached, (value.__wrapped__, value.cache_parameters())
+        elif _is_own_dispatcher(value):
+            return functools.singledispatch, (value.__wrapped__,), dict(value.registry), None, None, _task.register
         reduced = super().reducer_override(value)
         if isinstance(value, types.FunctionType) and reduced is not NotImplemented:
             make, (code, _, *arguments), *state = reduced
@@ -145,6 +148,7 @@ class _SharePickler(_Pickler):
         if isinstance(value, (int, float, str, bytes, tuple)):
             return None
         is_definition = _is_own_class(value) or _is_own_module(value) or _is_own_cached_function(value)
+        is_definition = is_definition or _is_own_dispatcher(value)
         is_calls = id(value) in self.common.of_call
         return self.common.number(value) if is_definition or is_calls or isinstance(value, _Namespace) else None
 
@@ -177,6 +181,10 @@ def _is_own_module(value: object) -> bool:
 
 def _is_own_cached_function(value: object) -> bool:
     return isinstance(value, _CACHED_FUNCTION) and _is_own(value.__module__)
+
+
+def _is_own_dispatcher(value: object) -> bool:
+    return isinstance(value, types.FunctionType) and value.__code__ is _DISPATCHING_CODE and _is_own(value.__module__)
 
 
 @contextmanager

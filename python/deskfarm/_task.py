@@ -44,6 +44,11 @@ def cached(function: Callable[..., object], parameters: dict[str, Any]) -> objec
     return functools.lru_cache(**parameters)(function)
 
 
+def register(dispatcher: Any, functions: dict[type, object]) -> None:
+    for kind, function in functions.items():
+        dispatcher.register(kind, function)
+
+
 class _ShareUnpickler(pickle.Unpickler):
     def __init__(self, share: bytes, common: list[object]) -> None:
         super().__init__(io.BytesIO(share))

@@ -103,6 +103,16 @@ class Map(unittest.TestCase):
             self.assertEqual(list(back.index.shift(2)), list(index.shift(2)))
             pandas.testing.assert_series_equal(back, sent, check_exact=True)
 
+    def test_a_function_that_dispatches_by_type_travels(self) -> None:
+        @functools.singledispatch
+        def loss(item: Any) -> Any:
+            return item
+
+        loss.register(Year, lambda year: year.loss)
+        loss.register(list, lambda items: sum(map(loss, items)))
+        self.assertEqual(farm.map(loss, [1, Year(0, 2.5), [3, Year(0, 4)]]), [1, 2.5, 7])
+        self.assertEqual(farm.map(lambda item: item(Year(0, 5)), [loss, loss]), [5, 5])
+
     def test_a_task_has_one_copy_of_everything(self) -> None:
         table = {"rate": 0}
 
