@@ -59,3 +59,9 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | `Issue Age,1,2,3,4,5` above small counts is refused | fixed | Run. [The page](bugs/long_series_above_small_counts_is_refused.md) |
 | `accident_year,1` is refused | no fix possible | Run: `HeadersTest`. The record `prior_year,1` differs only in meaning, and would be lost in silence. The refusal names `--has-header`; [the manual](../docs/input-files.md#headers) |
 | `farm.map` drops a frame's class, an index's `freq` and Arrow's types | fixed | Run. [The page](bugs/map_changes_frames.md) |
+| A `singledispatch` function can't travel | fixed | Run. [The page](bugs/dispatching_function_cannot_travel.md) |
+| A product of several large amounts overflows | open | Run. No time; [the page](bugs/product_of_large_amounts_overflows.md) |
+| A co-insurer's first share of 50% is taken for a total | no fix possible | Run: it takes five more rows and long amounts. A total under the group's name has the same figures, and would be counted twice. The refusal names `--allow totals`; [the manual](../docs/input-files.md#totals) |
+| `--null=-999` leaves `-999.00` | no bug | Run. The option names a word, for every column. By value, `--null 99` for an age would also empty a premium of `99.00`; [the manual](../docs/types.md#missing-values) |
+| `GROUP BY` is refused on ICD-9 or NACE codes | no fix possible | Run. `250.0` and `250.00` are two codes, but one amount. The refusal names `--types`; [the manual](../docs/types.md#doubtful-columns) |
+| A `UNION` with a month whose amounts are all the word `NULL` sorts as text | no bug | Run. That table has only words, and the statement joins text to numbers, which gives text in DuckDB too; [the manual](../docs/types.md#missing-values) |

@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.QueryPlan;
 import org.deskfarm.query.SqlTypes;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,19 @@ class GuessedDecimalsTest {
               true)
           .with("/declared", DECIMALS)
           .with("/doubles", ROWS.formatted("DOUBLE", "DOUBLE"));
+
+  @Test
+  @KnownBug(
+      slug = "product_of_large_amounts_overflows",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A product of several large amounts and rates fails with an overflow if it needs over 38"
+              + " digits, until one factor is cast to `DOUBLE`.",
+      failsWith = "Overflow in multiplication")
+  void aProductOfSeveralLargeAmountsDoesNotOverflow() {
+    String product = answer("SELECT max(ref * ref * rate) FROM '/claims'").getFirst().getFirst();
+    assertThat(Double.parseDouble(product)).isBetween(7.6e29, 7.7e29);
+  }
 
   @Test
   void aProductOfTwoLongAmountsDoesNotOverflow() {
