@@ -1,5 +1,6 @@
 package org.deskfarm.sql.plan;
 
+import static java.util.Objects.requireNonNull;
 import static org.deskfarm.sql.plan.ParsedStatement.word;
 
 import com.google.gson.JsonArray;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.format.wire.QueryPlan;
 
@@ -28,27 +30,51 @@ final class MistakenConstants {
   /** The types that a quoted text may silently take, of those that have such constants. */
   private static final Set<String> TYPES = Set.of("INTERVAL", "DATE", "DOUBLE", "FLOAT");
 
+  /** The classes of expression that may be constant if all their parts are. */
+  private static final Set<String> FOLDED =
+      Set.of(
+          "constant",
+          "cast",
+          "type",
+          "function",
+          "operator",
+          "case",
+          "comparison",
+          "conjunction",
+          "between");
+
+  private final String statement;
   private final SyntaxTrees trees;
   private final JsonObject tree;
 
   /** By where a quoted text stands, the type that DuckDB gives it. */
   private final Map<String, String> typesOfTexts = new HashMap<>();
 
-  /** The statement's largest constant expressions, each with the same under its type's cast. */
+  /**
+   * The statement's largest expressions without columns, each with the same under its type's cast.
+   */
   private final IdentityHashMap<JsonObject, JsonObject> found = new IdentityHashMap<>();
 
-  private final List<JsonObject> inOrder = new ArrayList<>();
+  private final List<JsonObject> unevaluated = new ArrayList<>();
+  private final List<Constant> all = new ArrayList<>();
   private boolean takesDates;
   private boolean hasOr;
 
   private MistakenConstants(String statement, SyntaxTrees trees) {
+    this.statement = statement;
     this.trees = trees;
     tree = trees.parse(statement);
     trees.plan(statement, false).ifPresent(this::readCasts);
-    // Any plain 0 may become one of these.
-    SyntaxTrees.items(trees.parse("SELECT 0::DOUBLE, 0::FLOAT"))
-        .forEach(zero -> inOrder.add(zero.getAsJsonObject()));
     find(tree);
+    if (!found.isEmpty()) {
+      // Any plain 0 may become one of these.
+      find(SyntaxTrees.items(trees.parse("SELECT 0::DOUBLE, 0::FLOAT")));
+    }
+    while (!unevaluated.isEmpty()) {
+      List<JsonObject> round = List.copyOf(unevaluated);
+      unevaluated.clear();
+      evaluate(round);
+    }
   }
 
   /**
@@ -58,39 +84,77 @@ final class MistakenConstants {
    */
   static String hide(
       String statement, SyntaxTrees trees, Function<String, Optional<QueryPlan>> planner) {
-    var constants = new MistakenConstants(statement, trees);
-    List<Constant> all = constants.evaluate();
-    List<Constant> mistaken = constants.mistaken(all);
-    Optional<QueryPlan> plain = mistaken.isEmpty() ? Optional.empty() : planner.apply(statement);
+    var written = new MistakenConstants(statement, trees);
+    var aliases = new ReusedAliases(trees, written.tree);
+    boolean suspect =
+        !written.texts().isEmpty()
+            || aliases
+                .allSpeltOutIfAny(MistakenConstants::mayBeConstant)
+                .filter(each -> !new MistakenConstants(each, trees).texts().isEmpty())
+                .isPresent();
+    Optional<QueryPlan> plain = suspect ? planner.apply(statement) : Optional.empty();
     if (plain.isEmpty()) {
       return statement;
+    }
+    // An alias may stand for a constant, and one that is used again may hold no subquery.
+    MistakenConstants full =
+        aliases
+            .speltOut(each -> plain.equals(planner.apply(each)))
+            .map(each -> new MistakenConstants(each, trees))
+            .orElse(written);
+    if (full.texts().isEmpty() && written.texts().isEmpty()) {
+      return statement;
+    }
+    return full.hidden(plain, planner)
+        .or(
+            () ->
+                full != written && full.texts().equals(written.texts())
+                    ? written.hidden(plain, planner)
+                    : Optional.empty())
+        .orElseThrow((full.texts().isEmpty() ? written : full)::refusal);
+  }
+
+  private Set<String> texts() {
+    return mistaken(all).stream().map(Constant::text).collect(Collectors.toSet());
+  }
+
+  private Optional<String> hidden(
+      Optional<QueryPlan> plain, Function<String, Optional<QueryPlan>> planner) {
+    List<Constant> mistaken = mistaken(all);
+    if (mistaken.isEmpty()) {
+      return Optional.of(statement);
     }
     // DuckDB's print of a statement now and then has another meaning. Its plan of this one may
     // differ by chance, if it has an infinite date.
     boolean printable =
         mistaken.stream().anyMatch(MistakenConstants::isInfiniteDate)
-            || plain.equals(planner.apply(constants.hiding(List.of())));
+            || plain.equals(planner.apply(hiding(List.of())));
     // Some places take no subquery, so the other one of a pair may have to be hidden.
-    return Stream.of(mistaken, constants.mistaken(all.reversed()))
+    return Stream.of(mistaken, mistaken(all.reversed()))
         .filter(_ -> printable)
-        .map(constants::hiding)
+        .map(this::hiding)
         .filter(each -> planner.apply(each).isPresent())
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new RefusedStatementException(
-                    ("DuckDB may take the constant %s for another, as it takes 30 days for 1 month"
-                            + " and -0.0 for 0.0. Select it in a WITH, and use that column here.")
-                        .formatted(mistaken.getFirst().text())));
+        .findFirst();
+  }
+
+  private RefusedStatementException refusal() {
+    Constant first = mistaken(all).getFirst();
+    String danger =
+        isInfiniteDate(first)
+            ? "DuckDB may drop a side of an OR beside the date %s."
+            : "DuckDB may take the constant %s for another, as it takes 30 days for 1 month and"
+                + " -0.0 for 0.0.";
+    return new RefusedStatementException(
+        danger.formatted(first.text()) + " Select it in a WITH, and use that column here.");
   }
 
   /** Of equal constants, those that are written as the first one is may stay. */
-  private List<Constant> mistaken(List<Constant> all) {
+  private List<Constant> mistaken(List<Constant> constants) {
     Map<String, String> first = new HashMap<>();
-    all.stream()
+    constants.stream()
         .filter(each -> each.text().equals("0.0"))
         .forEach(zero -> first.put(zero.likeness(), zero.text()));
-    return all.stream()
+    return constants.stream()
         .filter(
             each ->
                 !first.computeIfAbsent(each.likeness(), _ -> each.text()).equals(each.text())
@@ -111,29 +175,40 @@ final class MistakenConstants {
   }
 
   /** The optimiser does it, since an error of a real query would end the transaction. */
-  private List<Constant> evaluate() {
-    if (found.isEmpty()) {
-      return List.of();
-    }
+  private void evaluate(List<JsonObject> written) {
     JsonObject select = trees.parse("SELECT 1");
     List<JsonElement> items = SyntaxTrees.items(select).asList();
     items.clear();
-    inOrder.forEach(
-        each -> items.add(trees.wrap(each, "typeof(x) || ' ' || hash(x) || '=' || x::VARCHAR")));
+    for (JsonObject each : written) {
+      items.add(trees.wrap(typed(each), "typeof(x) || ' ' || hash(x) || '=' || x::VARCHAR"));
+    }
     List<PlanJson> values =
         trees
             .plan(trees.print(select), true)
-            .map(plan -> PlanJson.of(plan).objects("plans").getFirst().objects("expressions"))
+            .map(plan -> PlanJson.of(plan).objects("plans").getFirst())
+            .filter(top -> top.has("expressions"))
+            .map(top -> top.objects("expressions"))
             .orElse(List.of());
-    List<Constant> constants = new ArrayList<>();
-    for (int at = 0; at < values.size(); at++) {
-      PlanJson value = values.get(at);
-      if (value.has("value") && value.object("value").has("value")) {
-        String[] parts = value.object("value").text("value").split("=", 2);
-        constants.add(new Constant(inOrder.get(at), parts[0], parts[1]));
+    boolean bound = values.size() == written.size();
+    if (!bound && written.size() > 1) {
+      // One that doesn't bind alone, as line.upper() doesn't, mustn't cost the others their values.
+      evaluate(written.subList(0, written.size() / 2));
+      evaluate(written.subList(written.size() / 2, written.size()));
+      return;
+    }
+    for (int at = 0; at < written.size(); at++) {
+      if (bound && values.get(at).has("value") && values.get(at).object("value").has("value")) {
+        String[] parts = values.get(at).object("value").text("value").split("=", 2);
+        all.add(new Constant(typed(written.get(at)), parts[0], parts[1]));
+      } else {
+        // It is no constant after all, but its parts may be.
+        written.get(at).asMap().values().forEach(this::find);
       }
     }
-    return constants;
+  }
+
+  private JsonObject typed(JsonObject written) {
+    return requireNonNull(found.get(written));
   }
 
   private void readCasts(JsonObject plan) {
@@ -161,7 +236,9 @@ final class MistakenConstants {
     } else if (element instanceof JsonObject node) {
       if (word(node, "class").equals("constant")) {
         findLiteral(node);
-      } else if (isConstant(node)) {
+      } else if (word(node, "class").equals("type")) {
+        return;
+      } else if (node.has("class") && mayBeConstant(node)) {
         add(node, node);
       } else if (word(node, "type").startsWith("compare_")) {
         // Equal constants compare alike, and an IN may list thousands.
@@ -199,20 +276,16 @@ final class MistakenConstants {
 
   private void add(JsonObject written, JsonObject typed) {
     found.put(written, typed);
-    inOrder.add(typed);
+    unevaluated.add(written);
   }
 
-  private static boolean isConstant(JsonObject node) {
-    String function = word(node, "function_name");
-    return switch (word(node, "class")) {
-      case "constant" -> true;
-      case "cast" -> isConstant(node.getAsJsonObject("child"));
-      case "function" ->
-          (KnownFunctions.SCALAR.contains(function) || function.equals("getvariable"))
-              && node.getAsJsonArray("arguments").asList().stream()
-                  .allMatch(
-                      each -> isConstant(each.getAsJsonObject().getAsJsonObject("expression")));
-      default -> false;
+  private static boolean mayBeConstant(JsonElement element) {
+    return switch (element) {
+      case JsonArray list -> list.asList().stream().allMatch(MistakenConstants::mayBeConstant);
+      case JsonObject node ->
+          (!node.has("class") || FOLDED.contains(word(node, "class")))
+              && node.asMap().values().stream().allMatch(MistakenConstants::mayBeConstant);
+      default -> true;
     };
   }
 }

@@ -63,6 +63,47 @@ class MistakenConstantsTest {
     assertThat(lastColumn("SELECT count(*) FROM '/t' WHERE " + condition)).containsExactly(count);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          k.round(1)                 | 30
+          d.year(), k.abs()          | 30
+          1 x, list_transform([id], lambda x: x + 1) | 30
+          30 AS grace                | grace
+          15 AS half, half * 2 grace | grace
+          30 AS grace, 7 AS k, k + 1 | grace
+          id                         | coalesce(NULL, 30)
+          id                         | CASE WHEN 1 < 2 THEN 30 END
+          id                         | nullif(30, 0)
+          count(*) OVER ()           | [30][1]
+          """)
+  void thirtyDaysAreSeenHoweverTheyAreWritten(String other, String days) {
+    String statement =
+        "SELECT %s, d + INTERVAL 1 MONTH, d + INTERVAL (%s) DAY FROM '/t' WHERE id = 1 ORDER BY 1"
+            .formatted(other, days);
+    assertThat(lastColumn(statement)).containsExactly("2024-02-01 00:00:00");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          d + INTERVAL 30 DAY AS due, d + INTERVAL 1 MONTH AS renewal, renewal > due FROM '/t' WHERE id = 1 | true
+          d + INTERVAL 30 DAY AS due, d + INTERVAL 1 MONTH AS renewal, id FROM '/t' WHERE id IN (1, 40) ORDER BY renewal - due LIMIT 1 | 40
+          d + INTERVAL 30 DAY AS due, d + INTERVAL 1 MONTH AS renewal, id FROM '/t' WHERE renewal > due ORDER BY due LIMIT 1 | 1
+          d + INTERVAL 30 DAY AS due, d + INTERVAL 1 MONTH AS renewal, count(*) FROM '/t' WHERE id = 1 GROUP BY due, renewal HAVING renewal > due | 1
+          d + INTERVAL 30 DAY AS due, max(d + INTERVAL 1 MONTH) AS renewal, renewal > due FROM '/t' WHERE id = 1 GROUP BY d | true
+          30 AS id, d + INTERVAL 1 MONTH, (d + INTERVAL (id) DAY)::DATE FROM '/t' WHERE k = -1 | 2024-01-03
+          coalesce(d, 'infinity') AS valid_to, valid_to > d FROM '/t' WHERE (d + INTERVAL 7 DAY)::DATE > '2023-01-01' AND (id = 1 OR id = 200) | false
+          """)
+  void theAliasOfAHiddenConstantMayBeUsedAgain(String rest, String last) {
+    assertThat(lastColumn("SELECT " + rest)).containsExactly(last);
+  }
+
   @Test
   void whereNeitherCanBeHiddenTheRefusalHasACure() {
     String form =
