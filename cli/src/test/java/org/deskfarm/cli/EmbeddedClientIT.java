@@ -10,6 +10,10 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.TimeZone;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.deskfarm.client.JobRun;
@@ -79,6 +83,32 @@ final class EmbeddedClientIT extends OnOneFarm {
     }
 
     assertThat(farm.lines("/claims")).containsExactly("june", "may");
+  }
+
+  @Test
+  void aReplaceThatIsOvertakenIsNoFinalRefusal() throws Exception {
+    List<Throwable> overtaken = new CopyOnWriteArrayList<>();
+    try (var client = org.deskfarm.client.Deskfarm.connect(farm.profile())) {
+      for (int round = 0; round < 20 && overtaken.isEmpty(); round++) {
+        try (var writers = Executors.newCachedThreadPool()) {
+          for (int writer = 0; writer < 8; writer++) {
+            Path rates = write("rates" + writer, round + " of " + writer + "\n");
+            writers.execute(
+                () ->
+                    Optional.ofNullable(catchThrowable(() -> client.replace(rates, "/rates")))
+                        .ifPresent(overtaken::add));
+          }
+        }
+      }
+    }
+
+    assertThat(overtaken)
+        .isNotEmpty()
+        .allSatisfy(
+            each ->
+                assertThat(each)
+                    .isExactlyInstanceOf(IOException.class)
+                    .hasMessageContaining("another put"));
   }
 
   @Test

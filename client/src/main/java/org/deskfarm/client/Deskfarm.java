@@ -33,7 +33,10 @@ public final class Deskfarm implements AutoCloseable {
         public void outOfTouch(String cause) {}
       };
 
-  /** The cluster said no, or the job is not a valid one. Asking again won't help. */
+  /**
+   * The cluster said no, or the job is not a valid one. Asking again won't help while the cause
+   * stands, such as a full quota or a job that holds the name.
+   */
   public static final class RefusedException extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -186,7 +189,7 @@ public final class Deskfarm implements AutoCloseable {
     } catch (Refused refused) {
       String why = refused.toMessage().getMessage();
       throw switch (refused.reason()) {
-        case UNAVAILABLE, CHANGED -> new IOException(why, refused);
+        case UNAVAILABLE, CHANGED, INTERNAL -> new IOException(why, refused);
         default -> new RefusedException(why, refused);
       };
     }

@@ -137,8 +137,17 @@ public final class Upload {
       if (!(transitory && lease.holdsChunks() && source.isRepeatable())) {
         lease.abort();
       }
+      if (e instanceof Refused refused && lostRace(refused, begin)) {
+        throw new Refused(refused.toMessage().toBuilder().setReason(Refusal.Reason.CHANGED).build());
+      }
       throw e;
     }
+  }
+
+  /** Its beginning was allowed, so its lease has gone since, or another writer came first. */
+  private static boolean lostRace(Refused refused, BeginPut.Builder begin) {
+    return refused.reason() == Refusal.Reason.NOT_FOUND
+        || (refused.reason() == Refusal.Reason.EXISTS && (begin.getReplace() || begin.getMerge()));
   }
 
   private PutResult sendAndCommit() throws IOException, InterruptedException {
