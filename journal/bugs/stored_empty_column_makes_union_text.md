@@ -15,4 +15,4 @@
 
 **Cost.** That reading, which a user who may not write the answer pays at each query. A statement whose empty columns can't all be text is bound a few times more for each one that can't. Neither was timed.
 
-**What is left.** A stored answer that has rows is not read if its empty column meets a typed one of [another name](renamed_empty_answer_makes_union_text.md).
+A typed column of [another name](renamed_empty_answer_makes_union_text.md) was fixed later.

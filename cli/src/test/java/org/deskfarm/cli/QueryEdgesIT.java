@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.deskfarm.cli.text.Terminal;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Sound statements on unusual columns are answered. */
@@ -92,18 +90,31 @@ final class QueryEdgesIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "renamed_empty_answer_makes_union_text",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "As in DuckDB, a stored answer's text column that is all NULL makes text of the numbers"
-              + " that it meets in a UNION, if their column has another name.",
-      failsWith = "9.00")
   void norOneThatWasStoredUnderAnotherName() throws Exception {
     put("may.csv", "claim,recovered\nA1,200.00\nB2,9.00\n");
     put("june.csv", "claim,salvage\nC3,\nD4,\n", "--has-header");
     run("sql", "FROM '~/june.csv'", "--output=~/june");
     assertAnswer("SELECT max(recovered) FROM (FROM '~/may.csv' UNION ALL FROM '~/june')", "200.00");
+    assertAnswer("SELECT sum(recovered) FROM (FROM '~/may.csv' UNION ALL FROM '~/june')", "209.00");
+    assertAnswer(
+        "SELECT max(n) FROM (SELECT 10 n UNION SELECT 9 UNION SELECT salvage FROM '~/june')", "10");
+    assertAnswer("SELECT max(n) FROM (SELECT 10 n UNION SELECT claim FROM '~/june')", "D4");
+  }
+
+  @Test
+  void anEmptyColumnStaysTextBesideANamesakeOrAWord() throws Exception {
+    put("june.csv", "claim,code,region\nC3,,7\nD4,,7\n", "--has-header");
+    put("regions.csv", "code,label\n7,north\n");
+    run(
+        "sql",
+        "SELECT claim, j.code FROM '~/june.csv' j JOIN '~/regions.csv' r ON r.code = region UNION"
+            + " ALL SELECT 'total', NULL",
+        "--output=~/report");
+    assertAnswer("SELECT coalesce(code, '007') FROM '~/report' WHERE claim = 'C3'", "007");
+    String both = "(SELECT code FROM '~/june.csv' UNION ALL SELECT code FROM '~/regions.csv')";
+    assertAnswer("SELECT max(coalesce(code, 'none')) FROM " + both, "none");
+    assertAnswer("SELECT count(*) FROM " + both + " WHERE code <> 'X1'", "1");
+    assertAnswer("SELECT max(coalesce(code, '10')) FROM " + both, "10");
   }
 
   @Test

@@ -138,7 +138,8 @@ public final class Upload {
         lease.abort();
       }
       if (e instanceof Refused refused && lostRace(refused, begin)) {
-        throw new Refused(refused.toMessage().toBuilder().setReason(Refusal.Reason.CHANGED).build());
+        throw new Refused(
+            refused.toMessage().toBuilder().setReason(Refusal.Reason.CHANGED).build());
       }
       throw e;
     }

@@ -31,13 +31,24 @@ final class OddAnswers {
     return among(files, _ -> false).and(file -> !file.getManifest().getSummary().getRevised());
   }
 
-  private static Predicate<NamedFile> among(List<NamedFile> files, Predicate<ColumnType> rounds) {
+  /** Tells which of them have text that may be all NULL, whatever it meets. */
+  static Predicate<NamedFile> withText(List<NamedFile> files) {
+    return having(columnsOf(files), column -> column.getType() == ColumnType.VARCHAR)
+        .and(file -> !file.getManifest().getSummary().getRevised());
+  }
+
+  private static Map<ByteString, List<TypedColumn>> columnsOf(List<NamedFile> files) {
     Map<ByteString, List<TypedColumn>> lists = new HashMap<>();
     files.forEach(
         file ->
             lists.computeIfAbsent(
                 file.getManifest().getColumns(),
                 packed -> ColumnTypes.unpack(packed).getColumnsList()));
+    return lists;
+  }
+
+  private static Predicate<NamedFile> among(List<NamedFile> files, Predicate<ColumnType> rounds) {
+    Map<ByteString, List<TypedColumn>> lists = columnsOf(files);
     Set<String> typed = new HashSet<>();
     Set<String> floating = new HashSet<>();
     for (TypedColumn column : lists.values().stream().flatMap(List::stream).toList()) {
@@ -53,6 +64,11 @@ final class OddAnswers {
             column.getType() == ColumnType.VARCHAR
                 ? typed.contains(key(column))
                 : ColumnTypes.isExact(column.getType()) && floating.contains(key(column));
+    return having(lists, odd);
+  }
+
+  private static Predicate<NamedFile> having(
+      Map<ByteString, List<TypedColumn>> lists, Predicate<TypedColumn> odd) {
     lists.values().removeIf(columns -> columns.stream().noneMatch(odd));
     return file ->
         file.getManifest().getReading().getOutput().getFromQuery()

@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Store;
 import org.deskfarm.client.get.NotATable;
@@ -73,7 +76,7 @@ final class QueryDrafter {
     List<DescribedTable> read = new ArrayList<>();
     List<String> paths = planner.paths(statement.text());
     if (UNION.matcher(statement.text()).find()) {
-      findEmptyTexts(paths);
+      findEmptyTexts(statement, paths);
     }
     for (String path : paths) {
       read.add(describe(path));
@@ -85,7 +88,7 @@ final class QueryDrafter {
         planner.plan(
             statement.text(),
             statement.parameters(),
-            path -> requireNonNull(described.get(path)).table,
+            path -> known(path).table,
             limits(statement.limits(), read.stream().map(DescribedTable::table).toList()));
     if (!job.getOutput().isEmpty()) {
       DoubtfulColumns.refuseStoring(plan);
@@ -170,17 +173,36 @@ final class QueryDrafter {
   }
 
   /** A stored answer's text that is all NULL must not make text of another table's numbers. */
-  private void findEmptyTexts(List<String> paths) throws IOException, InterruptedException {
+  private void findEmptyTexts(Queries.Statement statement, List<String> paths)
+      throws IOException, InterruptedException {
     List<NamedFile> files = new ArrayList<>();
     for (String path : paths) {
       files.addAll(describe(path).description.files());
     }
-    Predicate<NamedFile> odd = OddAnswers.amongUnited(files);
-    for (String path : paths) {
-      if (paths.size() > 1 && describe(path).description.files().stream().anyMatch(odd)) {
-        var _ = describe(path, odd);
+    Predicate<NamedFile> namesakes = OddAnswers.amongUnited(files).and(_ -> paths.size() > 1);
+    for (String path : pathsWith(namesakes, paths)) {
+      var _ = describe(path, namesakes);
+    }
+    // Reading every answer would double the work of each night's UNION, so the planner is asked.
+    Predicate<NamedFile> texts = OddAnswers.withText(files);
+    Set<String> unread = pathsWith(texts.and(namesakes.negate()), paths);
+    if (!unread.isEmpty()
+        && planner.dependsOnEmptyTexts(
+            statement.text(), statement.parameters(), path -> known(path).table, unread)) {
+      for (String path : unread) {
+        var _ = describe(path, texts);
       }
     }
+  }
+
+  private Set<String> pathsWith(Predicate<NamedFile> wanted, List<String> paths) {
+    return paths.stream()
+        .filter(path -> known(path).description.files().stream().anyMatch(wanted))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private DescribedTable known(String path) {
+    return requireNonNull(described.get(path));
   }
 
   /**

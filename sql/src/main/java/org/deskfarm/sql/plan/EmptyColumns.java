@@ -64,6 +64,15 @@ final class EmptyColumns {
     }
   }
 
+  /** The table as it would be if its text were all NULL. */
+  static QueryTable withoutTexts(QueryTable table) {
+    QueryTable.Builder emptied = table.toBuilder();
+    emptied.getColumnsBuilderList().stream()
+        .filter(column -> column.getType().getKind() == Kind.VARCHAR)
+        .forEach(column -> column.setUntyped(true));
+    return emptied.build();
+  }
+
   /** Leaves the views as the statement needs them. */
   void makeViews() {
     texts.addAll(empty);
@@ -81,10 +90,16 @@ final class EmptyColumns {
       show();
       return;
     }
-    // Trying those that will meet a typed namesake would take two plans for each.
+    // Those with a typed namesake are likely to meet it, and would slow the halving of the others.
     Set<String> typed = unites(plan.get()) ? typedNames() : Set.of();
-    List<Place> others = empty.stream().filter(each -> !typed.contains(each.name)).toList();
-    castsToText().ifPresent(allowed -> makeTexts(others, allowed));
+    castsToText()
+        .ifPresent(
+            allowed ->
+                empty.stream()
+                    .collect(Collectors.partitioningBy(each -> typed.contains(each.name)))
+                    .values()
+                    .forEach(places -> makeTexts(places, allowed)));
+    makeTextsForWords();
     if (tried().isEmpty()) {
       texts.clear();
       show();
@@ -104,13 +119,48 @@ final class EmptyColumns {
     }
   }
 
+  /** A column that meets numbers is text after all if it also meets a word, such as 'none'. */
+  private void makeTextsForWords() {
+    int failing = failingCasts();
+    for (Place place : empty) {
+      if (failing > 0 && texts.add(place)) {
+        int left = failingCasts();
+        if (left < failing) {
+          failing = left;
+        } else {
+          texts.remove(place);
+        }
+      }
+    }
+  }
+
+  /** The optimiser leaves the cast of a constant only if it fails. */
+  private int failingCasts() {
+    show();
+    Optional<JsonObject> plan = trees.plan(statement, true);
+    List<JsonObject> failing = new ArrayList<>();
+    Consumer<JsonObject> note =
+        node -> {
+          if (word(node, "type").equals("operator_cast")
+              && !PlanJson.of(node).objects("children").getFirst().has("return_type")) {
+            failing.add(node);
+          }
+        };
+    plan.ifPresent(own -> SyntaxTrees.visit(own, note));
+    return plan.isPresent() ? failing.size() : Integer.MAX_VALUE;
+  }
+
   private static boolean areWithin(Map<String, Integer> casts, Map<String, Integer> allowed) {
     return casts.entrySet().stream()
         .allMatch(each -> each.getValue() <= allowed.getOrDefault(each.getKey(), 0));
   }
 
-  /** How many there are from each type, before the optimiser hides any. Empty if it is refused. */
   private Optional<Map<String, Integer>> castsToText() {
+    return castsToText(statement, trees);
+  }
+
+  /** How many there are from each type, before the optimiser hides any. Empty if it is refused. */
+  static Optional<Map<String, Integer>> castsToText(String statement, SyntaxTrees trees) {
     Map<String, Integer> casts = new HashMap<>();
     Consumer<JsonObject> count =
         node -> {

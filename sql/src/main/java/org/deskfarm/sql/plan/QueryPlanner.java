@@ -78,16 +78,13 @@ public final class QueryPlanner implements AutoCloseable {
       Function<String, QueryTable> tables,
       CutLimits limits) {
     ParsedStatement parsed = parse(statement);
-    var plan = QueryPlan.newBuilder().setLimits(limits);
+    QueryPlan.Builder plan = withTables(parsed, tables).setLimits(limits);
     plan.setStatementDigest(digest(statement));
     plan.setParametersDigest(digest(QueryParameters.print(parameters)));
-    parsed.paths().forEach(path -> plan.addTables(tables.apply(path).toBuilder().setPath(path)));
     // It also holds the clock still, and its end drops the views.
     database.run("BEGIN");
     try {
-      bind(parsed.parameters(), parameters);
-      String written = parsed.withVariables(QueryParameters.listsAmong(parameters));
-      makeViews(written, plan);
+      String written = bound(parsed, parameters, plan);
       parameters.forEach((name, value) -> refuseRounding(name, value, written, plan));
       String cast = withCasts(written, plan);
       try {
@@ -112,6 +109,63 @@ public final class QueryPlanner implements AutoCloseable {
     } finally {
       rollBack();
     }
+  }
+
+  /**
+   * Whether it may matter to a statement that text columns of some tables have no values. It does
+   * if they make text of other values, as in a UNION, or if they alone have it refused.
+   *
+   * @param unread the paths of those tables
+   */
+  public synchronized boolean dependsOnEmptyTexts(
+      String statement,
+      Map<String, PlanExpression> parameters,
+      Function<String, QueryTable> tables,
+      Set<String> unread) {
+    ParsedStatement parsed = parse(statement);
+    var casts = castsToText(parsed, parameters, tables);
+    if (casts.filter(Map::isEmpty).isPresent()) {
+      return false;
+    }
+    Function<String, QueryTable> emptied =
+        path ->
+            unread.contains(path)
+                ? EmptyColumns.withoutTexts(tables.apply(path))
+                : tables.apply(path);
+    return !casts.equals(castsToText(parsed, parameters, emptied));
+  }
+
+  private Optional<Map<String, Integer>> castsToText(
+      ParsedStatement parsed,
+      Map<String, PlanExpression> parameters,
+      Function<String, QueryTable> tables) {
+    QueryPlan.Builder plan = withTables(parsed, tables);
+    database.run("BEGIN");
+    try {
+      String written = bound(parsed, parameters, plan);
+      return EmptyColumns.castsToText(written, trees())
+          .or(() -> EmptyColumns.castsToText(withCasts(written, plan), trees()));
+    } catch (RefusedStatementException _) {
+      return Optional.empty();
+    } finally {
+      rollBack();
+    }
+  }
+
+  private static QueryPlan.Builder withTables(
+      ParsedStatement parsed, Function<String, QueryTable> tables) {
+    var plan = QueryPlan.newBuilder();
+    parsed.paths().forEach(path -> plan.addTables(tables.apply(path).toBuilder().setPath(path)));
+    return plan;
+  }
+
+  /** Sets the statement's variables and makes its views. Gives its text with those variables. */
+  private String bound(
+      ParsedStatement parsed, Map<String, PlanExpression> parameters, QueryPlan.Builder plan) {
+    bind(parsed.parameters(), parameters);
+    String written = parsed.withVariables(QueryParameters.listsAmong(parameters));
+    makeViews(written, plan);
+    return written;
   }
 
   /** A cast column is named as the statement spells it, and any other as its table does. */

@@ -1,0 +1,13 @@
+# An empty text column lost its type to a namesake
+
+**Found by** a model, as tester of [the fix that caused it](stored_empty_column_makes_union_text.md). 0.4.0 was right.
+
+**How it showed.** A Parquet file's `code`, all NULL, was stored as `INTEGER` by a `UNION` that only joined a table with an integer `code`, so `coalesce(code, '007')` was 7. Where the two did meet, `coalesce(code, 'none')` failed.
+
+**Cause.** To save plans, `EmptyColumns` never tried as text a column with a typed namesake. And it didn't see that a word would be cast to a number.
+
+**Fix.** Every empty column is tried as text. One that meets numbers is text too, if fewer casts of constants then fail.
+
+**Test.** `QueryEdgesIT.anEmptyColumnStaysTextBesideANamesakeOrAWord`.
+
+**Cost.** About two more bindings for each empty column that does meet its namesake, so a `UNION` of wide, sparse tables is slower to plan. Not timed.
