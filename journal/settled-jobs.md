@@ -13,7 +13,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | A probe reruns a finished map; a second departure after it | fixed | Run in simulation. [The page](bugs/probe_reruns_finished_map.md) |
 | A new leader forgets which PC did better | fixed | Run in simulation. [The page](bugs/new_leader_forgets_better_pc.md) |
 | Our own folder in a doubt fails a random mapper | fixed | Run. [The page](bugs/own_folder_name_fails_random_mapper.md) |
-| One PC's doubt fails a random map | open | Run on the rule alone. [The page](bugs/one_pcs_doubt_fails_random_map.md) |
+| One PC's doubt fails a random map | fixed | Run. [The page](bugs/one_pcs_doubt_fails_random_map.md) |
 | A chatty script is slow | fixed | Run. [The page](bugs/chatty_script_is_slow.md) |
 | A missing tool behind `2>/dev/null` | fixed | Run. On x86-64 Linux; [the page](bugs/silenced_missing_tool_commits_short.md) says what is left |
 | A comment lifts the check of headers | fixed | Run. [The page](bugs/comment_lifts_header_check.md) |

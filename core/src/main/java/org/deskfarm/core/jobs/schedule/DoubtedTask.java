@@ -39,6 +39,8 @@ final class DoubtedTask {
   /** The PC whose output had no doubt, but was shorter than a doubted one. */
   @Nullable String dissenter;
 
+  @Nullable Rematch rematch;
+
   private final Map<String, Opinion> opinions = new LinkedHashMap<>();
   private final Set<String> awaited = new HashSet<>();
   private Wait wait = Wait.PRESENT;
@@ -84,6 +86,14 @@ final class DoubtedTask {
     }
     best = standing == Standing.WORSE ? best : latest;
     return standing;
+  }
+
+  /** Goes on as if the PC with the longer output had drawn its shortest at once. */
+  void settle(Rematch settled) {
+    opinions.put(settled.longer.peer(), settled.least());
+    best = best.equals(settled.longer) ? settled.least() : best;
+    rematch = null;
+    awaited.clear();
   }
 
   /** The PCs whose outputs were as good as the best. */

@@ -33,14 +33,21 @@ record Opinion(String peer, List<String> doubts, long records, long digest) {
 
   /** A PC that stops short for lack of one tool never gets to miss the script's optional ones. */
   boolean contradicts(Opinion other) {
-    return differs(other) && !words().equals(other.words()) && !beats(other) && !other.beats(this);
+    return differs(other) && !hasTheDoubtsOf(other) && !beats(other) && !other.beats(this);
+  }
+
+  boolean hasOnlySomeDoubtsOf(Opinion other) {
+    return count() < other.count() && other.words().containsAll(words());
+  }
+
+  boolean hasTheDoubtsOf(Opinion other) {
+    return words().equals(other.words());
   }
 
   private boolean beats(Opinion other) {
-    return count() < other.count()
-        && (records == other.records
-            ? other.words().containsAll(words())
-            : records > other.records);
+    return records == other.records
+        ? hasOnlySomeDoubtsOf(other)
+        : records > other.records && count() < other.count();
   }
 
   /** A job mustn't fail because a random map's warning names "thread7" or "pc12". */

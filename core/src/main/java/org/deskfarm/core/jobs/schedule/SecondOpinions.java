@@ -106,19 +106,29 @@ final class SecondOpinions {
       kind.doubted.put(Tasks.key(task), new DoubtedTask(latest));
       return Verdict.Plain.RUNS_AGAIN;
     }
+    Rematch rematch = open.rematch;
+    if (rematch != null) {
+      Rematch.Outcome outcome = rematch.add(latest);
+      if (outcome == Rematch.Outcome.LOST) {
+        return stop(rematch.longer, rematch.shorter);
+      } else if (outcome == Rematch.Outcome.OPEN) {
+        return awaitTurn(open, rematch.after(peer), now);
+      }
+      open.settle(rematch);
+    }
     return latest.count() == 0
-        ? judgeUndoubted(kind, open, latest)
+        ? judgeUndoubted(kind, open, latest, now)
         : judgeDoubted(kind, open, latest, working, now);
   }
 
   /** Harmless doubts mustn't send each task on until it meets a PC that fails in silence. */
-  private static Verdict judgeUndoubted(Kind kind, DoubtedTask open, Opinion latest) {
+  private static Verdict judgeUndoubted(Kind kind, DoubtedTask open, Opinion latest, long now) {
     if (latest.records() < open.best().records()) {
       if (open.dissenter == null) {
         open.dissenter = latest.peer();
         return Verdict.Plain.RUNS_AGAIN;
       } else if (open.dissenter.equals(latest.peer())) {
-        return stop(open.best(), latest);
+        return dispute(open, latest, now);
       }
     }
     open.opinions().forEach(other -> kind.witnesses.compare(latest, other));
@@ -127,9 +137,10 @@ final class SecondOpinions {
 
   private Verdict judgeDoubted(
       Kind kind, DoubtedTask open, Opinion latest, Stream<String> working, long now) {
-    if (latest.contradicts(open.best())
-        || (office.settled() && kind.witnesses.areLost(latest, office.members()))) {
+    if (office.settled() && kind.witnesses.areLost(latest, office.members())) {
       return stop(open.best(), latest);
+    } else if (latest.contradicts(open.best())) {
+      return dispute(open, latest, now);
     }
     open.opinions().forEach(other -> kind.witnesses.compare(latest, other));
     Set<String> all = withASay(kind, now);
@@ -166,6 +177,26 @@ final class SecondOpinions {
       kind.doubted.values().forEach(other -> other.stopWaitingFor(Wait.SURVEY));
     }
     return Verdict.Plain.COUNTS;
+  }
+
+  /** Chance can't explain a doubt that only the shorter output has. */
+  private static Verdict dispute(DoubtedTask open, Opinion latest, long now) {
+    boolean isLonger = latest.records() > open.best().records();
+    Opinion longer = isLonger ? latest : open.best();
+    Opinion shorter = isLonger ? open.best() : latest;
+    if (!shorter.hasOnlySomeDoubtsOf(longer)) {
+      return stop(longer, shorter);
+    }
+    open.rematch = new Rematch(longer, shorter);
+    return awaitTurn(open, longer.peer(), now);
+  }
+
+  private static Verdict awaitTurn(DoubtedTask open, String peer, long now) {
+    open.await(
+        Wait.PRESENT,
+        Stream.of(peer).filter(any -> open.vainTries.getOrDefault(any, 0) < Witnesses.VAIN_TRIES),
+        now);
+    return Verdict.Plain.RUNS_AGAIN;
   }
 
   private static boolean awaitsMoreOpinions(
@@ -305,7 +336,8 @@ final class SecondOpinions {
       return true;
     }
     Witnesses witnesses = kindOf(task).witnesses;
-    return !open.asked().contains(peer)
+    return open.rematch == null
+        && !open.asked().contains(peer)
         && open.vainTries.getOrDefault(peer, 0) < Witnesses.VAIN_TRIES
         && ((open.waitsFor(Wait.SURVEY) && witnesses.hasASay(peer))
             || witnesses.isUnheard(peer)

@@ -6,6 +6,8 @@ import static org.deskfarm.core.jobs.schedule.SecondOpinions.Verdict.Plain.RUNS_
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.schedule.SecondOpinions.Verdict;
 import org.deskfarm.format.wire.Merit;
@@ -13,9 +15,9 @@ import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Winner;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SecondOpinionsTest {
   private static final TaskName TASK = task(0);
@@ -110,17 +112,83 @@ class SecondOpinionsTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "one_pcs_doubt_fails_random_map",
-      rank = Rank.BROKEN_PROMISE,
-      summary =
-          "A map that draws a random sample can fail its job with \"different outputs\" if one PC"
-              + " has a doubt that the others lack, such as a nearly full disk. Seed the sample.",
-      failsWith = "not to be an instance of")
   void norDoesADoubtThatOnlyOnePcHas() {
     first(output(19, 1, "warning", "the disk was nearly full"));
 
-    assertThat(judge("b", output(17, 2, "warning"))).isNotInstanceOf(Verdict.StopsJob.class);
+    assertThat(judge("b", output(17, 2, "warning"))).isEqualTo(RUNS_AGAIN);
+    assertAwaits("a");
+    assertThat(opinions.mayTellMore(TASK, "c")).isFalse();
+    assertThat(judge("a", output(16, 3, "warning", "the disk was nearly full")))
+        .isEqualTo(RUNS_AGAIN);
+    assertAwaits("b");
+    assertThat(judge("b", output(18, 4, "warning"))).isEqualTo(RUNS_AGAIN);
+    assertThat(judge("c", output(15, 5, "warning"))).isEqualTo(RUNS_AGAIN);
+    assertThat(judge("b", output(14, 6, "warning"))).isEqualTo(COUNTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, 0", "2, 1, 1", "3, 1, 1", "3, 2, 0", "12, 1, 1", "12, 6, 1", "12, 11, 1"})
+  void whateverTheDrawsAndTheirOrder(int pcs, int full, int shared) {
+    var random = new Random(pcs + full + shared);
+    present.clear();
+    IntStream.range(0, pcs).forEach(pc -> present.add("pc" + pc));
+    members.addAll(present);
+
+    for (int split = 0; split < 500; split++) {
+      TaskName task = task(split);
+      Verdict verdict = RUNS_AGAIN;
+      for (int run = 0; run < 200 && verdict == RUNS_AGAIN; run++) {
+        opinions.review(0);
+        List<String> able =
+            present.stream()
+                .filter(any -> !opinions.waits(task) || opinions.mayTellMore(task, any))
+                .toList();
+        String pc = able.get(random.nextInt(able.size()));
+        int count = shared + (present.indexOf(pc) < full ? 1 : 0);
+        String[] doubts = Stream.of("warning", "nearly full").limit(count).toArray(String[]::new);
+        verdict = judge(task, pc, output(random.nextInt(1_000), random.nextLong(), doubts));
+        if (verdict == COUNTS) {
+          assertThat(count).isEqualTo(shared);
+          opinions.counted(task, pc, count, Merit.UNPROVEN);
+        }
+      }
+      assertThat(verdict).as("split %d", split).isEqualTo(COUNTS);
+    }
+  }
+
+  @Test
+  void norOneThatHasPassed() {
+    first(output(19, 1, "a program was stopped"));
+    assertThat(judge("b", output(17, 2))).isEqualTo(RUNS_AGAIN);
+    assertThat(judge("b", output(16, 3))).isEqualTo(RUNS_AGAIN);
+
+    assertThat(judge("a", output(15, 4))).isEqualTo(COUNTS);
+  }
+
+  @Test
+  void aPcThatDiesAtAnotherRecordEachTimeDrawsNoSample() {
+    TaskResult whole = output(19, 1, "warning", "logger: not found");
+    first(whole);
+    assertThat(judge("b", output(17, 2, "warning"))).isEqualTo(RUNS_AGAIN);
+    assertThat(judge("b", output(18, 3, "warning"))).isEqualTo(RUNS_AGAIN);
+
+    assertStops(judge("a", whole), "different outputs");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "5, 3"})
+  void norDoesOneThatGivesNothingOrAlwaysLess(int leastDrawn, int mostOfFaulty) {
+    first(output(19, 1, "warning", "logger: not found"));
+    Verdict verdict = judge("b", output(0, 0, "warning"));
+
+    for (int run = 0; run < 100 && verdict == RUNS_AGAIN; run++) {
+      int faulty = run % (mostOfFaulty + 1);
+      verdict =
+          run % 2 == 0
+              ? judge("a", output(leastDrawn + run, run, "warning", "logger: not found"))
+              : judge("b", output(faulty, faulty, "warning"));
+    }
+    assertStops(verdict, "different outputs");
   }
 
   @Test
@@ -143,8 +211,9 @@ class SecondOpinionsTest {
 
     assertThat(judge("b", output(200, 1))).isEqualTo(COUNTS);
     assertThat(judge("b", empty)).isEqualTo(RUNS_AGAIN);
-    assertStops(judge("b", empty), "different outputs");
     assertThat(judge("c", empty)).isEqualTo(COUNTS);
+    assertThat(judge("b", empty)).isEqualTo(RUNS_AGAIN);
+    assertStops(judge("a", output(200, 1, "Bad address")), "different outputs");
   }
 
   @Test
