@@ -10,4 +10,4 @@
 
 **Test.** `DisturbancesTest.manyHarmlessDoubtsHideNoOtherSort`.
 
-**Left.** Many doubts of one sort can still hide one more of it. An exact count would fail random maps, whose notes vary in number.
+**Left.** [Many doubts of one sort can still hide one more of it](many_doubts_hide_one_of_their_sort.md).

@@ -299,6 +299,34 @@ class DisturbancesTest {
   }
 
   @Test
+  @KnownBug(
+      slug = "killed_subshell_commits_short",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "If a forked process is killed, such as a Bash loop in mid-pipeline or a child of R's"
+              + " `mclapply`, and the script doesn't check, the short output counts. Use `set -eo"
+              + " pipefail`.",
+      failsWith = "Expecting actual not to be empty")
+  void soIsAKilledSubshell() throws Exception {
+    assertThat(run(script("{ sleep 2; kill -9 $BASHPID; } | sort")).getDoubtsList()).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      slug = "many_doubts_hide_one_of_their_sort",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "If eight of a task's programs fail harmlessly, one more that fails on one PC adds no"
+              + " doubt. Its output may count if it has as many lines. Use `set -eo pipefail`.",
+      failsWith = "to be greater than")
+  void manyHarmlessDoubtsHideNoneOfTheirOwnSort() throws Exception {
+    String sound = "exec 2>&-; for n in {1..40}; do ls /absent; done;";
+
+    assertThat(run(script(sound + "sort --newer-option | wc -l")).getDoubtsCount())
+        .isGreaterThan(run(script(sound + "true")).getDoubtsCount());
+  }
+
+  @Test
   void butNotAnOrdinaryEndNorThatOfALeftover() throws Exception {
     String script =
         "yes | head -1; echo a | grep b | sort; sleep 99 & kill $!; sleep 99 >&- 2>&- & sleep 0.3";

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
@@ -17,6 +18,8 @@ final class DoubtedTask {
   /** How a new opinion stands to the best before it. */
   enum Standing {
     WORSE,
+    /** Shorter than the best, which no PC can give any more. */
+    LAPSED,
     /** The same PC has given two outputs with as many doubts, so their lengths prove nothing. */
     RANDOM,
     /** It is the best now, but may be longer than others only by chance. */
@@ -34,18 +37,28 @@ final class DoubtedTask {
   /** What a task's doubts are known by, without those that no two runs word alike. */
   record Doubts(int count, List<String> repeated) {}
 
+  private record Given(String peer, long digest) {}
+
+  /** So often may the best PC have more doubts than it had, before those are taken to last. */
+  private static final int MOST_LAPSES = 3;
+
   final Map<String, Integer> vainTries = new HashMap<>();
 
-  /** The PC whose output had no doubt, but was shorter than a doubted one. */
+  /** The PC whose output had no doubt, but was shorter than a doubted one, or outvoted. */
   @Nullable String dissenter;
+
+  /** An output with no doubt was outvoted, so no doubted one can count either. */
+  boolean contested;
 
   @Nullable Rematch rematch;
 
   private final Map<String, Opinion> opinions = new LinkedHashMap<>();
+  private final Set<Given> former = new HashSet<>();
   private final Set<String> awaited = new HashSet<>();
   private Wait wait = Wait.PRESENT;
   private long waitsUntil;
   private Opinion best;
+  private int lapses;
 
   DoubtedTask(Opinion first) {
     best = first;
@@ -67,6 +80,9 @@ final class DoubtedTask {
 
   Standing add(Opinion latest, boolean bestIsGone) {
     Opinion earlier = opinions.put(latest.peer(), latest);
+    if (earlier != null) {
+      former.add(new Given(earlier.peer(), earlier.digest()));
+    }
     boolean lastWord = bestIsGone || latest.peer().equals(best.peer());
     Standing standing;
     if (latest.count() != best.count()) {
@@ -84,8 +100,47 @@ final class DoubtedTask {
     } else {
       standing = latest.records() > best.records() ? Standing.UNCONFIRMED : Standing.WORSE;
     }
+    if (standing == Standing.WORSE && latest.count() > best.count()) {
+      return latest.peer().equals(best.peer()) ? lapse(latest) : standing;
+    }
     best = standing == Standing.WORSE ? best : latest;
     return standing;
+  }
+
+  /** What the script misses may have gone from every PC, as a shared file does. */
+  private Standing lapse(Opinion latest) {
+    if (++lapses < MOST_LAPSES) {
+      return Standing.WORSE;
+    }
+    lapses = 0;
+    Optional<Opinion> heir = rivals().filter(any -> any.records() == best.records()).findFirst();
+    if (heir.isEmpty() && latest.records() < best.records()) {
+      return Standing.LAPSED;
+    }
+    best = heir.orElse(latest);
+    return heir.isPresent() ? Standing.WORSE : Standing.SOUND;
+  }
+
+  /**
+   * An output of as many records on which two PCs agree, if this PC alone never gave it. Its fewer
+   * doubts then prove nothing: it may have failed before it met the harmless ones.
+   */
+  Optional<Opinion> outvoting(Opinion lone) {
+    List<Opinion> others =
+        opinions.values().stream().filter(any -> !any.peer().equals(lone.peer())).toList();
+    if (others.stream().anyMatch(any -> !any.differs(lone))) {
+      return Optional.empty();
+    }
+    Set<Long> digests = new HashSet<>();
+    for (Opinion other : others) {
+      if (other.count() > lone.count()
+          && other.records() == lone.records()
+          && !former.contains(new Given(lone.peer(), other.digest()))
+          && !digests.add(other.digest())) {
+        return Optional.of(other);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Goes on as if the PC with the longer output had drawn its shortest at once. */

@@ -123,7 +123,9 @@ final class SecondOpinions {
 
   /** Harmless doubts mustn't send each task on until it meets a PC that fails in silence. */
   private static Verdict judgeUndoubted(Kind kind, DoubtedTask open, Opinion latest, long now) {
-    if (latest.records() < open.best().records()) {
+    boolean outvoted = open.outvoting(latest).isPresent();
+    open.contested |= outvoted;
+    if (outvoted || latest.records() < open.best().records()) {
       if (open.dissenter == null) {
         open.dissenter = latest.peer();
         return Verdict.Plain.RUNS_AGAIN;
@@ -148,6 +150,9 @@ final class SecondOpinions {
     boolean repeated = open.asked().contains(latest.peer());
     boolean bestIsGone = open.bestPeers().stream().noneMatch(all::contains);
     Standing standing = open.add(latest, bestIsGone && office.settled());
+    if (standing == Standing.LAPSED) {
+      return stop(open.best(), latest);
+    }
     open.await(Wait.PRESENT, Stream.empty(), now);
 
     List<String> witnesses = kind.witnesses.against(open.best());
@@ -170,6 +175,10 @@ final class SecondOpinions {
       return Verdict.Plain.RUNS_AGAIN;
     } else if (!office.settled() || working.anyMatch(kind.witnesses::isUnheard)) {
       return Verdict.Plain.RUNS_AGAIN;
+    }
+    Optional<Opinion> agreedOn = open.outvoting(latest);
+    if (agreedOn.isPresent() || open.contested) {
+      return stop(agreedOn.orElse(latest), latest);
     }
     boolean known = kind.harmless.containsKey(open.doubts());
     boolean agreed = standing == Standing.RANDOM || open.isUnanimous();

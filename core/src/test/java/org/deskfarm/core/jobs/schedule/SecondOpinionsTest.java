@@ -15,6 +15,8 @@ import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
 import org.deskfarm.format.wire.Winner;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -189,6 +191,63 @@ class SecondOpinionsTest {
               : judge("b", output(faulty, faulty, "warning"));
     }
     assertStops(verdict, "different outputs");
+  }
+
+  @Test
+  void onePcsFewerDoubtsDoNotBeatATotalOnWhichTwoAgree() {
+    TaskResult whole = output(1, 50, "an error (1)", "an error (2)");
+    first(whole);
+    assertThat(judge("b", whole)).isEqualTo(RUNS_AGAIN);
+
+    assertStops(judge("c", output(1, 0, "an error (1)")), "different outputs");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a", "c", "d"})
+  void norDoesItsSilenceWithoutASecondPc(String next) {
+    TaskResult doubted = output(1, 50, "warning");
+    first(doubted);
+    assertThat(judge("b", doubted)).isEqualTo(RUNS_AGAIN);
+    assertThat(judge("c", output(1, 0))).isEqualTo(RUNS_AGAIN);
+
+    if (next.equals("d")) {
+      assertThat(judge("d", output(1, 0))).isEqualTo(COUNTS);
+    } else {
+      present.remove("c");
+      judge(next, next.equals("c") ? output(1, 0) : doubted);
+      assertStops(judge("b", doubted), "different outputs");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9", "8"})
+  void aNewDoubtThatLastsEndsTheReruns(int records) {
+    first(output(9, 0, "warning"));
+    Verdict verdict = RUNS_AGAIN;
+
+    for (int run = 1; run < 20 && verdict == RUNS_AGAIN; run++) {
+      verdict = judge(present.get(run % 3), output(records, run, "warning", "rates: gone"));
+    }
+    if (records == 9) {
+      assertThat(verdict).isEqualTo(COUNTS);
+    } else {
+      assertStops(verdict, "rates");
+    }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "varying_warnings_fail_sound_job",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "A job fails with \"different outputs\" if a script's output and its harmless warnings,"
+              + " such as \"No such file\", both vary from run to run. Test for optional files.",
+      failsWith = "not to be an instance of")
+  void aRandomSampleMayWarnOfWhatItDrew() {
+    first(output(5, 1, "notes/ash: No such file"));
+
+    assertThat(judge("b", output(5, 2, "notes/elm: No such file")))
+        .isNotInstanceOf(Verdict.StopsJob.class);
   }
 
   @Test
