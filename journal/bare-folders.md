@@ -6,13 +6,15 @@
 
 ## What is remembered
 
-Each stored file has a `place`: a digest of the mount point that it lay below, and one of its own folder. It is in the store, so any PC has it, and it goes when the file does.
+Each stored file has a `place`: a digest of the mount point that it lay below, and one each of the two folders that outlast its day: the nearest that is no day's or month's, and the nearest that is no year's either. It is in the store, so any PC has it, and it goes when the file does.
+
+The invariant: a stored file leaves the table, removed or replaced, only if what is remembered of it rules out an absent share. Where nothing is remembered, rule 4 stands in.
 
 A folder that lacks stored files passes if it has a witness: a stored file, not empty, whose version in the source is as it was stamped. Nothing that is written into a mount point can have that version. Without one:
 
-1. **A mount point that is one no longer** is held back, whatever it has, and even if it has gone. Nothing is counted.
-2. **The very folder that had the files** has really lost them. It goes by inode and time of creation, since ext4 gives a new folder the inode that it has just freed.
-3. **A day's or a month's folder** passes, since retention leaves those behind, and a real share there comes under 1. An empty year doesn't: it may be an archive that 0.4.0 loaded.
+1. **A mount point that is one no longer** is held back, whatever it has, and even if it has gone. Nothing is counted. A file that would be replaced is lost too, and is kept even without `--delete`.
+2. **The very folder that had the files**, or their dated folders, has really lost them. It goes by inode and time of creation, since ext4 gives a new folder the inode that it has just freed.
+3. **A day's folder** passes, since retention leaves those behind, and a real share there comes under 1. So does a month's, if its files have places and it is no mount point now. Otherwise it may be an archive that 0.4.0 loaded, as may an empty year.
 4. **Any other** needs a new export that can stand for what is gone: as many days, and for undated files as many files or half their bytes.
 
 The counting of 4 was to go, and had to stay. It is all that protects files stored by 0.4.0, a container's view of a share, and a folder that is swapped by a rename. So did the note of a *stray*, which a sync without `--delete` folds into the stamp of each file from a doubted folder. A stray counts for nothing until the folder passes, or `--mounted` vouches for it.

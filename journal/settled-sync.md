@@ -20,3 +20,9 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | A log that begins with zeros holds back its day | no bug | Run. A copy whose first blocks never came has the same bytes, and lacks rows. The refusal names the zeros and `--unended`, which stores it. [The manual](../docs/sync.md#bad-files) |
 | A doubted month counts a day twice, and a doubted year lets half days in | fixed | Run. [The page](bugs/bare_month_counts_restated_day_twice.md) |
 | An emptied month that isn't written `YYYY/MM` stops every day | fixed | Run. `BareFoldersIT.aMonthMayBeNamedInAnyWay` |
+| Stubs in a bare mount point replaced the share's files | fixed | Run. [The page](bugs/bare_mount_stubs_replace_shares_files.md) |
+| A month on an absent share was trashed after an upgrade | fixed | Run. [The page](bugs/upgraded_month_share_is_trashed.md) |
+| A table of months stopped loading when one shrank | fixed | Run. [The page](bugs/monthly_table_stops_loading.md) |
+| A branch that retention emptied stopped every day | fixed | Run. [The page](bugs/quiet_branch_stops_every_day.md) |
+| A day that was exported again and synced alone was refused | fixed | Run. [The page](bugs/rerun_day_synced_alone_is_refused.md) |
+| A folder that went bad during a sync kept its old parts in silence | fixed | Run. [The page](bugs/folder_gone_bad_keeps_old_parts_silently.md) |

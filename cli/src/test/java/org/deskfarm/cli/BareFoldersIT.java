@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.deskfarm.testing.KnownBug;
 import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
@@ -278,12 +280,7 @@ final class BareFoldersIT extends InOwnFolders {
     Path fresh = file("export/marine/pending.csv", ROW);
     sync("--delete");
     Files.delete(pending);
-    assumeTrue(
-        Files.readAttributes(pending.getParent(), BasicFileAttributes.class)
-                .creationTime()
-                .compareTo(Files.getLastModifiedTime(pending.getParent()))
-            < 0,
-        "this file system keeps no times of creation");
+    assumeSeenToChange(pending.getParent());
     sync("--delete");
     assertAnswer("SELECT count(*) FROM '~/t'", "2");
 
@@ -292,6 +289,98 @@ final class BareFoldersIT extends InOwnFolders {
     Files.delete(fresh.getParent());
     Files.createDirectory(fresh.getParent());
     assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("--mounted marine");
+  }
+
+  @Test
+  void soMayAQuietBranchOrAYearThatHadThemInDatedFolders() throws Exception {
+    List<String> old = List.of("bath/2023-03-01", "derby/2023", "ely/year=2022/month=12");
+    file("export/bath/2023-03-01/a.csv", ROW);
+    file("export/derby/2023/03/01/a.csv", ROW);
+    file("export/ely/year=2022/month=12/a.csv", ROW);
+    file("export/york/2023-03-02/a.csv", ROW);
+    sync("--delete");
+    for (String name : old) {
+      Files.move(local("export/" + name), local("old" + name.charAt(0)));
+    }
+    assumeSeenToChange(local("export/bath"));
+    file("export/york/2023-03-03/a.csv", ROW);
+    sync("--delete");
+    assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
+  void aMonthWithNoDaysMayBeWrittenAgainSmaller() throws Exception {
+    for (String part : List.of("3/a", "3/b", "3/c", "4/a", "5/a")) {
+      file("export/year=2023/month=" + part + ".csv", ROW);
+    }
+    sync("--delete");
+    Files.move(local("export/year=2023/month=3"), local("march"));
+    Files.move(local("export/year=2023/month=4"), local("april"));
+    file("export/year=2023/month=3/d.csv", ROW);
+    file("export/year=2023/month=4/_SUCCESS", "");
+    sync("--delete");
+    assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
+  void anEmptyMonthIsDoubtedIfNoSyncSawWhereItsFilesLay() throws Exception {
+    run("put", file("share/30/a.csv", ROW), "~/t/2023/04/30/a.csv");
+    file("export/2023/05/01/a.csv", ROW);
+    sync();
+    Files.createDirectory(local("export/2023/04"));
+    file("export/2023/05/02/a.csv", ROW);
+    assertThatThrownBy(() -> sync("--delete")).hasMessageContaining("--mounted 2023/04");
+    assertAnswer("SELECT count(*) FROM '~/t'", "3");
+    sync("--delete", "--mounted=2023/04");
+    assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
+  void aDaysOwnFolderMayBeWrittenAgainAndSyncedAlone() throws Exception {
+    String day = "export/2023-03-01";
+    Steps load = () -> run("sync", local(day), "~/t/2023-03-01", "--settle=0s", "--delete");
+    for (String part : List.of("claims/a", "rejects/a", "rejects/b", "rejects/c")) {
+      file(day + "/" + part + ".csv", ROW);
+    }
+    load.run();
+    Files.move(local(day), local("first"));
+    for (String part : List.of("claims/d", "claims/e", "claims/f", "claims/g", "rejects/d")) {
+      file(day + "/" + part + ".csv", ROW);
+    }
+    load.run();
+    assertAnswer("SELECT count(*) FROM '~/t'", "5");
+  }
+
+  @Test
+  void aFolderThatGoesBadDuringTheSyncIsReportedIfItKeepsOldParts() throws Exception {
+    file("export/rates/kept.csv", ROW);
+    Path old = file("export/rates/old.csv", ROW);
+    sync("--delete");
+    Files.delete(old);
+    file("export/rates/new.csv", ROW);
+    try (var later = Executors.newSingleThreadScheduledExecutor()) {
+      var begun = later.schedule(() -> file("export/rates/_temporary/0", ""), 2, TimeUnit.SECONDS);
+      assertThatThrownBy(
+              () ->
+                  run(
+                      "sync",
+                      local("export"),
+                      "~/t",
+                      "--settle=5s",
+                      "--delete",
+                      "--together=folders"))
+          .hasMessageContaining("_temporary");
+      begun.get();
+    }
+  }
+
+  private static void assumeSeenToChange(Path emptied) throws Exception {
+    assumeTrue(
+        Files.readAttributes(emptied, BasicFileAttributes.class)
+                .creationTime()
+                .compareTo(Files.getLastModifiedTime(emptied))
+            < 0,
+        "this file system keeps no times of creation");
   }
 
   private void sync(String... options) {

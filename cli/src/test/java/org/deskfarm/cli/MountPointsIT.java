@@ -38,11 +38,43 @@ final class MountPointsIT extends InOwnFolders {
 
     run("sync", local("export/north/2023-03-05"), "~/t/north/2023-03-05", "--settle=0s");
     assertRefused("export", "north", 4);
-    run("sync", local("export"), "~/t", "--settle=0s");
+    assertThatThrownBy(() -> run("sync", local("export"), "~/t", "--settle=0s"))
+        .hasMessageContaining("north/2023-03-02/a.csv");
     assertRefused("export", "north", 6);
 
     syncMounted("export/north", "export");
     assertAnswer("SELECT count(*) FROM '~/t'", "3");
+  }
+
+  @Test
+  void norDoesItReplaceTheSharesFiles() throws Exception {
+    file("export/south/claims.csv", ROW);
+    file("share/claims.csv", ROW + "P2,85\n");
+    syncMounted("export/north", "export");
+    file("export/north/claims.csv", ROW);
+    assertRefused("export", "north", 3);
+    assertThatThrownBy(() -> run("sync", local("export"), "~/t", "--settle=0s"))
+        .hasMessageContaining("`--mounted north`");
+    assertThatThrownBy(() -> run("sync", local("export/north"), "~/t/north", "--settle=0s"))
+        .hasMessageContaining("`--mounted .`");
+    assertAnswer("SELECT count(*) FROM '~/t'", "3");
+
+    run("sync", local("export"), "~/t", "--settle=0s", "--mounted=north");
+    file("export/north/claims.csv", ROW + "P2,85\nP3,7\n");
+    sync("export");
+    assertAnswer("SELECT count(*) FROM '~/t'", "4");
+  }
+
+  @Test
+  void aMonthThatIsStillAMountPointMayHaveLostItsShare() throws Exception {
+    file("export/2023/05/01/a.csv", ROW);
+    file("share/30/a.csv", ROW);
+    syncMounted("export/2023/04", "export");
+    Files.move(local("share"), local("away"));
+    Files.createDirectory(local("share"));
+    assertThatThrownBy(() -> syncMounted("export/2023/04", "export"))
+        .hasMessageContaining("`--mounted 2023/04`");
+    assertAnswer("SELECT count(*) FROM '~/t'", "2");
   }
 
   @Test

@@ -49,9 +49,7 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--mounted",
       paramLabel = "FOLDER",
-      description =
-          "Let --delete act in this folder of SOURCE, or in all with `.`, though it looks"
-              + " unmounted.")
+      description = "Trust this folder of SOURCE, or all with `.`, though it looks unmounted.")
   private List<String> mounted = new ArrayList<>();
 
   @Option(
@@ -137,7 +135,6 @@ public final class SyncCommand extends Subcommand implements Callable<Integer> {
   }
 
   private Set<String> mountedFolders() {
-    require(delete || mounted.isEmpty(), "--mounted needs --delete");
     require(!mounted.contains(""), "--mounted is empty");
     return mounted.stream()
         .map(folder -> Path.of(folder).normalize().toString().replace(File.separatorChar, '/'))

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -20,7 +21,8 @@ import org.deskfarm.format.wire.StampedFile;
  * The folders of a source that may be mount points without their shares. Anything can be written
  * into one, under any name, except the very file that was stored from the share. So a folder that
  * has lost files needs such a witness. If its {@link SourcePlaces} show no share, a new export that
- * could stand for what it lost will do too. See journal/bare-folders.md.
+ * could stand for what it lost will do too. If they show one, a replaced file is lost as well. See
+ * journal/bare-folders.md.
  */
 final class BareFolders {
   /** As the store spells them. The source's top is "". */
@@ -34,6 +36,9 @@ final class BareFolders {
   /** Those that are known to have lain on a share which isn't there. They may have gone with it. */
   final Set<String> unmounted = new TreeSet<>();
 
+  /** The stored files that a namesake in one of those would replace, each with that folder. */
+  final Map<String, String> displaced = new TreeMap<>();
+
   /**
    * @param found the source's files, by name
    * @param gone the stored files that it surely lacks
@@ -45,11 +50,8 @@ final class BareFolders {
       NavigableMap<String, SourceFile.Rereadable> found,
       NavigableMap<String, StampedFile> gone,
       Set<String> mounted) {
-    if (gone.isEmpty()) {
-      return;
-    }
     Set<String> formerMounts = formerMounts(stored, places, found);
-    Set<String> folders = new HashSet<>(places.folders());
+    Set<String> folders = new HashSet<>(gone.isEmpty() ? Set.of() : places.folders());
     folders.addAll(formerMounts);
     for (String folder : folders) {
       boolean known = formerMounts.contains(folder);
@@ -57,8 +59,10 @@ final class BareFolders {
           || (!known && hasWitness(stored, folder, within(folder, found)))) {
         continue;
       }
+      List<StampedFile> replaced = known ? replacedIn(stored, places, folder, found) : List.of();
+      replaced.forEach(file -> displaced.putIfAbsent(file.getName(), folder));
       List<StampedFile> lost =
-          within(folder, gone).stream()
+          Stream.concat(within(folder, gone).stream(), replaced.stream())
               .filter(file -> SyncPlan.isData(file.getName()))
               .filter(file -> known || !isAccountedFor(stored, places, folder, file))
               .toList();
@@ -90,28 +94,49 @@ final class BareFolders {
       String folder = places.formerMount(file);
       if (folder != null) {
         SourceFile.Rereadable now = found.get(file.getName());
-        (now != null && now.size() > 0 && Stamp.on(file, now) != null ? witnessed : former)
-            .add(folder);
+        if (now == null || Stamp.on(file, now) == null) {
+          former.add(folder);
+        } else if (now.size() > 0) {
+          witnessed.add(folder);
+        }
       }
     }
     former.removeAll(witnessed);
     return former;
   }
 
+  /** Of a former mount point. What a sync has stored from it since then is none of the share's. */
+  private static List<StampedFile> replacedIn(
+      StoredFolder stored,
+      SourcePlaces places,
+      String folder,
+      Map<String, SourceFile.Rereadable> found) {
+    return within(folder, stored.files).stream()
+        .filter(file -> SyncPlan.isData(file.getName()))
+        .filter(file -> file.getPlace() == 0 || places.formerMount(file) != null)
+        .filter(
+            file -> {
+              SourceFile.Rereadable now = found.get(file.getName());
+              return now != null && Stamp.on(file, now) == null;
+            })
+        .toList();
+  }
+
   /**
    * Whether a file's absence casts no doubt on a folder below the top. Retention leaves the folders
-   * of days and months behind, and often makes them anew.
+   * of days and months behind, and exports make them anew. But a month may be an archive's share.
    */
   private static boolean isAccountedFor(
       StoredFolder stored, SourcePlaces places, String folder, StampedFile file) {
-    String nearest = StoredFolder.parentOf(file.getName());
-    while (!places.folders().contains(nearest)) {
-      nearest = StoredFolder.parentOf(nearest);
+    if (folder.isEmpty()) {
+      return false;
     }
-    return !folder.isEmpty()
-        && (places.wasRemoved(file)
-            || (NamedDays.of(stored, folder).has(stored.dayOf(file.getName()))
-                && NamedDays.of(stored, nearest).isAtMostAMonth()));
+    if (places.areOneDay() || places.wasRemoved(file, folder)) {
+      return true;
+    }
+    NamedDays left = NamedDays.of(stored, places.nearestTo(file));
+    return NamedDays.of(stored, folder).isNamed()
+        && (left.isADay() || (left.isAtMostAMonth() && places.ruleOutShare(file, folder)));
   }
 
   /** A file shows nothing if its sync began further down, and so never judged this folder. */

@@ -37,7 +37,15 @@ record NamedDays(int first, int last) {
     return first <= day && day <= last;
   }
 
+  boolean isNamed() {
+    return !equals(NONE);
+  }
+
+  boolean isADay() {
+    return isNamed() && first == last;
+  }
+
   boolean isAtMostAMonth() {
-    return !equals(NONE) && last - first < MONTH;
+    return isNamed() && last - first < MONTH;
   }
 }

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.engine.process.MountPoints;
 import org.deskfarm.format.Digests;
@@ -17,10 +19,12 @@ import org.deskfarm.format.wire.StampedFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a source's files lie: in which very folder, and below which mount point. A stored file
+ * Where a source's files lie: in which very folders, and below which mount point. A stored file
  * keeps that as {@code StampedFile.place}, with a digest of each in one half, or 0 if it is
  * unknown. A mount point goes by its last name and by how far above the file it is, which a
- * restart, another PC and another top of the sync all leave as they are.
+ * restart, another PC and another top of the sync all leave as they are. The folders are the two
+ * that outlast the file's day: the nearest that is no day's or month's, and the nearest that is no
+ * year's either.
  */
 final class SourcePlaces {
   /**
@@ -29,7 +33,7 @@ final class SourcePlaces {
    * @param identity tells the folder from any other that has had its name
    * @param changed something has come or gone since it was made
    */
-  private record Site(List<String> names, int mountDepth, int identity, boolean changed) {
+  private record Site(List<String> names, int mountDepth, char identity, boolean changed) {
     int mountAt(int depth) {
       return depth == 0 ? 0 : digest(names.get(depth - 1) + "/" + (names.size() - depth));
     }
@@ -37,12 +41,15 @@ final class SourcePlaces {
     Site withAbsent(String child) {
       List<String> longer = new ArrayList<>(names);
       longer.add(Spellings.composed(child));
-      return new Site(longer, mountDepth, 0, false);
+      return new Site(longer, mountDepth, UNKNOWN, false);
     }
   }
 
-  private static final Site NOWHERE = new Site(List.of(), 0, 0, false);
+  private static final char UNKNOWN = 0;
+  private static final Site NOWHERE = new Site(List.of(), 0, UNKNOWN, false);
 
+  private final StoredFolder stored;
+  private final boolean oneDay;
   private final @Nullable Path root;
   private final MountPoints mountPoints = new MountPoints();
 
@@ -50,11 +57,15 @@ final class SourcePlaces {
   private final Map<String, String> folders = new HashMap<>(Map.of("", ""));
 
   private final Map<String, Site> sites = new HashMap<>();
+  private final Map<String, List<String>> lasting = new HashMap<>();
   private final Map<Path, Integer> mountDepths = new HashMap<>();
 
   SourcePlaces(SourceListing listing, StoredFolder stored) {
+    this.stored = stored;
     root = listing.root;
     listing.allFolders().forEach(folder -> folders.put(stored.spelling(folder), folder));
+    int day = stored.dayOf("");
+    oneDay = day != Days.UNDATED && day == Days.of("/" + String.join("/", site("").names));
   }
 
   /** All that the source has, with "" for its top, as the store spells them. */
@@ -62,17 +73,49 @@ final class SourcePlaces {
     return folders.keySet();
   }
 
+  /** Whether the source lies in a day's own folder, and is stored as that day. */
+  boolean areOneDay() {
+    return oneDay;
+  }
+
   /** Of a file that the source has. */
   long of(String file) {
     Site site = site(StoredFolder.parentOf(file));
+    List<String> homes = lastingAbove(file);
     return (long) site.mountAt(site.mountDepth) << Integer.SIZE
-        | Integer.toUnsignedLong(site.identity);
+        | (long) site(homes.getLast()).identity << Character.SIZE
+        | site(homes.getFirst()).identity;
   }
 
-  /** Whether the very folder that a missing file was stored from is here, and has lost it. */
-  boolean wasRemoved(StampedFile file) {
-    Site site = site(StoredFolder.parentOf(file.getName()));
-    return site.changed && site.identity == (int) file.getPlace();
+  /** The last folder on the way to a missing file that the source still has. */
+  String nearestTo(StampedFile file) {
+    return climb(StoredFolder.parentOf(file.getName()), folders::containsKey);
+  }
+
+  /**
+   * Whether a missing file has gone from the very folder that had it: this one above it, or one
+   * within this.
+   */
+  boolean wasRemoved(StampedFile file, String folder) {
+    List<String> homes = lastingAbove(file.getName());
+    for (int i = 0; i < homes.size(); i++) {
+      char identity = (char) (file.getPlace() >>> (i * Character.SIZE));
+      if (homes.get(i).length() >= folder.length()
+          && identity != UNKNOWN
+          && identity == site(homes.get(i)).identity) {
+        return site(nearestTo(file)).changed;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * For a folder that is no {@linkplain #formerMount former mount point}: whether it is sure to
+   * have been none when a file in it was stored.
+   */
+  boolean ruleOutShare(StampedFile file, String folder) {
+    Site site = site(folder);
+    return root == null || (file.getPlace() != 0 && site.mountDepth < site.names.size());
   }
 
   /**
@@ -96,6 +139,23 @@ final class SourcePlaces {
       }
     }
     return null;
+  }
+
+  private List<String> lastingAbove(String file) {
+    return lasting.computeIfAbsent(
+        StoredFolder.parentOf(file),
+        parent ->
+            List.of(
+                climb(parent, folder -> !NamedDays.of(stored, folder).isAtMostAMonth()),
+                climb(parent, folder -> !NamedDays.of(stored, folder).isNamed())));
+  }
+
+  private static String climb(String from, Predicate<String> until) {
+    String folder = from;
+    while (!folder.isEmpty() && !until.test(folder)) {
+      folder = StoredFolder.parentOf(folder);
+    }
+    return folder;
   }
 
   private Site site(String folder) {
@@ -136,7 +196,7 @@ final class SourcePlaces {
     return new Site(
         names,
         mountDepth(real),
-        digest(inode + " " + made),
+        (char) digest(inode + " " + made),
         made.toMillis() > 0 && made.compareTo(attributes.lastModifiedTime()) < 0);
   }
 

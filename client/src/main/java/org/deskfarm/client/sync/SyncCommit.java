@@ -144,10 +144,12 @@ final class SyncCommit implements Merging {
 
   /** An export writes a day's files one after another, and each is whole before the day is. */
   private static void compare(SyncStep step, SyncPlan now) {
-    step.removed.removeIf(file -> !now.isGone(file.getName()));
-    if (step.isDay()) {
-      SyncStep later = now.steps.getOrDefault(step.key, new SyncStep(step.key));
+    boolean spared = step.removed.removeIf(file -> !now.isGone(file.getName()));
+    SyncStep later = now.steps.getOrDefault(step.key, new SyncStep(step.key));
+    if (spared || step.isDay()) {
       later.faults.forEach(step.faults::putIfAbsent);
+    }
+    if (step.isDay()) {
       now.faultsOfEveryDay.forEach(step.faults::putIfAbsent);
       Stream.concat(notAmong(step.listed, later.listed), notAmong(later.listed, step.listed))
           .filter(file -> !SyncStep.isLitter(file.name()))

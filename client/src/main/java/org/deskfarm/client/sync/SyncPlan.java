@@ -92,6 +92,8 @@ final class SyncPlan {
         Stream.concat(names.stream(), stored.files.keySet().stream()).forEach(this::stepOf);
       }
       holdBack(bare, source);
+    } else {
+      bare.displaced.forEach((name, folder) -> fault(name, displaces(name, folder, source)));
     }
     gone.keySet().removeIf(name -> !isGone(name));
     ownOptions = new OwnOptions(stored, files, options.put().readings());
@@ -214,6 +216,12 @@ final class SyncPlan {
                     .formatted(folder, source)));
       }
     }
+  }
+
+  private static IOException displaces(String name, String folder, SyncSource source) {
+    return new IOException(
+        "%s in %s would replace a file from a share that is no longer there. Is it mounted? If it is meant to, add `--mounted %s`"
+            .formatted(name, source, folder.isEmpty() ? "." : folder));
   }
 
   private void holdBack(BareFolders bare, SyncSource source) throws IOException {
