@@ -33,11 +33,13 @@ final class KeptStateIT {
     }
   }
 
-  /** Only a later release can open what this one kept, since its office has switched. */
+  /**
+   * What this release kept is for later ones: its office has switched, and its maps still count.
+   */
   static List<Path> archives() throws IOException {
-    String own = "deskfarm-" + Releases.own().getVersion() + ".tar.gz";
+    String own = "deskfarm-" + Releases.own().getVersion();
     try (Stream<Path> files = Files.list(Path.of("src/test/kept").toAbsolutePath())) {
-      return files.filter(each -> !each.endsWith(own)).sorted().toList();
+      return files.filter(each -> !each.getFileName().toString().startsWith(own)).sorted().toList();
     }
   }
 

@@ -22,6 +22,8 @@ final class UsualValues {
   /** Thousands, as in $000. Nobody writes a zero so. */
   private static final Pattern THOUSANDS = Pattern.compile("\\D+000\\D*");
 
+  private static final Pattern CENTS = Pattern.compile(".*\\d[.,]\\d\\d");
+
   private final List<List<String>> rows;
   private final List<String> names;
   private final int width;
@@ -86,10 +88,12 @@ final class UsualValues {
                 && beneath.stream().allMatch(row -> hasDigit(row.get(column)))));
   }
 
-  /** Several figures that are no years or ages, and so name no columns. */
+  /** Figures that are no years or ages, and so name no columns. */
   private boolean startsWithAmounts() {
     List<String> figures = rows.getFirst().stream().filter(HeaderCheck::isFigure).toList();
-    return figures.size() > 1 && !FirstRowFigures.areSeries(figures);
+    return figures.size() == 1
+        ? CENTS.matcher(figures.getFirst()).matches()
+        : !figures.isEmpty() && !FirstRowFigures.areSeries(figures);
   }
 
   private static boolean hasDigit(String value) {

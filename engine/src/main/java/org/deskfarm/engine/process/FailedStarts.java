@@ -9,11 +9,13 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.engine.process.Seccomp.Match;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the processes that exit with an error, or {@link Crashes crash}. Shells, the loader and
@@ -25,17 +27,8 @@ public final class FailedStarts {
   private static final int MOST_DOUBTS = 8;
 
   /** Inherited, as the kernel's filter is. */
-  private static final ThreadLocal<FailedStarts> OF_THREAD =
-      new InheritableThreadLocal<>() {
-        @Override
-        protected FailedStarts initialValue() {
-          var starts = new FailedStarts();
-          if (Seccomp.CAN_NOTIFY) {
-            Listener.watchThisThread(starts);
-          }
-          return starts;
-        }
-      };
+  private static final ThreadLocal<@Nullable FailedStarts> OF_THREAD =
+      new InheritableThreadLocal<>();
 
   private final AtomicLong notStarted = new AtomicLong();
   private final AtomicLong errors = new AtomicLong();
@@ -43,9 +36,25 @@ public final class FailedStarts {
 
   private FailedStarts() {}
 
-  /** Among all that this thread starts after its first call. None, if this system can't tell. */
+  /**
+   * Among all that this thread starts after its first call. None, if this system can't tell. It
+   * can't be undone, and nothing that the thread starts can have a watch of its own.
+   */
+  public static FailedStarts watchThisThread() {
+    FailedStarts starts = OF_THREAD.get();
+    if (starts == null) {
+      starts = new FailedStarts();
+      if (Seccomp.CAN_NOTIFY) {
+        Listener.watchThisThread(starts);
+      }
+      OF_THREAD.set(starts);
+    }
+    return starts;
+  }
+
+  /** None, unless this thread is watched. */
   public static FailedStarts ofThisThread() {
-    return OF_THREAD.get();
+    return Objects.requireNonNullElseGet(OF_THREAD.get(), FailedStarts::new);
   }
 
   /** To be called before a task's leftovers are killed, since later kills don't count. */

@@ -75,7 +75,7 @@ final class TaskRunner {
     if (!workload.getTask().getProgram().getJava().getSelfContained()) {
       // It can start programs. They mustn't signal the peer, and are ended here if that is killed.
       Platform.CURRENT.leaveProcessGroup();
-      failedStarts = FailedStarts.ofThisThread();
+      failedStarts = FailedStarts.watchThisThread();
     }
     Platform.Denials denials = Optional::empty;
     if (workload.getHermetic() && Tenant.needsOwnWorker(workload.getTask())) {

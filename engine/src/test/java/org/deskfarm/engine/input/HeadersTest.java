@@ -146,6 +146,7 @@ class HeadersTest {
         "12 High St,N1 4AB,7002,900\n7 Mill Lane,LS6 2QT,7003,113\n3 Hill,M4 1AA,7004,20\n";
     assertThat(plainRows(columns, fetched("/a", "Rose Cottage,TBC,7001,25104\n" + rows)))
         .hasSize(4);
+    assertThat(plainRows(columns, fetched("/a", "Rose Cottage,TBC,,1200.50\n" + rows))).hasSize(4);
     assertThatThrownBy(() -> plainRows(columns, fetched("/a", "House,Code,2023,2024\n" + rows)))
         .hasMessageContaining("--skip-rows 1");
   }
