@@ -38,7 +38,7 @@ public final class Interpreter {
   final String program;
   private final Path folder;
   private final long memoryBytes;
-  private final FailedStarts failedStarts = FailedStarts.ofThisThread();
+  private final FailedStarts failedStarts = FailedStarts.watchThisThread();
   private final ProcessFamily family;
   private final OutputStream orders;
   private final DataInputStream replies;
