@@ -54,8 +54,10 @@ A model, as fixer, went through the finds and leads on readers. "Run" and "Read"
 | A put of many very wide headers crawls | only slow | Read |
 | Amounts padded past 20 decimals are doubles | fixed | Run. [The page](bugs/padded_amounts_become_doubles.md) |
 | One `MAR-1003` or `10/2024` puts keys in doubt | fixed | Run. [The page](bugs/claim_numbers_taken_for_dates.md) |
-| `+1200`, `EUR950.00`, `A$950.00`, `950 CR`, and amounts beside `#DIV/0!` sort as text | fixed | Run. [The page](bugs/signed_and_joined_amounts_sort_as_text.md) |
-| A column wholly of values like `+950`, or like `EUR950`, sorts as text | no fix possible | Run. Dialling codes and policy numbers have those bytes; [the manual](../docs/types.md#doubtful-columns) |
+| `+2500`, `EUR950.00`, `A$950.00`, `950 CR`, and amounts beside `#DIV/0!` sort as text | fixed | Run. [The page](bugs/signed_and_joined_amounts_sort_as_text.md) |
+| A column wholly of values like `+950`, or like `EUR950`, sorts as text | no fix possible | Run. Dialling codes and policy numbers have those bytes; [the page](bugs/amounts_spelled_as_codes_sort_as_text.md), with its `@KnownBug` test, and [the manual](../docs/types.md#doubtful-columns) |
+| `2DR`, `20Ft` and `+1876` put codes in doubt | fixed | Run. [The page](bugs/door_counts_taken_for_amounts.md) |
+| `EUR950` outweighs `EUR1200.50`, and `9/2024` outweighs `10/2024` | fixed | Run. [The page](bugs/outweighed_amounts_and_months_sort_as_text.md) |
 | `Issue Age,1,2,3,4,5` above small counts is refused | fixed | Run. [The page](bugs/long_series_above_small_counts_is_refused.md) |
 | `accident_year,1` is refused | no fix possible | Run: `HeadersTest`. The record `prior_year,1` differs only in meaning, and would be lost in silence. The refusal names `--has-header`; [the manual](../docs/input-files.md#headers) |
 | `farm.map` drops a frame's class, an index's `freq` and Arrow's types | fixed | Run. [The page](bugs/map_changes_frames.md) |

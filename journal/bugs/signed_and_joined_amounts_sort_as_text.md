@@ -8,6 +8,6 @@
 
 **Test.** Eleven rows of `TypesTest.aColumnIsJudgedFromAllItsValues`.
 
-**Cost.** A list of dialling codes that has `+1242` is in doubt, and needs `--types`.
+**Cost.** It [refused ordinary codes](door_counts_taken_for_amounts.md) and [let some amounts outweigh others](outweighed_amounts_and_months_sort_as_text.md), and was narrowed.
 
-**Limits: a fix is impossible** from the values where every one is like `+950` or `+1234567`, which are also a dialling code and a telephone number, or like `EUR950`, which has the form of the policy `PEN950`. One zero, negative or middling amount among the signed ones raises the doubt.
+**Limits.** [Amounts that all look like codes](amounts_spelled_as_codes_sort_as_text.md).

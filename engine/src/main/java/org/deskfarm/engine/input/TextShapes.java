@@ -56,7 +56,8 @@ final class TextShapes {
 
   /** Counts the {@link #PLAIN} text that the judge has just seen. It uses the judge again. */
   void add(Text field, ValueJudge judge) {
-    if (judge.trait == ValueTrait.UNTYPED_OR_CODE) {
+    if (judge.trait == ValueTrait.UNTYPED_OR_CODE
+        || UntypedSpellings.mayBeSmallAmount(TypedValue.string(field).strip())) {
       lead--;
       rememberLookalike(field, -1);
       return;

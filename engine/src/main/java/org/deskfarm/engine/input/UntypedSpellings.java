@@ -30,7 +30,8 @@ final class UntypedSpellings {
               "|",
               MONTH + "[-/'\\h]" + DAY_OR_YEAR,
               DAY_OR_YEAR + "[-/\\h]" + MONTH,
-              "1[0-2]/" + YEAR,
+              // A month or a week.
+              "(?:[1-9]|[1-4]\\d|5[0-3])/" + YEAR,
               NUMBER + "[CD]R"));
 
   private static final Pattern SPELLINGS =
@@ -39,8 +40,8 @@ final class UntypedSpellings {
               "|",
               NUMBER + "\\h?[%\\u2030]\\)?",
               "[-+(]?\\p{Lu}{1,2}\\p{Sc}" + NUMBER,
-              // Too long for a country's dialling code, and too short for a telephone number.
-              "\\+[1-9]\\d{3,5}",
+              // Past dialling codes and offsets from UTC, and too short for a telephone number.
+              "\\+(?:[2-9]\\d{3}|[1-9]\\d{4,5})",
               // A ledger's fixed width.
               "-0\\d[\\d.,]*",
               // A month or a week.
@@ -57,6 +58,8 @@ final class UntypedSpellings {
               + NUMBER
               + "(?<after>\\p{L}{2,3})");
 
+  private static final Pattern SIZE = Pattern.compile("\\d\\d?\\h?\\p{L}{2}");
+
   private UntypedSpellings() {}
 
   /** Of a text that has a digit, and that no option makes a number or a date of. */
@@ -68,10 +71,28 @@ final class UntypedSpellings {
     if ((figure.equals(value) ? SPELLINGS : AMOUNT).matcher(figure).matches()) {
       return ValueTrait.UNTYPED;
     }
+    ValueTrait trait = traitByLetters(value);
+    return trait == ValueTrait.UNTYPED_OR_CODE && SIZE.matcher(value).matches()
+        ? ValueTrait.CODED
+        : trait;
+  }
+
+  /**
+   * Whether a code, such as 2DR or 20Ft, is also how a small amount is written. It raises no doubt,
+   * but nor may it outweigh the larger amounts beside it.
+   */
+  static boolean mayBeSmallAmount(String code) {
+    return SIZE.matcher(code).matches() && traitByLetters(code) == ValueTrait.UNTYPED_OR_CODE;
+  }
+
+  private static ValueTrait traitByLetters(String value) {
     Matcher joined = JOINED_TO_LETTERS.matcher(value);
-    if (joined.matches()
-        && Currencies.isName(joined.group(joined.group("before") != null ? "before" : "after"))) {
-      return ValueTrait.UNTYPED_OR_CODE;
+    if (joined.matches()) {
+      boolean leads = joined.group("before") != null;
+      if (Currencies.isName(joined.group(leads ? "before" : "after"))) {
+        // The whole amounts beside EUR12.50 pass for codes, so codes must not outweigh it.
+        return leads ? ValueTrait.UNTYPED : ValueTrait.UNTYPED_OR_CODE;
+      }
     }
     return LIKE_CODES.matcher(value).matches() ? ValueTrait.UNTYPED_OR_CODE : ValueTrait.CODED;
   }

@@ -77,8 +77,8 @@ class TypeLawsTest {
 
   @Test
   void codesOutweighKeysThatLookLikeMonthsHoweverTheyAreCut() throws IOException {
-    List<String> months = List.of("MAR-2003", "10/2024", "Jan-24");
-    List<String> codes = List.of("MAR-1003", "MOT-2003", "13/2024", "899/2024", "Jan-240");
+    List<String> months = List.of("MAR-2003", "9/2024", "10/2024", "13/2024", "Jan-24", "950CR");
+    List<String> codes = List.of("MAR-1003", "MOT-2003", "54/2024", "899/2024", "Jan-240");
     for (int round = 0; round < 500; round++) {
       List<String> values = new ArrayList<>();
       int monthCount = random.nextInt(1, 8);

@@ -26,6 +26,8 @@ import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.RecordKind;
 import org.deskfarm.format.wire.TextOptions;
 import org.deskfarm.format.wire.TypedColumn;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,7 +95,17 @@ class TypesTest {
           12.50CR                     => VARCHAR MATCHING
           -000500.00|000012.50        => VARCHAR MATCHING
           Jan-24|Feb-24               => VARCHAR MATCHING
-          +950|+1200                  => VARCHAR MATCHING
+          +950|+1200|+2000            => VARCHAR MATCHING
+          +1876|+1200|+12000          => VARCHAR MATCHING
+          +44|+1876|+1000             => VARCHAR SURE
+          2DR|4DR|SUV                 => VARCHAR SURE
+          20Ft|40Ft                   => VARCHAR SURE
+          5DR|80CR|80CR|950CR         => VARCHAR MATCHING
+          20Ft|40Ft|950Ft             => VARCHAR MATCHING
+          1012 AB|1012 CR|3511 XK     => VARCHAR SURE
+          EUR950|EUR80|EUR1200.50     => VARCHAR MATCHING
+          8/2024|9/2024|10/2024       => VARCHAR MATCHING
+          9/2024|30/2024|53/2024      => VARCHAR MATCHING
           EUR950.00|EUR80.00          => VARCHAR MATCHING
           -1,250.00CHF                => VARCHAR MATCHING
           A$950                       => VARCHAR MATCHING
@@ -106,7 +118,7 @@ class TypesTest {
           12CR|12AB|950XYZ            => VARCHAR SURE
           MAR-1003|MAR-1004           => VARCHAR SURE
           MOT-2001|PRO-2002|MAR-2003  => VARCHAR SURE
-          9/2024|10/2024|100/2024     => VARCHAR SURE
+          9/2024|10/2024|54/2024|99/2024|100/2024 => VARCHAR SURE
           Jan-24|Feb-24|Q1-24         => VARCHAR MATCHING
           Jan-24|NA|NA|Q1-24          => VARCHAR MATCHING
           Jan-2024|Dec-9999|Dec-9999  => VARCHAR MATCHING
@@ -134,6 +146,25 @@ class TypesTest {
           """)
   void aColumnIsJudgedFromAllItsValues(String values, String expected) throws IOException {
     assertThat(column(Records.DEFAULTS, values)).isEqualTo(expected);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "amounts_spelled_as_codes_sort_as_text",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "A column whose amounts all look like codes, as EUR950, +950 and 80CR do, is sorted by"
+              + " the alphabet with no warning. So are months among a majority of codes.",
+      failsWith = "sorted by the alphabet.*EUR950.*\\+950.*80CR.*Jan-24")
+  void amountsThatAllLookLikeCodesAreNotSortedAsText() throws IOException {
+    List<String> sure = new ArrayList<>();
+    for (String values :
+        List.of("EUR950|EUR7000", "+950|+1200", "9CR|80CR", "Jan-24|Q1-24|Q2-24")) {
+      if (column(Records.DEFAULTS, values).equals("VARCHAR SURE")) {
+        sure.add(values);
+      }
+    }
+    assertThat(sure).as("sorted by the alphabet").isEmpty();
   }
 
   @Test
