@@ -10,4 +10,4 @@
 
 **Test.** `QueryEdgesIT.anEmptyColumnStaysTextBesideANamesakeOrAWord`.
 
-**Cost.** About two more bindings for each empty column that does meet its namesake, so a `UNION` of wide, sparse tables is slower to plan. Not timed.
+**Cost.** About two more bindings for each empty column that does meet its namesake, so a `UNION` of wide, sparse tables is slower to plan. With 100 such columns a query took 5.5 s, against 1.4 s with none (one run, on busy cores).
