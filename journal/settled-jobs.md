@@ -17,7 +17,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | One PC's zeros beat an agreed total | fixed | Run. [The page](bugs/failing_tool_beats_sound_pcs.md) |
 | A new doubt that lasts reruns a task for ever | fixed | Run. [The page](bugs/lasting_new_doubt_reruns_for_ever.md) |
 | Warnings that vary fail a sound job | open | Run. [The page](bugs/varying_warnings_fail_sound_job.md) |
-| A killed subshell commits short | open | Run. [The page](bugs/killed_subshell_commits_short.md) |
+| A killed subshell commits short | fixed | Run. [The page](bugs/killed_subshell_commits_short.md) |
 | Many doubts hide one more of their sort | open | Run. [The page](bugs/many_doubts_hide_one_of_their_sort.md) |
 | A chatty script is slow | fixed | Run. [The page](bugs/chatty_script_is_slow.md) |
 | A missing tool behind `2>/dev/null` | fixed | Run. On x86-64 Linux; [the page](bugs/silenced_missing_tool_commits_short.md) says what is left |

@@ -5,8 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Counts the watched processes that a signal has ended, which Bash doesn't mention in mid-pipeline.
@@ -29,17 +30,22 @@ public final class Crashes {
   private static final int SIGKILL = 9;
   private static final int LEAST_BATCH = 16;
 
-  private final List<Integer> descriptors = new ArrayList<>();
+  /** By process, so that none counts twice. */
+  private final Map<Integer, Integer> descriptors = new HashMap<>();
+
   private int nextLookAt = LEAST_BATCH;
   private long count;
 
   synchronized void watch(int process) {
-    if (descriptors.size() >= nextLookAt) {
+    if (descriptors.size() >= nextLookAt || descriptors.containsKey(process)) {
       look(true);
+    }
+    if (descriptors.containsKey(process)) {
+      return;
     }
     int descriptor = CLibrary.call(CLibrary.SYSCALL, PIDFD_OPEN, process);
     if (descriptor >= 0) {
-      descriptors.add(descriptor);
+      descriptors.put(process, descriptor);
     }
   }
 
@@ -47,7 +53,7 @@ public final class Crashes {
   synchronized void look(boolean killsCount) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment info = arena.allocate(JAVA_LONG, INFO_WORDS);
-      descriptors.removeIf(descriptor -> hasEnded(descriptor, info, killsCount));
+      descriptors.values().removeIf(descriptor -> hasEnded(descriptor, info, killsCount));
     }
     nextLookAt = 2 * descriptors.size() + LEAST_BATCH;
   }
@@ -68,7 +74,7 @@ public final class Crashes {
   /** Once all have ended, though some may not have been collected. */
   synchronized void close() {
     look(false);
-    descriptors.forEach(descriptor -> CLibrary.call(CLibrary.CLOSE, descriptor));
+    descriptors.values().forEach(descriptor -> CLibrary.call(CLibrary.CLOSE, descriptor));
     descriptors.clear();
   }
 

@@ -57,6 +57,13 @@ public final class FailedStarts {
     return Objects.requireNonNullElseGet(OF_THREAD.get(), FailedStarts::new);
   }
 
+  /** A process that only forked, such as a shell's loop, makes no call that tells of it. */
+  public void watchForks(ProcessFamily family) {
+    if (Crashes.CAN_SEE) {
+      family.members().forEach(member -> crashes.watch((int) member.pid()));
+    }
+  }
+
   /** To be called before a task's leftovers are killed, since later kills don't count. */
   public void noteKills() {
     crashes.look(true);

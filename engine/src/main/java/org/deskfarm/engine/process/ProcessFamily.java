@@ -150,7 +150,7 @@ public final class ProcessFamily implements Closeable {
   }
 
   /** Parents come before their children. */
-  private List<ProcessHandle> members() {
+  List<ProcessHandle> members() {
     List<ProcessHandle> members = new ArrayList<>();
     for (ProcessHandle child : Platform.CURRENT.children(ProcessHandle.current())) {
       if (isMember(child)) {

@@ -20,6 +20,7 @@ import org.deskfarm.format.wire.TaskFailure.Blame;
  */
 final class ScriptRun {
   private static final long WATCH_MILLIS = 100;
+  private static final int WATCHES_PER_SEARCH = 5;
 
   /** How many looks in a row must find an ended script's leftovers idle before the task fails. */
   private static final int IDLE_LOOKS = 50;
@@ -71,8 +72,11 @@ final class ScriptRun {
       // A script that had all its input could exit before its output is safe from the JDK.
       outputHeld.await();
       Thread feeder = pumps.start(() -> input.feed(feed));
-      while (!process.waitFor(WATCH_MILLIS, MILLISECONDS)) {
+      for (long watches = 1; !process.waitFor(WATCH_MILLIS, MILLISECONDS); watches++) {
         watch();
+        if (watches % WATCHES_PER_SEARCH == 0) {
+          FailedStarts.ofThisThread().watchForks(family);
+        }
         if (input.hasMoved()) {
           context.alive();
         }

@@ -299,16 +299,15 @@ class DisturbancesTest {
   }
 
   @Test
-  @KnownBug(
-      slug = "killed_subshell_commits_short",
-      rank = Rank.WRONG_ANSWER,
-      summary =
-          "If a forked process is killed, such as a Bash loop in mid-pipeline or a child of R's"
-              + " `mclapply`, and the script doesn't check, the short output counts. Use `set -eo"
-              + " pipefail`.",
-      failsWith = "Expecting actual not to be empty")
   void soIsAKilledSubshell() throws Exception {
-    assertThat(run(script("{ sleep 2; kill -9 $BASHPID; } | sort")).getDoubtsList()).isNotEmpty();
+    assumeTrue(Crashes.CAN_SEE);
+
+    assertThat(run(script("{ sleep 3; kill -9 $BASHPID; } | sort")).getDoubtsList()).hasSize(1);
+    assertThat(run(script("sh -c 'sleep 2; kill -9 $$' | sort")).getDoubtsList()).hasSize(1);
+    for (int task = 0; task < 2; task++) {
+      assertThat(run(script("{ sleep 99; :; } >&- 2>&- & { sleep 1; :; } | sort")).getDoubtsList())
+          .isEmpty();
+    }
   }
 
   @Test
