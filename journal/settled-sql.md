@@ -15,7 +15,9 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | [union_with_empty_column_sorts_by_alphabet](bugs/union_with_empty_column_sorts_by_alphabet.md) | fixed | Run. `QueryEdgesIT` |
 | [stored_empty_column_makes_union_text](bugs/stored_empty_column_makes_union_text.md), `union_stores_empty_text_as_integer` and `empty_day_fails_report_with_dates` | fixed | Run. `QueryEdgesIT` |
 | [renamed_empty_answer_makes_union_text](bugs/renamed_empty_answer_makes_union_text.md) | fixed | Run. `QueryEdgesIT.norOneThatWasStoredUnderAnotherName` |
-| [namesake_makes_empty_parquet_text_integer](bugs/namesake_makes_empty_parquet_text_integer.md) | fixed | Run. `QueryEdgesIT.anEmptyColumnStaysTextBesideANamesakeOrAWord` |
+| [namesake_makes_empty_parquet_text_integer](bugs/namesake_makes_empty_parquet_text_integer.md) | fixed | Run. `QueryEdgesIT.anEmptyColumnStaysTextBesideANamesake` |
+| [label_makes_union_text_again](bugs/label_makes_union_text_again.md) | fixed | Run. `QueryEdgesIT.neitherALabelNorAWordMakesTextOfAUnionsNumbers` |
+| [word_fails_on_union_with_empty_column](bugs/word_fails_on_union_with_empty_column.md) | open | Run. `QueryEdgesIT.anEmptyColumnThatMeetsNumbersMayMeetAWord` |
 | [dotted_call_revives_month_for_30_days](bugs/dotted_call_revives_month_for_30_days.md) | fixed | Run. `MistakenConstantsTest` |
 | [alias_of_hidden_constant_is_refused](bugs/alias_of_hidden_constant_is_refused.md) | fixed | Run. `MistakenConstantsTest` |
 | A product of two large amounts, with 24 decimals between them, overflows | fixed | Run. [The page](bugs/product_of_long_amounts_overflows.md) |

@@ -6,8 +6,8 @@
 
 **Cause.** To save plans, `EmptyColumns` never tried as text a column with a typed namesake. And it didn't see that a word would be cast to a number.
 
-**Fix.** Every empty column is tried as text. One that meets numbers is text too, if fewer casts of constants then fail.
+**Fix.** Every empty column is tried as text. Making it text for a word was [undone](label_makes_union_text_again.md): where the two meet, `coalesce(code, 'none')` still fails.
 
-**Test.** `QueryEdgesIT.anEmptyColumnStaysTextBesideANamesakeOrAWord`.
+**Test.** `QueryEdgesIT.anEmptyColumnStaysTextBesideANamesake`.
 
 **Cost.** About two more bindings for each empty column that does meet its namesake, so a `UNION` of wide, sparse tables is slower to plan. With 100 such columns a query took 5.5 s, against 1.4 s with none (one run, on busy cores).

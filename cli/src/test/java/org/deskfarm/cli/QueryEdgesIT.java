@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.deskfarm.cli.text.Terminal;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Test;
 
 /** Sound statements on unusual columns are answered. */
@@ -102,7 +104,7 @@ final class QueryEdgesIT extends InOwnFolders {
   }
 
   @Test
-  void anEmptyColumnStaysTextBesideANamesakeOrAWord() throws Exception {
+  void anEmptyColumnStaysTextBesideANamesake() throws Exception {
     put("june.csv", "claim,code,region\nC3,,7\nD4,,7\n", "--has-header");
     put("regions.csv", "code,label\n7,north\n");
     run(
@@ -112,9 +114,36 @@ final class QueryEdgesIT extends InOwnFolders {
         "--output=~/report");
     assertAnswer("SELECT coalesce(code, '007') FROM '~/report' WHERE claim = 'C3'", "007");
     String both = "(SELECT code FROM '~/june.csv' UNION ALL SELECT code FROM '~/regions.csv')";
+    assertAnswer("SELECT max(coalesce(code, '10')) FROM " + both, "10");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "word_fails_on_union_with_empty_column",
+      rank = Rank.BROKEN_PROMISE,
+      summary = "An empty column that meets numbers in a UNION can't also meet a word.",
+      failsWith = "Could not convert")
+  void anEmptyColumnThatMeetsNumbersMayMeetAWord() throws Exception {
+    put("june.csv", "claim,code\nC3,\nD4,\n", "--has-header");
+    put("regions.csv", "code,label\n7,north\n");
+    String both = "(SELECT code FROM '~/june.csv' UNION ALL SELECT code FROM '~/regions.csv')";
     assertAnswer("SELECT max(coalesce(code, 'none')) FROM " + both, "none");
     assertAnswer("SELECT count(*) FROM " + both + " WHERE code <> 'X1'", "1");
-    assertAnswer("SELECT max(coalesce(code, '10')) FROM " + both, "10");
+  }
+
+  @Test
+  void neitherALabelNorAWordMakesTextOfAUnionsNumbers() throws Exception {
+    put("may.csv", "claim,recovered\nA1,200.00\nB2,9.00\n");
+    put("june.csv", "claim,recovered\nC3,\nD4,\n", "--has-header");
+    String both = " FROM (FROM '~/may.csv' UNION ALL FROM '~/june.csv')";
+    String largest = both + " ORDER BY recovered DESC LIMIT 1";
+    assertAnswer("SELECT 'EUR ' || max(recovered)" + both, "EUR 200.00");
+    assertAnswer("SELECT concat(claim, ' ', recovered)" + largest, "A1 200.00");
+    assertAnswer("SELECT coalesce(recovered::VARCHAR, 'open')" + largest, "200.00");
+    assertAnswer(
+        "SELECT max(recovered)::VARCHAR" + both + " UNION ALL SELECT '' WHERE false", "200.00");
+    assertThatThrownBy(() -> run("sql", "SELECT max(recovered)" + both + " WHERE recovered <> ''"))
+        .hasMessageContaining("Could not convert");
   }
 
   @Test

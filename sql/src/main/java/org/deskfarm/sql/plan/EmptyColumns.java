@@ -30,6 +30,9 @@ import org.deskfarm.query.SqlTypes;
 final class EmptyColumns {
   private record Place(int table, int column, String name) {}
 
+  private static final Set<String> SET_OPERATIONS =
+      Set.of("logical_union", "logical_except", "logical_intersect", "logical_recursive_cte");
+
   private final String statement;
   private final SyntaxTrees trees;
   private final List<QueryTable> given;
@@ -99,7 +102,6 @@ final class EmptyColumns {
                     .collect(Collectors.partitioningBy(each -> typed.contains(each.name)))
                     .values()
                     .forEach(places -> makeTexts(places, allowed)));
-    makeTextsForWords();
     if (tried().isEmpty()) {
       texts.clear();
       show();
@@ -119,37 +121,6 @@ final class EmptyColumns {
     }
   }
 
-  /** A column that meets numbers is text after all if it also meets a word, such as 'none'. */
-  private void makeTextsForWords() {
-    int failing = failingCasts();
-    for (Place place : empty) {
-      if (failing > 0 && texts.add(place)) {
-        int left = failingCasts();
-        if (left < failing) {
-          failing = left;
-        } else {
-          texts.remove(place);
-        }
-      }
-    }
-  }
-
-  /** The optimiser leaves the cast of a constant only if it fails. */
-  private int failingCasts() {
-    show();
-    Optional<JsonObject> plan = trees.plan(statement, true);
-    List<JsonObject> failing = new ArrayList<>();
-    Consumer<JsonObject> note =
-        node -> {
-          if (word(node, "type").equals("operator_cast")
-              && !PlanJson.of(node).objects("children").getFirst().has("return_type")) {
-            failing.add(node);
-          }
-        };
-    plan.ifPresent(own -> SyntaxTrees.visit(own, note));
-    return plan.isPresent() ? failing.size() : Integer.MAX_VALUE;
-  }
-
   private static boolean areWithin(Map<String, Integer> casts, Map<String, Integer> allowed) {
     return casts.entrySet().stream()
         .allMatch(each -> each.getValue() <= allowed.getOrDefault(each.getKey(), 0));
@@ -159,20 +130,41 @@ final class EmptyColumns {
     return castsToText(statement, trees);
   }
 
-  /** How many there are from each type, before the optimiser hides any. Empty if it is refused. */
+  /**
+   * How many there are from each type, before the optimiser hides any. Those that feed a set
+   * operation also count by their place, so that one which vanishes elsewhere can't hide them.
+   * Empty if the statement is refused.
+   */
   static Optional<Map<String, Integer>> castsToText(String statement, SyntaxTrees trees) {
     Map<String, Integer> casts = new HashMap<>();
+    List<JsonObject> operands = new ArrayList<>();
     Consumer<JsonObject> count =
         node -> {
-          if (word(node, "type").equals("operator_cast")
-              && node.get("return_type").toString().contains("VARCHAR")
-              && !node.get("arguments").toString().contains("\"NULL\"")) {
+          if (isCastToText(node)) {
             casts.merge(node.get("arguments").toString(), 1, Integer::sum);
+          } else if (SET_OPERATIONS.contains(word(node, "type"))
+              && node.get("children") instanceof JsonArray children) {
+            children.forEach(each -> operands.add(each.getAsJsonObject()));
           }
         };
     Optional<JsonObject> plan = trees.plan(statement, false);
     plan.ifPresent(own -> SyntaxTrees.visit(own, count));
+    for (int operand = 0; operand < operands.size(); operand++) {
+      if (operands.get(operand).get("expressions") instanceof JsonArray items) {
+        for (int at = 0; at < items.size(); at++) {
+          if (isCastToText(items.get(at).getAsJsonObject())) {
+            casts.put("operand " + operand + ", column " + at, 1);
+          }
+        }
+      }
+    }
     return plan.map(_ -> casts);
+  }
+
+  private static boolean isCastToText(JsonObject node) {
+    return word(node, "type").equals("operator_cast")
+        && node.get("return_type").toString().contains("VARCHAR")
+        && !node.get("arguments").toString().contains("\"NULL\"");
   }
 
   /** Those columns are dates that are given to a function which takes dates, but no bare NULLs. */
