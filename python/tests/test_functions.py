@@ -219,6 +219,17 @@ class Failures(unittest.TestCase):
 
 
 class UnfitPcs(unittest.TestCase):
+    @unittest.skipUnless(os.uname().machine == "x86_64", "only there are exits seen")
+    def test_a_tool_that_is_missing_in_silence_does_not_shorten_a_result(self) -> None:
+        tried = Path("tried").absolute()
+
+        def echo(word: str) -> str:
+            tool = "echo" if tried.exists() else "no-such-tool"
+            tried.touch()
+            return subprocess.check_output(f"{tool} {word} 2>/dev/null | cat", shell=True, text=True)
+
+        self.assertEqual(farm.map(echo, ["whole"]), ["whole\n"])
+
     def test_the_pcs_need_only_what_the_function_uses(self) -> None:
         venv.create("bare", symlinks=True)
         bare = os.path.abspath("bare/bin/python")
