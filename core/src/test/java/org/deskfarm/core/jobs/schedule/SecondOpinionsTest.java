@@ -228,11 +228,20 @@ class SecondOpinionsTest {
     for (int run = 1; run < 20 && verdict == RUNS_AGAIN; run++) {
       verdict = judge(present.get(run % 3), output(records, run, "warning", "rates: gone"));
     }
-    if (records == 9) {
-      assertThat(verdict).isEqualTo(COUNTS);
-    } else {
-      assertStops(verdict, "rates");
+    assertStops(verdict, "rates");
+  }
+
+  @Test
+  void twoPcsThatStampTheSameSecondOutvoteNobody() {
+    TaskResult stamped = output(1, 50, "no logger");
+    first(stamped);
+    assertThat(judge("b", stamped)).isEqualTo(RUNS_AGAIN);
+    Verdict verdict = RUNS_AGAIN;
+
+    for (int second = 51; second < 70 && verdict == RUNS_AGAIN; second++) {
+      verdict = opinions.mayTellMore(TASK, "c") ? judge("c", output(1, second)) : judge("b", output(1, second, "no logger"));
     }
+    assertThat(verdict).isEqualTo(COUNTS);
   }
 
   @Test
