@@ -6,8 +6,8 @@
 
 **Cause.** Every new output was worse than the old one, whose PC was awaited with no bound.
 
-**Fix.** After that PC has had more doubts three times, another that did as well takes its place. If there is none, the new output is judged as in a task that began later, or the job fails if it is shorter (`DoubtedTask.lapse`).
+**Fix.** After that PC has had more doubts three times, another that did as well takes its place. If there is none, the job fails and names the doubts (`DoubtedTask.lapse`).
 
 **Test.** `SecondOpinionsTest.aNewDoubtThatLastsEndsTheReruns`.
 
-**Cost.** A random sample may fail its job then.
+**Cost.** A sound job whose output varies fails then, where 0.4.0 commits. Believing the new output [gave a wrong answer](brief_outage_replaces_sound_output.md).

@@ -92,9 +92,8 @@ final class SyncPlan {
         Stream.concat(names.stream(), stored.files.keySet().stream()).forEach(this::stepOf);
       }
       holdBack(bare, source);
-    } else {
-      bare.displaced.forEach((name, folder) -> fault(name, displaces(name, folder, source)));
     }
+    bare.displaced.forEach((name, folder) -> fault(name, displaces(name, folder, source)));
     gone.keySet().removeIf(name -> !isGone(name));
     ownOptions = new OwnOptions(stored, files, options.put().readings());
     if (options.missing() == SyncOptions.Missing.DELETE) {

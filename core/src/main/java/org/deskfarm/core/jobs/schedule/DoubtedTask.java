@@ -18,7 +18,7 @@ final class DoubtedTask {
   /** How a new opinion stands to the best before it. */
   enum Standing {
     WORSE,
-    /** Shorter than the best, which no PC can give any more. */
+    /** It differs from the best, which no PC can give any more. */
     LAPSED,
     /** The same PC has given two outputs with as many doubts, so their lengths prove nothing. */
     RANDOM,
@@ -59,6 +59,9 @@ final class DoubtedTask {
   private long waitsUntil;
   private Opinion best;
   private int lapses;
+
+  /** A rematch has shown that its runs differ, so two that agree do so by chance. */
+  private boolean varies;
 
   DoubtedTask(Opinion first) {
     best = first;
@@ -101,24 +104,21 @@ final class DoubtedTask {
       standing = latest.records() > best.records() ? Standing.UNCONFIRMED : Standing.WORSE;
     }
     if (standing == Standing.WORSE && latest.count() > best.count()) {
-      return latest.peer().equals(best.peer()) ? lapse(latest) : standing;
+      return latest.peer().equals(best.peer()) ? lapse() : standing;
     }
     best = standing == Standing.WORSE ? best : latest;
     return standing;
   }
 
   /** What the script misses may have gone from every PC, as a shared file does. */
-  private Standing lapse(Opinion latest) {
+  private Standing lapse() {
     if (++lapses < MOST_LAPSES) {
       return Standing.WORSE;
     }
     lapses = 0;
     Optional<Opinion> heir = rivals().filter(any -> any.records() == best.records()).findFirst();
-    if (heir.isEmpty() && latest.records() < best.records()) {
-      return Standing.LAPSED;
-    }
-    best = heir.orElse(latest);
-    return heir.isPresent() ? Standing.WORSE : Standing.SOUND;
+    best = heir.orElse(best);
+    return heir.isPresent() ? Standing.WORSE : Standing.LAPSED;
   }
 
   /**
@@ -128,7 +128,7 @@ final class DoubtedTask {
   Optional<Opinion> outvoting(Opinion lone) {
     List<Opinion> others =
         opinions.values().stream().filter(any -> !any.peer().equals(lone.peer())).toList();
-    if (others.stream().anyMatch(any -> !any.differs(lone))) {
+    if (varies || others.stream().anyMatch(any -> !any.differs(lone))) {
       return Optional.empty();
     }
     Set<Long> digests = new HashSet<>();
@@ -148,6 +148,8 @@ final class DoubtedTask {
     opinions.put(settled.longer.peer(), settled.least());
     best = best.equals(settled.longer) ? settled.least() : best;
     rematch = null;
+    varies = true;
+    contested = false;
     awaited.clear();
   }
 
