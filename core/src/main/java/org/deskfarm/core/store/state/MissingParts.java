@@ -24,20 +24,27 @@ final class MissingParts {
   }
 
   /** Those at or below a path, whether their parts are there or missing. */
-  static List<Closure> closuresIn(String path, Inode tree) {
+  static List<Closure> closuresIn(Spot spot, Audience above) {
+    Inode tree = spot.node();
     if (!tree.hasSharing() && tree.isUniform()) {
       return List.of();
     }
     Sharing sharing = tree.sharing();
-    List<Closure> closures = new ArrayList<>(noted(path, sharing));
+    List<Closure> closures = new ArrayList<>(noted(spot.path(), sharing));
     List<String> withheld =
-        sharing.getWithheldList().stream().filter(each -> !Sharings.grants(sharing, each)).toList();
+        sharing.getWithheldList().stream().filter(each -> !isReopened(each, spot, above)).toList();
     if (!withheld.isEmpty()) {
-      closures.add(new Closure(path, withheld));
+      closures.add(new Closure(spot.path(), withheld));
     }
     tree.childrenWithOtherRights()
-        .forEach(name -> closures.addAll(closuresIn(Paths.join(path, name), tree.child(name))));
+        .forEach(name -> closures.addAll(closuresIn(spot.child(name), spot.audience())));
     return closures;
+  }
+
+  /** Whether a grant gives back all that was withheld. One that made a writer a reader doesn't. */
+  private static boolean isReopened(String principal, Spot part, Audience above) {
+    return Sharings.grants(part.node().sharing(), principal)
+        && (part.audience().writers().contains(principal) || !above.writers().contains(principal));
   }
 
   /** The folders below a spot that were shared or given away. Each precedes those in it. */

@@ -34,7 +34,12 @@ final class SnapshotRights {
         throughFolder(snapshot),
         snapshot.fact().getGrantsList(),
         limits(snapshot),
-        snapshot.fact().getOwnerCleared());
+        isOwnerPastLimits(snapshot));
+  }
+
+  private static boolean isOwnerPastLimits(Kept snapshot) {
+    return snapshot.fact().getOwnerCleared()
+        || snapshot.fact().getAdmitted().equals(snapshot.owner());
   }
 
   /** To be called while its files are still in place. */
@@ -55,7 +60,7 @@ final class SnapshotRights {
             List.of(),
             List.of(),
             limits(snapshot),
-            snapshot.fact().getOwnerCleared())
+            isOwnerPastLimits(snapshot))
         .includes(names.groups.standingFor(principal));
   }
 
@@ -72,9 +77,14 @@ final class SnapshotRights {
   /** Takes away what this principal was given by the snapshots' own names. */
   void revoke(List<Kept> snapshots, String principal) {
     for (Kept each : snapshots) {
-      List<String> others = without(each.fact().getGrantsList(), principal);
-      names.snapshots.put(each.fact().toBuilder().clearGrants().addAllGrants(others), each.node());
+      names.snapshots.put(revoked(each.fact(), principal), each.node());
     }
+  }
+
+  private static SnapshotFact.Builder revoked(SnapshotFact fact, String principal) {
+    SnapshotFact.Builder others =
+        fact.toBuilder().clearGrants().addAllGrants(without(fact.getGrantsList(), principal));
+    return fact.getAdmitted().equals(principal) ? others.clearAdmitted() : others;
   }
 
   /** Those that have something of a path, and whose rights this user decides. */
@@ -101,8 +111,13 @@ final class SnapshotRights {
     List<Kept> open = snapshots.stream().filter(each -> admits(each, principal)).toList();
     return open.isEmpty()
         ? ""
-        : "%s can still read %s, as one of a group or of everyone."
-            .formatted(Principals.name(principal), names.snapshots.named(open, clearance.user));
+        : "%s can still read %s, as %s."
+            .formatted(
+                Principals.name(principal),
+                names.snapshots.named(open, clearance.user),
+                open.stream().allMatch(each -> each.owner().equals(principal))
+                    ? "the owner"
+                    : "one of a group or of everyone");
   }
 
   /** A change that names the snapshot itself. Returns a notice, which may be empty. */
@@ -110,15 +125,15 @@ final class SnapshotRights {
     requireRead(snapshot, clearance);
     Rights.requireOwner(snapshot.readAs(), snapshot.owner(), clearance);
     String principal = change.getName();
-    var grants = new TreeSet<>(without(snapshot.fact().getGrantsList(), principal));
     if (change.getKind() == RightsChange.Kind.SHARE && !change.getWrite()) {
+      var grants = new TreeSet<>(without(snapshot.fact().getGrantsList(), principal));
       Rights.requireRoom(snapshot.readAs(), grants.size());
       grants.add(principal);
       SnapshotFact.Builder shared = snapshot.fact().toBuilder().clearGrants().addAllGrants(grants);
       // Nobody else can let its owner in, once the outputs that shut her out have left the folder.
       boolean clears =
           principal.equals(snapshot.owner()) && clearance.user.role() == Identity.Role.ADMIN;
-      names.snapshots.put(clears ? shared.setOwnerCleared(true) : shared, snapshot.node());
+      names.snapshots.put(clears ? shared.setAdmitted(principal) : shared, snapshot.node());
       return !clears && isLimitedAgainst(snapshot, principal)
           ? "%s stays closed to %s: it has another user's files, which that user has not shared so widely."
               .formatted(snapshot.readAs(), Principals.name(principal))
@@ -133,10 +148,10 @@ final class SnapshotRights {
       readers.addAll(Sharings.fewest(Stream.of(live(snapshot).audience().readers().getFirst())));
     }
     SnapshotFact.Builder fact =
-        snapshot.fact().toBuilder()
+        revoked(snapshot.fact(), principal)
             .clearReaders()
             .addAllReaders(Sharings.narrowed(readers, List.of(principal)));
-    names.snapshots.put(fact.clearGrants().addAllGrants(grants), snapshot.node());
+    names.snapshots.put(fact, snapshot.node());
     return leftOpen(List.of(new Kept(fact.build(), snapshot.node())), principal, clearance);
   }
 
@@ -151,7 +166,7 @@ final class SnapshotRights {
           held(
               each,
               snapshot.readAs(),
-              each.equals(snapshot.owner()) && snapshot.fact().getOwnerCleared()
+              each.equals(snapshot.owner()) && isOwnerPastLimits(snapshot)
                   ? List.of()
                   : limits));
     }

@@ -134,7 +134,7 @@ final class TreeCursor {
 
   /** For what is about to go. Whatever comes under the names of its closed parts is closed too. */
   void keepClosed(Spot spot) {
-    lostClosures.addAll(MissingParts.closuresIn(spot.path(), spot.node()));
+    lostClosures.addAll(MissingParts.closuresIn(spot, folderOf(spot.path()).audience()));
   }
 
   Inode detach(Spot spot) {

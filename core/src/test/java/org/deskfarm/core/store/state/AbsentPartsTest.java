@@ -30,6 +30,26 @@ final class AbsentPartsTest {
     assertThat(readers("/c/m/a")).containsExactly("ann", "nurse");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {WITH, "ann sync /c m/a", "ann put /c/m/a"})
+  void aReadOnlyFileDoesNotComeBackWritable(String load) {
+    store.run("ann share-write /c bob", "ann share /c nurse");
+    store.run("ann unshare /c/m/a bob", "ann share /c/m/a bob");
+    store.run("ann unshare /c/m/a nurse", "ann share /c/m/a nurse", WITH);
+    assertThat(readers("/c/m/a")).containsExactly("ann", "bob", "nurse");
+    store.run(WITHOUT, load);
+    assertThat(store.refusal("bob put /c/m/a")).isNotEmpty();
+    assertThat(readers("/c/m/a")).containsExactly("ann", "nurse");
+  }
+
+  @Test
+  void aReadOnlyFolderComesBackReadOnly() {
+    store.run("ann share-write /c bob", "ann unshare /c/m bob", "ann share /c/m bob");
+    store.run(WITHOUT, WITH);
+    assertThat(store.refusal("bob put /c/m/a")).contains("may not write");
+    assertThat(readers("/c/m/a")).containsExactly("ann", "bob");
+  }
+
   @Test
   void aGivenPartComesBackAsItsOwners() {
     store.run("it chown /c/m bob", "bob unshare /c/m ann", "bob share /c/m nurse", WITHOUT, WITH);

@@ -105,6 +105,24 @@ final class ClosuresTest {
   }
 
   @Test
+  void andCanShutHerOutAgain() {
+    store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
+    store.run("it snapshot /team", "it share /team@q ann");
+    store.restart();
+    assertThat(store.reads("ann", "/team@q")).isTrue();
+    store.run("it unshare /team@q ann");
+    assertThat(store.reads("ann", "/team@q")).isFalse();
+  }
+
+  @Test
+  void butNotOutOfOneThatSheCouldReadWhenItWasMade() {
+    store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
+    store.run("bob share /team/out ann", "it snapshot /team", "bob unshare /team/out ann");
+    store.run("it share /team@q ann", "it unshare /team@q ann");
+    assertThat(store.reads("ann", "/team@q")).isTrue();
+  }
+
+  @Test
   void anAdministratorsSnapshotOpensNoGuestsOutputToTheFoldersOwner() {
     store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
     store.run("it snapshot /team");
