@@ -167,9 +167,11 @@ final class FolderMerge {
     } else if (name.contains("@")) {
       names.snapshots.requireNoneAt(path);
     }
-    boolean stays = old != null && old.staysPrivateOutput(audience, put.owner);
-    Audience deciding = audience.isGuest() && !stays ? folder.audience() : audience;
-    add(path, node, deciding.isCommon() ? put.owner : deciding.owner(), old);
+    String keeper =
+        old == null ? null : old.keeperAfterPut(folder.audience(), put.owner, names.groups);
+    Audience deciding = audience.isGuest() ? folder.audience() : audience;
+    String owner = deciding.isCommon() ? put.owner : deciding.owner();
+    add(path, node, keeper == null ? owner : keeper, old);
   }
 
   private void add(String path, Inode node, String owner, @Nullable Inode old) {

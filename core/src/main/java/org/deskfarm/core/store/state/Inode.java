@@ -168,12 +168,21 @@ public final class Inode {
   }
 
   /**
-   * Whether a put in its place is its owner's too, given its audience. Its limits then still mark
-   * it as an output. A host who took it over would get past them, so only her own put does that.
+   * Whose a put in place of this is, if it stays a private output. A host who took it over would
+   * get past its limits, so only her own put does that. Nor may new data go to a guest who has been
+   * shut out of the folder.
    */
-  boolean staysPrivateOutput(Audience audience, String putter) {
-    return sharing().getInputReadersCount() > 0
-        && (owner.equals(putter) || (audience.isGuest() && !audience.host().equals(putter)));
+  @Nullable String keeperAfterPut(Audience above, String putter, UserGroups groups) {
+    if (sharing().getInputReadersCount() == 0) {
+      return null;
+    } else if (owner.equals(putter)) {
+      return owner;
+    }
+    Audience audience = above.below(this);
+    if (!audience.isGuest() || audience.host().equals(putter)) {
+      return null;
+    }
+    return above.includes(groups.principalsOf(owner)) ? owner : putter;
   }
 
   public boolean hasSharing() {
@@ -288,22 +297,24 @@ public final class Inode {
   }
 
   /**
-   * For a put's draft. Each part that was given away in what it replaces stays that owner's. So
-   * does a private output, unless its host is the putter.
+   * For a put's draft. Each part that was given away in what it replaces stays that owner's. For
+   * a private output, see {@link #keeperAfterPut}.
    */
-  void ownedLike(Inode old, Audience audience, String putter) {
+  void ownedLike(Inode old, Audience audience, String putter, UserGroups groups) {
     var lookup = new Spellings.Lookup(children.keySet());
     for (String name : old.childrenWithOtherRights()) {
       String same = lookup.find(name);
       Audience part = audience.below(old.child(name));
-      if (same != null && (!part.isGuest() || old.child(name).staysPrivateOutput(part, putter))) {
+      String keeper =
+          part.isGuest() ? old.child(name).keeperAfterPut(audience, putter, groups) : part.owner();
+      if (same != null && keeper != null) {
         edit(
             List.of(same),
             child -> {
               if (!part.owner().equals(audience.owner())) {
-                child.changeOwner(child.owner, part.owner(), _ -> false);
+                child.changeOwner(child.owner, keeper, _ -> false);
               }
-              child.ownedLike(old.child(name), part, putter);
+              child.ownedLike(old.child(name), part, putter, groups);
             });
       }
     }

@@ -187,13 +187,12 @@ public final class Puts {
       return new Assembly(whole, merge.draft(), merge::apply);
     }
     names.checkNewNames(put.path(), node);
-    String owner =
-        old != null && old.staysPrivateOutput(names.spot(put.path()).audience(), put.owner)
-            ? old.owner
-            : names.ownerAt(put.path(), put.owner);
+    Audience above = names.spot(Paths.parent(put.path())).audience();
+    String keeper = old == null ? null : old.keeperAfterPut(above, put.owner, names.groups);
+    String owner = keeper == null ? names.ownerAt(put.path(), put.owner) : keeper;
     node.draftedAs(owner, date, preparation.getNumber());
     if (old != null) {
-      node.ownedLike(old, names.spot(put.path()).audience(), put.owner);
+      node.ownedLike(old, names.spot(put.path()).audience(), put.owner, names.groups);
     }
     node.sharedLike(old);
     return new Assembly(

@@ -77,6 +77,23 @@ final class ClosuresTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "cat put /team/out a, /team/out/a",
+    "cat put /team out/a, /team/out/a",
+    "it put /team out/a, /team/out/a",
+    "it sync /team a, /team/a"
+  })
+  void butNotOnceHeIsShutOutOfTheFolder(String put, String file) {
+    store.run("ann share-write /team bob", "ann share-write /team cat", "bob put /his a");
+    store.run("bob share /his cat", "bob job /team/out /his", "bob share /team/out dan");
+    store.run("bob job /his/out /his", "bob rm /team/a", "bob mv /his/out/a /team/a");
+    store.run("ann unshare /team bob", put);
+    for (String user : List.of("ann", "bob", "cat", "dan")) {
+      assertThat(store.reads(user, file)).as(user).isEqualTo(user.equals("cat"));
+    }
+  }
+
   @Test
   void aWriterWhoseReplacementWouldRemoveAnothersOutputIsToldOfIt() {
     store.run("ann share-write /team bob", "ann share-write /team cat");
