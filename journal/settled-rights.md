@@ -20,6 +20,7 @@ A model, as fixer, kept this list. "Run" and "Read" say what a row rests on.
 | A failed job's code fills a quota | fixed | Run, on real peers. [The page](bugs/failed_jobs_code_fills_quota.md) |
 | A single file's grants end if one load lacks it | no bug | Read. The file was removed, and [the manual](../docs/sharing.md#folders) says that its grants end. Keeping grants for absent names [was built, and leaked](bugs/missing_part_loses_grants_and_owner.md) |
 | A writer's put goes to a guest who was shut out | fixed | Run, on real peers too. [The page](bugs/writers_put_goes_to_removed_guest.md) |
+| A missing part's empty folder refuses sound work | open | Run, on real peers too. Fixed but for a closed part with a shared folder within it: `AbsentPartsTest.norDoesOneThatHasASharedFolderWithinIt`, and [the page](bugs/leftover_folder_refuses_sound_work.md) |
 | A read-only file comes back writable | fixed | Run, on real peers too. [The page](bugs/read_only_file_returns_writable.md) |
 | An administrator's share of a snapshot cannot be undone | fixed | Run, on real peers too. [The page](bugs/admins_share_of_snapshot_cannot_be_undone.md) |
 | One writer's output stops another's `put --replace` | no bug | Run. The put would remove what its user may not read, and the refusal names it. A sync and the owner's put pass: `ClosuresTest.aWriterWhoseReplacementWouldRemoveAnothersOutputIsToldOfIt` |

@@ -69,6 +69,28 @@ final class FilesIT {
   }
 
   @Test
+  void aSharedPartThatIsMissingChangesNothingForLaterPuts() throws Exception {
+    Samples.text(folder.resolve("lacking/motor/a.csv"), "motor");
+    Samples.text(folder.resolve("late/a.csv"), "medical");
+    farm.ok("put", "lacking", "/lacking");
+    farm.ok("put", "late", "/lacking/medical");
+    farm.ok("share", "/lacking/medical", "--with", "everyone");
+    Object[] load = {"put", "lacking", "/lacking", "--replace"};
+    farm.ok(load);
+    assertThat(farm.ok(load).err()).contains("stored already");
+
+    Path empty = Files.createDirectory(folder.resolve("lacking/empty"));
+    assertThat(farm.ok(load).err()).doesNotContain("stored already");
+    assertThat(farm.ok(load).err()).contains("stored already");
+    Files.delete(empty);
+    assertThat(farm.ok(load).err()).doesNotContain("stored already");
+
+    assertThat(farm.refused("put", "late/a.csv", "/lacking/medical")).contains("exists");
+    farm.ok("put", "late", "/lacking/medical");
+    assertThat(farm.ok("cat", "/lacking/medical").out()).isEqualTo("medical");
+  }
+
+  @Test
   void aReplacedFileGoesToTheTrashUnlessItIsTheSame() throws Exception {
     Path day = Samples.text(folder.resolve("day/claims.csv"), "old");
     farm.ok("put", "day", "/swapped", "--replace");

@@ -126,7 +126,8 @@ public final class Store {
     try {
       Optional<PutResult> same = Comparison.unchanged(source, stored, options, transfers);
       // Only now: a file that lacks copies would never be safe, and is mended by this put.
-      return same.isPresent() && names.openForPut(stored.getBase()).equals(stored)
+      return same.isPresent()
+              && Comparison.stillHolds(source, stored, names.openForPut(stored.getBase()))
           ? same
           : Optional.empty();
     } catch (Refused absent) {

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.client.get.Download;
@@ -37,17 +36,18 @@ import org.jspecify.annotations.Nullable;
 public final class Comparison {
   private Comparison() {}
 
-  /** The result of a put that need store nothing, as all is there already, three times over. */
+  /**
+   * The result of a put that need store nothing, as all is there already, three times over. {@link
+   * #stillHolds} has the last word.
+   */
   public static Optional<PutResult> unchanged(
       PutSource source, OpenedFiles stored, PutOptions options, Transfers transfers)
       throws IOException, InterruptedException {
     Function<String, String> relative = path -> within(stored.getBase(), path);
-    Set<String> emptyFolders =
-        stored.getEmptyFoldersList().stream().map(relative).collect(Collectors.toSet());
     List<NamedFile> files = stored.getFilesList();
     if (!source.isRepeatable()
         || source.files.size() != files.size()
-        || !emptyFolders.equals(Set.copyOf(source.emptyFolders))) {
+        || !hasEmptyFoldersOf(source, stored)) {
       return Optional.empty();
     }
     Set<Long> objects = new HashSet<>();
@@ -69,6 +69,36 @@ public final class Comparison {
             && bytesMatch(source.files, files, transfers)
         ? Optional.of(new PutResult(files.size(), source.bytes(), 0, true, EmptyRows.NONE))
         : Optional.empty();
+  }
+
+  /**
+   * Whether what was compared is still all that is stored.
+   *
+   * @param forPut it lacks the empty folders that a replacement would leave in place
+   */
+  public static boolean stillHolds(PutSource source, OpenedFiles compared, OpenedFiles forPut) {
+    return Set.copyOf(source.emptyFolders).containsAll(emptyFoldersOf(forPut))
+        && forPut.toBuilder()
+            .clearEmptyFolders()
+            .build()
+            .equals(compared.toBuilder().clearEmptyFolders().build());
+  }
+
+  private static boolean hasEmptyFoldersOf(PutSource source, OpenedFiles stored) {
+    Set<String> folders = new HashSet<>();
+    for (String empty : emptyFoldersOf(stored)) {
+      String folder = empty;
+      while (folders.add(folder)) {
+        folder = folder.substring(0, Math.max(0, folder.lastIndexOf('/')));
+      }
+    }
+    return folders.containsAll(source.emptyFolders);
+  }
+
+  private static List<String> emptyFoldersOf(OpenedFiles stored) {
+    return stored.getEmptyFoldersList().stream()
+        .map(path -> within(stored.getBase(), path))
+        .toList();
   }
 
   /**

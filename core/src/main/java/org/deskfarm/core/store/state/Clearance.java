@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
@@ -154,12 +155,19 @@ final class Clearance {
    * change.
    */
   static @Nullable Spot firstFailing(Spot spot, Predicate<Audience> test) {
+    return firstFailing(spot, test, (_, _) -> false);
+  }
+
+  /** The same, but it passes over some children of folders. */
+  static @Nullable Spot firstFailing(
+      Spot spot, Predicate<Audience> test, BiPredicate<Spot, Spot> passedOver) {
     if (!test.test(spot.audience)) {
       return spot;
     }
     for (String name :
         spot.audience.frozen() ? List.<String>of() : spot.node.childrenWithOtherRights()) {
-      Spot found = firstFailing(spot.child(name), test);
+      Spot child = spot.child(name);
+      Spot found = passedOver.test(spot, child) ? null : firstFailing(child, test, passedOver);
       if (found != null) {
         return found;
       }

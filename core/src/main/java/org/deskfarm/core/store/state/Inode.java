@@ -297,8 +297,8 @@ public final class Inode {
   }
 
   /**
-   * For a put's draft. Each part that was given away in what it replaces stays that owner's. For
-   * a private output, see {@link #keeperAfterPut}.
+   * For a put's draft. Each part that was given away in what it replaces stays that owner's. For a
+   * private output, see {@link #keeperAfterPut}.
    */
   void ownedLike(Inode old, Audience audience, String putter, UserGroups groups) {
     var lookup = new Spellings.Lookup(children.keySet());

@@ -52,15 +52,31 @@ final class MissingParts {
     List<Spot> opened = new ArrayList<>();
     for (String name : spot.node().childrenWithOtherRights()) {
       Spot part = spot.child(name);
-      Sharing sharing = part.node().sharing();
       if (part.node().isFolder() && !part.audience().isGuest() && part.node().origin == null) {
-        if (sharing.getGrantsCount() > 0 || !sharing.getGivenIn().isEmpty()) {
+        if (isOpened(part.node())) {
           opened.add(part);
         }
         opened.addAll(openedIn(part));
       }
     }
     return opened;
+  }
+
+  private static boolean isOpened(Inode node) {
+    return node.sharing().getGrantsCount() > 0 || !node.sharing().getGivenIn().isEmpty();
+  }
+
+  /** Whether it is an empty folder such as stays for its rights alone. */
+  static boolean isPlaceholder(Inode node) {
+    return node.isFolder() && node.children().isEmpty() && !node.isOutput() && isOpened(node);
+  }
+
+  /** Whether it is a placeholder, or has nothing but those and the folders on the way to them. */
+  static boolean isOnlyPlaceholders(Inode node) {
+    return node.children().isEmpty()
+        ? isPlaceholder(node)
+        : !node.isOutput()
+            && node.children().values().stream().allMatch(MissingParts::isOnlyPlaceholders);
   }
 
   /** Makes again those that are missing, unless a file or another owner has taken their place. */

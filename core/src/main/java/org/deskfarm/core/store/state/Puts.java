@@ -375,11 +375,20 @@ public final class Puts {
       code.checkVacant(request, user);
     } else if (request.getMerge()) {
       var _ = names.checkMergeable(request.getPath(), user);
-    } else if (request.getReplace()) {
+    } else if (request.getReplace() || bringsMissingPart(request)) {
       names.checkReplaceable(request.getPath(), user);
     } else {
       names.checkVacant(request.getPath(), user);
     }
+  }
+
+  private boolean bringsMissingPart(BeginPut request) {
+    Inode old = names.find(request.getPath());
+    boolean isFolder = request.getNameBytes() > 0;
+    return old != null
+        && isFolder
+        && !names.spot(request.getPath()).audience().isCommon()
+        && MissingParts.isOnlyPlaceholders(old);
   }
 
   private void checkNew(Put put, PutChunk arrived, LongSet ids) {

@@ -52,7 +52,11 @@ public final class Reads {
     Consumer<String> noteEmpty =
         path -> {
           WorkBudget.make(USUAL_PATH_BYTES);
-          emptyFolders.add(path);
+          // A put would leave a placeholder where it is.
+          Inode folder = request.getForPut() ? names.find(path) : null;
+          if (folder == null || !MissingParts.isPlaceholder(folder)) {
+            emptyFolders.add(path);
+          }
         };
     var walk =
         new TreeWalk(files, (_, _) -> true, noteEmpty).withKeptStates(request.getKeptStates());

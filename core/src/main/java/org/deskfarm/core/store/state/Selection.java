@@ -113,7 +113,8 @@ public final class Selection {
               audience -> {
                 audiences.add(audience);
                 return clearance.reads(audience);
-              });
+              },
+              Selection::hidesNothing);
       if (closed != null) {
         throw denied(typed, closed);
       }
@@ -237,8 +238,16 @@ public final class Selection {
                 || (clearance.reads(folder.child(name).audience()) && taken(folder.path(), name));
     return matching(part, folder.node().children(), visible).stream()
         .map(folder::child)
-        .filter(child -> (whole && open) || clearance.reaches(child.node(), child.audience()))
+        .filter(
+            child ->
+                (whole && open && !hidesNothing(folder, child))
+                    || clearance.reaches(child.node(), child.audience()))
         .toList();
+  }
+
+  /** A missing part has only a name, which is no secret to its folder's readers. */
+  private static boolean hidesNothing(Spot folder, Spot child) {
+    return !folder.audience().isCommon() && MissingParts.isPlaceholder(child.node());
   }
 
   /** It names only what was typed, or what a listing would show. */

@@ -56,11 +56,7 @@ final class SnapshotRights {
   /** Whether it has something of another owner's that this principal may not read. */
   boolean isLimitedAgainst(Kept snapshot, String principal) {
     return !Audience.ofSnapshot(
-            snapshot.owner(),
-            List.of(),
-            List.of(),
-            limits(snapshot),
-            isOwnerPastLimits(snapshot))
+            snapshot.owner(), List.of(), List.of(), limits(snapshot), isOwnerPastLimits(snapshot))
         .includes(names.groups.standingFor(principal));
   }
 
@@ -166,9 +162,7 @@ final class SnapshotRights {
           held(
               each,
               snapshot.readAs(),
-              each.equals(snapshot.owner()) && isOwnerPastLimits(snapshot)
-                  ? List.of()
-                  : limits));
+              each.equals(snapshot.owner()) && isOwnerPastLimits(snapshot) ? List.of() : limits));
     }
     List<PrincipalSet> sets = readersThroughFolder(snapshot);
     for (String each :

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,40 @@ final class AbsentPartsTest {
     store.run(WITHOUT, WITH);
     assertThat(store.refusal("bob put /c/m/a")).contains("may not write");
     assertThat(readers("/c/m/a")).containsExactly("ann", "bob");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/c/m", "/c/m/x"})
+  void aLatePartIsPutAsIfItsNameWereFree(String shared) {
+    store.run("ann put /c m/x/a o/a", "ann share " + shared + " nurse", WITHOUT);
+    assertThat(store.refusal("bob put-new /c/m x/a")).isNotEmpty();
+    store.run("ann put-new /c/m x/a");
+    assertThat(readers("/c/m/x/a")).containsExactly("ann", "nurse");
+    assertThat(store.refusal("ann put-new /c/m x/b")).contains("exists already");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/c", "/c/*", "/c/*/*"})
+  void aMissingPartStopsNoReaderOfTheRest(String typed) {
+    store.run("ann share /c bob", "ann unshare /c/m bob", "ann share /c/m nurse", WITHOUT);
+    assertThat(readers(typed)).contains("ann", "bob");
+    assertThat(readers("/c/m")).containsExactly("ann", "nurse");
+    store.run(WITH);
+    assertThat(readers(typed)).doesNotContain("bob");
+  }
+
+  @Test
+  @KnownBug(
+      slug = "leftover_folder_refuses_sound_work",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "While a closed part is missing and a folder within it is shared, the readers of the rest"
+              + " can't read the whole folder.",
+      failsWith = "could not find the following")
+  void norDoesOneThatHasASharedFolderWithinIt() {
+    store.run("ann put /c m/x/a o/a", "ann share /c bob", "ann unshare /c/m bob");
+    store.run("ann share /c/m/x nurse", WITHOUT);
+    assertThat(readers("/c")).contains("bob");
   }
 
   @Test

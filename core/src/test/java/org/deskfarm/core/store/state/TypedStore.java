@@ -63,7 +63,7 @@ public final class TypedStore {
     var record = StoreRecord.newBuilder();
     var rights = RightsChange.newBuilder().setPath(path).setName(other);
     switch (verb) {
-      case "put", "sync" -> record.setCommitPut(begin(user, path, rest, verb.equals("sync")));
+      case "put", "put-new", "sync" -> record.setCommitPut(begin(user, path, rest, verb));
       case "mv" -> record.getMoveBuilder().setFrom(path).setTo(other);
       case "rm", "purge" ->
           record.getRemoveBuilder().setPath(path).setRecursive(true).setPurge(verb.equals("purge"));
@@ -102,13 +102,14 @@ public final class TypedStore {
   }
 
   /** With no names it is one file. A sync removes the names that follow a "-". */
-  private CommitPut.Builder begin(Identity user, String path, List<String> names, boolean merge) {
+  private CommitPut.Builder begin(Identity user, String path, List<String> names, String verb) {
     var begin = StoreRecord.newBuilder();
     begin
         .getBeginPutBuilder()
         .setPath(path)
-        .setReplace(!merge)
-        .setMerge(merge)
+        .setReplace(verb.equals("put"))
+        .setNameBytes(verb.equals("put-new") ? String.join("", names).length() : 0)
+        .setMerge(verb.equals("sync"))
         .setKey(ByteString.copyFrom(new byte[32]));
     var commit = CommitPut.newBuilder().setLease(apply(user, begin).getPutBegun().getLease());
     for (String name : names.isEmpty() ? List.of("") : names) {
