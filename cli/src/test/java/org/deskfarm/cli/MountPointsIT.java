@@ -57,7 +57,15 @@ final class MountPointsIT extends InOwnFolders {
         .hasMessageContaining("`--mounted north`");
     assertThatThrownBy(() -> run("sync", local("export/north"), "~/t/north", "--settle=0s"))
         .hasMessageContaining("`--mounted .`");
-    assertThatThrownBy(() -> run("sync", local("export"), "~/t", "--settle=0s", "--delete", "--together=folders"))
+    assertThatThrownBy(
+            () ->
+                run(
+                    "sync",
+                    local("export"),
+                    "~/t",
+                    "--settle=0s",
+                    "--delete",
+                    "--together=folders"))
         .hasMessageContaining("`--mounted north`");
     assertAnswer("SELECT count(*) FROM '~/t'", "3");
 

@@ -239,7 +239,10 @@ class SecondOpinionsTest {
     Verdict verdict = RUNS_AGAIN;
 
     for (int second = 51; second < 70 && verdict == RUNS_AGAIN; second++) {
-      verdict = opinions.mayTellMore(TASK, "c") ? judge("c", output(1, second)) : judge("b", output(1, second, "no logger"));
+      verdict =
+          opinions.mayTellMore(TASK, "c")
+              ? judge("c", output(1, second))
+              : judge("b", output(1, second, "no logger"));
     }
     assertThat(verdict).isEqualTo(COUNTS);
   }
