@@ -323,6 +323,29 @@ final class BareFoldersIT extends InOwnFolders {
   }
 
   @Test
+  @KnownBug(
+      slug = "remade_month_is_still_refused",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "`sync --delete` asks for `--mounted` if a branch's only month is copied in again much"
+              + " smaller, or if a month is synced alone and a folder in it was made anew smaller.",
+      failsWith = "--mounted north")
+  void soMayABranchsOnlyMonth() throws Exception {
+    for (String part : List.of("north/2023-03/a", "north/2023-03/b", "north/2023-03/c")) {
+      file("export/" + part + ".csv", ROW);
+    }
+    file("export/south/2023-03/a.csv", ROW);
+    sync("--delete");
+    Files.move(local("export/north/2023-03"), local("march"));
+    Path again = file("export/north/2023-03/d.csv", ROW);
+    // As `cp -a` leaves it.
+    Files.setLastModifiedTime(again.getParent(), Files.getLastModifiedTime(local("export")));
+    assumeSeenToChange(local("export/north"));
+    sync("--delete");
+    assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
   void anEmptyMonthIsDoubtedIfNoSyncSawWhereItsFilesLay() throws Exception {
     run("put", file("share/30/a.csv", ROW), "~/t/2023/04/30/a.csv");
     file("export/2023/05/01/a.csv", ROW);

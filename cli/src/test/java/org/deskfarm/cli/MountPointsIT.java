@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -126,6 +128,21 @@ final class MountPointsIT extends InOwnFolders {
     syncMounted("mount", "export");
     file("mount/claims/2023-03-02.csv", ROW);
     assertRefused("export", "north", 2);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "linked_file_is_replaced_by_stub",
+      rank = Rank.LOST_DATA,
+      summary = "If a file is a link into a share that is away, `sync` stores a stub over it.",
+      failsWith = "Expecting code to raise a throwable")
+  void soMayOneFile() throws Exception {
+    file("export/south.csv", ROW);
+    file("share/claims.csv", ROW + "P2,85\n");
+    Files.createSymbolicLink(local("export/north.csv"), local("mount/claims.csv"));
+    syncMounted("mount", "export");
+    file("mount/claims.csv", ROW);
+    assertRefused("export", ".", 3);
   }
 
   @Test
