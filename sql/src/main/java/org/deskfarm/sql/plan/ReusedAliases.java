@@ -93,7 +93,7 @@ final class ReusedAliases {
             for (JsonElement each : items) {
               bareNames(each, replace);
               JsonObject item = each.getAsJsonObject();
-              if (!word(item, "class").equals("column_ref")) {
+              if (!word(item, "class").equals("column_ref") || namesOneOf(earlier, item)) {
                 earlier.put(folded(word(item, "alias")), item);
               }
             }
@@ -128,6 +128,11 @@ final class ReusedAliases {
         node.asMap().values().forEach(each -> bareNames(each, visitor));
       }
     }
+  }
+
+  private static boolean namesOneOf(Map<String, JsonObject> aliases, JsonObject reference) {
+    JsonArray path = reference.getAsJsonArray("column_names");
+    return path.size() == 1 && aliases.containsKey(folded(path.get(0).getAsString()));
   }
 
   private static String folded(String name) {

@@ -97,6 +97,8 @@ class MistakenConstantsTest {
           d + INTERVAL 30 DAY AS due, d + INTERVAL 1 MONTH AS renewal, id FROM '/t' WHERE renewal > due ORDER BY due LIMIT 1 | 1
           d + INTERVAL 30 DAY AS due, d + INTERVAL 1 MONTH AS renewal, count(*) FROM '/t' WHERE id = 1 GROUP BY due, renewal HAVING renewal > due | 1
           d + INTERVAL 30 DAY AS due, max(d + INTERVAL 1 MONTH) AS renewal, renewal > due FROM '/t' WHERE id = 1 GROUP BY d | true
+          30 AS terms, terms AS grace, d + INTERVAL 1 MONTH, (d + INTERVAL (grace) DAY)::DATE FROM '/t' WHERE id = 1 | 2024-02-01
+          30 AS id, id AS grace, d + INTERVAL 1 MONTH, (d + INTERVAL (grace) DAY)::DATE FROM '/t' WHERE k = -1 | 2024-01-03
           30 AS id, d + INTERVAL 1 MONTH, (d + INTERVAL (id) DAY)::DATE FROM '/t' WHERE k = -1 | 2024-01-03
           coalesce(d, 'infinity') AS valid_to, valid_to > d FROM '/t' WHERE (d + INTERVAL 7 DAY)::DATE > '2023-01-01' AND (id = 1 OR id = 200) | false
           """)
