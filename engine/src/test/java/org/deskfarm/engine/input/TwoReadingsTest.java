@@ -48,6 +48,29 @@ class TwoReadingsTest {
   }
 
   @Test
+  @KnownBug(
+      slug = "sheet_numbers_taken_for_amounts",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "Without `--types`, codes like `GEN1.01` with one `CAD1.01` among them, and claim numbers"
+              + " from `1/2025` to `90/2025`, are refused by `min`, `max` and `sql --output`. 0.4.0"
+              + " took them.",
+      failsWith = "Expecting all elements")
+  void norAreCodesOfWhichSomeLookLikeAmountsOrWeeks() throws IOException {
+    var sheets = new StringBuilder("id,sheet\n0,CAD1.01\n");
+    var claims = new StringBuilder("id,claim\n");
+    for (int id = 1; id <= 90; id++) {
+      sheets.append("%d,GEN%d.01\n".formatted(id, id));
+      claims.append("%d,%d/2025\n".formatted(id, id));
+    }
+    assertThat(
+            List.of(
+                doubtOf(sheets.toString(), Records.DEFAULTS),
+                doubtOf(claims.toString(), Records.DEFAULTS)))
+        .allMatch(Optional::isEmpty);
+  }
+
+  @Test
   void theDoubtOfAFarOpenEndNamesItsCure() throws IOException {
     assertThat(doubtOf(OPEN_END, Records.DEFAULTS).orElseThrow().cure()).contains("--date-format");
     assertThat(doubtOf(OPEN_END, Records.DEFAULTS.toBuilder().setDateFormat("yyyy/MM/dd").build()))

@@ -202,6 +202,26 @@ class SecondOpinionsTest {
     assertStops(judge("c", output(1, 0, "an error (1)")), "different outputs");
   }
 
+  @Test
+  @KnownBug(
+      slug = "stamped_zeros_still_beat_sound_pcs",
+      rank = Rank.WRONG_ANSWER,
+      summary =
+          "If a script prints the time beside its totals and has harmless doubts, one PC on which"
+              + " a tool fails before those can give its zeros for every task. Have the script exit"
+              + " with an error when a tool fails.",
+      failsWith = "COUNTS.*not to be equal")
+  void norTotalsThatDifferOnlyByTheTime() {
+    first(output(1, 50, "an error (1)", "an error (2)"));
+    assertThat(judge("b", output(1, 51, "an error (1)", "an error (2)"))).isEqualTo(RUNS_AGAIN);
+    Verdict verdict = RUNS_AGAIN;
+
+    for (int run = 0; run < 20 && verdict == RUNS_AGAIN; run++) {
+      verdict = judge("c", output(1, run, "an error (1)"));
+    }
+    assertThat(verdict).isNotEqualTo(COUNTS);
+  }
+
   @ParameterizedTest
   @CsvSource({"a", "c", "d"})
   void norDoesItsSilenceWithoutASecondPc(String next) {
@@ -253,7 +273,9 @@ class SecondOpinionsTest {
       rank = Rank.BROKEN_PROMISE,
       summary =
           "A job fails with \"different outputs\" if a script's output and its harmless warnings,"
-              + " such as \"No such file\", both vary from run to run. Test for optional files.",
+              + " such as \"No such file\", both vary from run to run. So does one whose output"
+              + " varies if a new harmless warning arises in mid-job and lasts. Test for optional"
+              + " files.",
       failsWith = "not to be an instance of")
   void aRandomSampleMayWarnOfWhatItDrew() {
     first(output(5, 1, "notes/ash: No such file"));
