@@ -6,9 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import org.deskfarm.testing.KnownBug;
-import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -131,11 +130,6 @@ final class MountPointsIT extends InOwnFolders {
   }
 
   @Test
-  @KnownBug(
-      slug = "linked_file_is_replaced_by_stub",
-      rank = Rank.LOST_DATA,
-      summary = "If a file is a link into a share that is away, `sync` stores a stub over it.",
-      failsWith = "Expecting code to raise a throwable")
   void soMayOneFile() throws Exception {
     file("export/south.csv", ROW);
     file("share/claims.csv", ROW + "P2,85\n");
@@ -143,6 +137,27 @@ final class MountPointsIT extends InOwnFolders {
     syncMounted("mount", "export");
     file("mount/claims.csv", ROW);
     assertRefused("export", ".", 3);
+    assertThatThrownBy(() -> run("sync", local("export"), "~/t", "--settle=0s"))
+        .hasMessageContaining("north.csv");
+    assertAnswer("SELECT count(*) FROM '~/t'", "3");
+
+    sync("export", "--mounted=.");
+    assertAnswer("SELECT count(*) FROM '~/t'", "2");
+  }
+
+  @Test
+  void aLinkMayBePointedAtAnotherDayOrShare() throws Exception {
+    // Its own folder is named like the mount point.
+    Path link = Files.createDirectories(local("export/north")).resolve("latest.csv");
+    int day = 0;
+    for (String point : List.of("mount/north", "mount/north", "mount/south")) {
+      day++;
+      file("share/day" + day + ".csv", ROW + "P2,85\n".repeat(day));
+      Files.deleteIfExists(link);
+      Files.createSymbolicLink(link, local(point + "/day" + day + ".csv"));
+      syncMounted(point, "export");
+      assertAnswer("SELECT count(*) FROM '~/t'", Integer.toString(1 + day));
+    }
   }
 
   @Test

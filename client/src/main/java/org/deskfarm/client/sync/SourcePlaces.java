@@ -2,6 +2,7 @@ package org.deskfarm.client.sync;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Spellings;
 import org.deskfarm.engine.process.MountPoints;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * restart, another PC and another top of the sync all leave as they are. The folders are the two
  * that outlast the file's day: the nearest that is no day's or month's, and the nearest that is no
  * year's either.
+ *
+ * <p>A file that is a link to another mount keeps that mount point instead, by its whole path,
+ * since a link may be pointed anywhere. Only such a digest is even.
  */
 final class SourcePlaces {
   /**
@@ -36,6 +41,14 @@ final class SourcePlaces {
   private record Site(List<String> names, int mountDepth, char identity, boolean changed) {
     int mountAt(int depth) {
       return depth == 0 ? 0 : digest(names.get(depth - 1) + "/" + (names.size() - depth));
+    }
+
+    int linkedMountAt(int depth) {
+      return digest(String.join("/", names.subList(0, depth))) & ~1;
+    }
+
+    List<String> mount() {
+      return names.subList(0, mountDepth);
     }
 
     Site withAbsent(String child) {
@@ -82,7 +95,12 @@ final class SourcePlaces {
   long of(String file) {
     Site site = site(StoredFolder.parentOf(file));
     List<String> homes = lastingAbove(file);
-    return (long) site.mountAt(site.mountDepth) << Integer.SIZE
+    Site target = targetOf(file);
+    int mount =
+        target.mountDepth == 0 || target.mount().equals(site.mount())
+            ? site.mountAt(site.mountDepth)
+            : target.linkedMountAt(target.mountDepth);
+    return (long) mount << Integer.SIZE
         | (long) site(homes.getLast()).identity << Character.SIZE
         | site(homes.getFirst()).identity;
   }
@@ -128,6 +146,13 @@ final class SourcePlaces {
       return null;
     }
     String folder = StoredFolder.parentOf(file.getName());
+    if (mount % 2 == 0) {
+      Site target = targetOf(file.getName());
+      return IntStream.rangeClosed(target.mountDepth + 1, target.names.size())
+              .anyMatch(depth -> target.linkedMountAt(depth) == mount)
+          ? folder
+          : null;
+    }
     Site site = site(folder);
     for (int depth = site.names.size(); depth > site.mountDepth; depth--) {
       if (site.mountAt(depth) == mount) {
@@ -139,6 +164,22 @@ final class SourcePlaces {
       }
     }
     return null;
+  }
+
+  /** Of the folder that a file leads into, if it is a link. */
+  private Site targetOf(String file) {
+    String folder = folders.get(StoredFolder.parentOf(file));
+    if (root == null || folder == null) {
+      return NOWHERE;
+    }
+    try {
+      Path link = root.resolve(folder).resolve(file.substring(file.lastIndexOf('/') + 1));
+      Path home = Files.isSymbolicLink(link) ? link.toRealPath().getParent() : null;
+      return home == null ? NOWHERE : describe(home);
+    } catch (IOException | InvalidPathException _) {
+      // Then it can't be read either, so it replaces nothing.
+      return NOWHERE;
+    }
   }
 
   private List<String> lastingAbove(String file) {
@@ -210,7 +251,7 @@ final class SourcePlaces {
     return depth;
   }
 
-  /** Never 0. */
+  /** Always odd, so never 0. */
   private static int digest(String text) {
     return (int) Digests.of(text) | 1;
   }
