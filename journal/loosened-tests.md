@@ -147,3 +147,20 @@ A model that wrote none of them read each change since 9c6d0c67 that removes or 
 | `DisturbancesTest` | `cat absent` raises a doubt | The file may be a table that only this PC lacks |
 | `TypesTest` | `2024.1.3` beside `4000.10.15` is in doubt, where it was surely text | One of them may be a date. A row with two such far years is still sure |
 | `test_no_two_tasks_draw_the_same_numbers` | A lone item may change a seed | Nobody else draws the same. Two shares that do are still refused |
+
+## Tests that changed with the last fixes of 0.5.0
+
+Models that wrote none of them read each change, and planted no bugs.
+
+- `JobFaultsIT`'s job that can't reach its input was racy. It now submits once the holders count as away, and asserts the same.
+- `StuckJobsTest.aJobThatNoPcCanHostFailsThoughOthersOnceRanIt` failed in 4 seeds of 40. A PC that stayed had finished its map just after the others left, and so showed that the interpreter had gone. The job then rightly fails without a wait. The other seeds demand what they did.
+- `SecondOpinionsTest.aNewDoubtThatLastsEndsTheReruns` had required [a wrong answer](bugs/brief_outage_replaces_sound_output.md).
+
+| Looser | What it lets pass | Why |
+|---|---|---|
+| `TypeLawsTest.namesOutweigh…` | A file that is mostly numbers puts a column of names in doubt | The old law required a silent order by the alphabet |
+| `TypesTest`, `QueryEdgesIT` | `+950` beside `+1200`, and a word that meets an empty column in a `UNION` | They are expected failures now |
+| `MountPointsIT` | It is skipped where mounts aren't allowed, and covers only mount points that a sync has seen | The test before it rewrote files in place, which is plain retention |
+| `Fences`, promise 4 | A probe runs a finished map again | Its output is only compared |
+| `SecondOpinionsTest` | A random sample needs two more runs, and a stop comes one run later | The two PCs now draw again first |
+| `DisturbancesTest` | No program starts while the worker is frozen | A start now waits for the worker |

@@ -1,5 +1,6 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.deskfarm.format.wire.Winner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -93,10 +94,12 @@ class StuckJobsTest {
       scene.awaitWinners(job, false, 1);
 
       scene.office.pcs.forEach(pc -> pc.defect = Pc.Defect.LACKS_INTERPRETER);
-      scene.winners(job, false).forEach(map -> scene.office.named(map.getPeer()).leave());
-      if (!reducing) {
+      var left = scene.winners(job, false);
+      left.forEach(map -> scene.office.named(map.getPeer()).leave());
+      // A PC that stays may yet finish its map. It then shows that the interpreter has gone.
+      if (!reducing && !winsSoon(scene, job, left.stream().map(Winner::getPeer).toList())) {
         // Nothing shows yet that those have lost the interpreter too.
-        scene.office.runFor(240_000);
+        scene.office.runFor(230_000);
         assertThat(scene.status(job).getStall().getObstacle())
             .contains("away", scene.winners(job, false).getFirst().getPeer(), "no interpreter");
         scene.office.pcs.forEach(Pc::start);
@@ -106,6 +109,11 @@ class StuckJobsTest {
           "it ends", reducing ? 30_000 : 240_000, () -> scene.office.ledger.outcome(job) != null);
       assertThat(scene.status(job).getFailure()).contains("no interpreter");
     }
+  }
+
+  private static boolean winsSoon(Scene scene, long job, List<String> except) {
+    scene.office.runFor(10_000);
+    return scene.winners(job, false).stream().anyMatch(map -> !except.contains(map.getPeer()));
   }
 
   @EverySeed

@@ -1,5 +1,7 @@
 package org.deskfarm.lab.sim.trial;
 
+import org.deskfarm.testing.Rank;
+import org.deskfarm.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -147,6 +149,16 @@ class UnattendedTest {
     long third = scene.status(job).getElapsedMillis() / 3;
     assertThat(figures.getMostAbsentPeers()).isEqualTo(2);
     assertThat(figures.getAbsentMillis()).isBetween(third / 2, third + 250);
+  }
+
+  @Test
+  @KnownBug(
+      slug = "absence_is_overstated",
+      rank = Rank.FALSE_REPORT,
+      summary = "`job explain` may blame absent PCs for about a task's length more than they cost.",
+      failsWith = "to be between")
+  void alsoIfItsLastTasksWaitForSlots() {
+    timeLostToAbsentPcsIsReported(17);
   }
 
   @EverySeed
