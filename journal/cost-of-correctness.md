@@ -86,3 +86,19 @@ The calm median is 6% higher, which lies within 0.4.0's own range.
 | Storm | 5.5, 5.5, 5.4 | 6.5, 5.5, 6.3 |
 
 The calm median lies within 0.4.0's range. The storm's is 15% higher, but an hour or two earlier 0.4.0 itself took 5.9 to 6.0 s. A put was not timed.
+
+## The release, 0.5.0
+
+`5ae98888` and `62d28906` were timed in the same way, with the storm's seeds 1, 2 and 3. Each run also did `bench/risk --warm-runs 1`: 8 GB on 12 peers. Every answer was right, and no run stalled.
+Later commits change only `sync`'s links and SQL's aliases.
+
+| Seconds | 0.4.0 | `62d28906` |
+|---|---|---|
+| Put of 8 GB | 11.0, 10.0, 10.1 | **13.5, 14.5, 13.4** |
+| Risk job on it, warm | 4.4, 3.2, 3.7 | 3.4, 3.6, 3.4 |
+| On 60 peers: cold | 6.8, 6.7, 6.1 | 6.5, 7.9, 6.9 |
+| Calm | 4.8, 5.4, 4.9 | 5.2, 4.8, 5.0 |
+| Exodus | 7.0, 6.3, 6.9 | 6.5, 5.6, 6.3 |
+| Storm | 5.7, 6.2, 5.4 | 5.9, 5.5, 6.2 |
+
+A put takes a third longer. It did at `b2dbfead` too: 13.9, 13.3 and 13.7 s against 10.2, 10.1 and 10.3. Nobody traced it, though the client now does more to judge types and totals. The job's medians lie within 0.4.0's ranges, but for the cold one, which is 0.1 s above.

@@ -346,6 +346,24 @@ final class BareFoldersIT extends InOwnFolders {
   }
 
   @Test
+  @KnownBug(
+      slug = "sync_after_put_is_refused",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "The first `sync --delete` of a folder that `put` stored asks for `--mounted` if most of"
+              + " its files have gone, though another is unchanged.",
+      failsWith = "none of the files")
+  void aFileThatWasPutShowsThatItsSourceIsThere() throws Exception {
+    file("export/rates.csv", ROW);
+    file("export/old/a.csv", ROW + "P2,85\nP3,7\nP4,19\n");
+    file("export/old/b.csv", ROW + "P5,31\nP6,4\n");
+    run("put", local("export"), "~/t");
+    Files.move(local("export/old"), local("old"));
+    sync("--delete");
+    assertAnswer("SELECT count(*) FROM '~/t'", "1");
+  }
+
+  @Test
   void anEmptyMonthIsDoubtedIfNoSyncSawWhereItsFilesLay() throws Exception {
     run("put", file("share/30/a.csv", ROW), "~/t/2023/04/30/a.csv");
     file("export/2023/05/01/a.csv", ROW);

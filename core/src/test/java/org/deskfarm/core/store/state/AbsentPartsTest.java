@@ -87,6 +87,20 @@ final class AbsentPartsTest {
   }
 
   @Test
+  @KnownBug(
+      slug = "leftover_folder_refuses_move_and_job",
+      rank = Rank.BROKEN_PROMISE,
+      summary =
+          "The empty folder that stands for a missing shared part refuses an `mv` or a job's output"
+              + " to its name, and readers of the rest of a snapshot. A put that fills it leaves it"
+              + " in the trash.",
+      failsWith = "exists already")
+  void aMissingPartCanBeMovedIntoPlace() {
+    store.run("ann share /c/m nurse", WITHOUT, "ann put /staged a", "ann mv /staged /c/m");
+    assertThat(readers("/c/m/a")).contains("ann");
+  }
+
+  @Test
   void aGivenPartComesBackAsItsOwners() {
     store.run("it chown /c/m bob", "bob unshare /c/m ann", "bob share /c/m nurse", WITHOUT, WITH);
     assertThat(readers("/c/m/a")).containsExactly("bob", "nurse");

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.format.wire.StampedFile;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +77,20 @@ final class ClosuresTest {
         assertThat(store.reads("bob", file)).as(file).isTrue();
       }
     }
+  }
+
+  @Test
+  @KnownBug(
+      slug = "admins_sync_goes_to_removed_guest",
+      rank = Rank.SECURITY,
+      summary =
+          "What an administrator's `sync` adds to a former guest's output is open to that guest,"
+              + " and to those with whom it was shared. Remove the output first.",
+      failsWith = "[bob]")
+  void norDoesASyncAddToTheOutputOfOneWhoIsShutOut() {
+    store.run("ann share-write /team bob", "bob put /his a", "bob job /team/out /his");
+    store.run("ann unshare /team bob", "it sync /team out/b");
+    assertThat(store.reads("bob", "/team/out/b")).as("bob").isFalse();
   }
 
   @ParameterizedTest

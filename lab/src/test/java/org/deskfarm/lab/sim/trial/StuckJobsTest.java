@@ -1,6 +1,5 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.format.wire.Winner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import org.deskfarm.format.wire.Reply;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.StoreRequest;
 import org.deskfarm.format.wire.SubmitJob;
+import org.deskfarm.format.wire.Winner;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,5 @@
 package org.deskfarm.lab.sim.trial;
 
-import org.deskfarm.testing.Rank;
-import org.deskfarm.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -16,6 +14,8 @@ import org.deskfarm.format.wire.Request;
 import org.deskfarm.format.wire.StatusRequest;
 import org.deskfarm.format.wire.SubmitJob;
 import org.deskfarm.format.wire.Winner;
+import org.deskfarm.testing.KnownBug;
+import org.deskfarm.testing.Rank;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
