@@ -81,14 +81,21 @@ final class ColumnSurvey {
         && (declared != null ? hasValues : doubts >= ENOUGH_DOUBTS && !texts.areFreeText());
   }
 
-  /** Throws {@link BadRecordException} if the value isn't of the declared type. */
-  void add(Text field) {
+  /**
+   * Throws {@link BadRecordException} if the value isn't of the declared type. Returns its weight
+   * if {@link #addAgain} will do for the same value from now on, and otherwise 0.
+   */
+  int add(Text field) {
     if (declared == null) {
       if (texts.areMany() && judge.isSurelyText(field)) {
         texts.addUnjudged(1);
-      } else if (!texts.addIfKnown(field)) {
+        return 1;
+      }
+      int weight = texts.addIfKnown(field);
+      if (weight == 0) {
         addJudged(field);
       }
+      return weight;
     } else if (isText) {
       hasValues |= !field.isEmpty();
     } else if (field.length() > ColumnTypes.LONG_PRECISION
@@ -100,6 +107,12 @@ final class ColumnSurvey {
     } else if (value.read(field, declared)) {
       note(declared.getType());
     }
+    return 0;
+  }
+
+  /** Takes another of a value to which {@link #add} gave a weight. */
+  void addAgain(int weight) {
+    texts.addUnjudged(weight);
   }
 
   /** A query's output tells empty text from NULL. */

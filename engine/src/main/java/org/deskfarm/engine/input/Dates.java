@@ -8,7 +8,6 @@ import java.time.Month;
 import java.time.Year;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,10 +49,17 @@ final class Dates {
     }
   }
 
-  private static final List<byte[]> MONTH_NAMES =
-      Stream.of(Month.values())
-          .map(month -> month.name().substring(0, 3).toLowerCase(Locale.ROOT).getBytes(UTF_8))
-          .toList();
+  private static final int MONTH_MIXER = 0x9e3779b1;
+
+  /** Each month's first three letters, in lower case, at a {@link #slot} that no other has. */
+  private static final int[] MONTH_NAMES = new int[1 << Byte.SIZE];
+
+  static {
+    for (Month month : Month.values()) {
+      int three = month.name().chars().limit(3).reduce(0, Dates::withLetter);
+      MONTH_NAMES[slot(three)] = three;
+    }
+  }
 
   /** The years of two digits that Excel, POSIX and Python all put in the same century. */
   private static final int FIRST_UNDISPUTED = 1969;
@@ -277,20 +283,32 @@ final class Dates {
 
   /** Whether it has letters, but no month, time or given pattern that could account for them. */
   boolean hasStrayWords(Text text) {
-    boolean letters = false;
-    for (int at = 0; at < text.length(); at++) {
-      if (text.byteAt(at) == ':' && at > 0 && isDigit(text.byteAt(at - 1))) {
+    byte[] bytes = text.bytes();
+    int three = 0;
+    int letters = 0; // A bit for each of the last bytes.
+    int anyLetter = 0;
+    byte before = 0;
+    for (int at = text.offset(), end = at + text.length(); at < end; at++) {
+      byte next = bytes[at];
+      three = withLetter(three, next);
+      letters = letters << 1 | ('A' - 1 - next) >>> 31;
+      anyLetter |= letters;
+      if ((MONTH_NAMES[slot(three)] == three && (letters & 0b1100) == 0b0100)
+          || (next == ':' && isDigit(before))) {
         return false;
-      } else if (text.byteAt(at) >= 'A' && (at == 0 || text.byteAt(at - 1) < 'A')) {
-        letters = true;
-        for (byte[] month : MONTH_NAMES) {
-          if (RowFilter.opensWith(text, at, month)) {
-            return false;
-          }
-        }
       }
+      before = next;
     }
-    return letters && !hasWords && !readWhole;
+    return anyLetter != 0 && !hasWords && !readWhole;
+  }
+
+  /** The last three bytes, with letters in lower case. */
+  private static int withLetter(int three, int next) {
+    return (three << Byte.SIZE | ((next | ' ') & 0xff)) & 0xffffff;
+  }
+
+  private static int slot(int three) {
+    return three * MONTH_MIXER >>> (Integer.SIZE - Byte.SIZE);
   }
 
   /** Whether some option would make a date of the text, or of what comes before its time. */

@@ -201,10 +201,17 @@ final class TextJudge {
         && table.table.column(place).cells().totalLength(table.table.rows()) > 0) {
       surveys[place].addEmptyText();
     }
+    long[] codes = table.table.column(place).codes();
+    int[] weights = new int[codes == null ? 1 : table.table.column(place).distinctTexts()];
     try {
       for (int row = 0; row < table.table.rows() && !surveys[place].isSettled(); row++) {
-        table.moveTo(row);
-        add(place, table.rawField(place));
+        int code = codes == null ? 0 : (int) codes[row];
+        if (codes != null && weights[code] != 0) {
+          surveys[place].addAgain(weights[code]);
+        } else {
+          table.moveTo(row);
+          weights[code] = add(place, table.rawField(place));
+        }
       }
     } catch (BadRecordException e) {
       reader.window.line = table.lineNumber();
@@ -212,9 +219,9 @@ final class TextJudge {
     }
   }
 
-  private void add(int place, Text field) {
+  private int add(int place, Text field) {
     try {
-      surveys[place].add(field);
+      return surveys[place].add(field);
     } catch (BadRecordException e) {
       throw new BadRecordException(
           "--types has %s, but %s"

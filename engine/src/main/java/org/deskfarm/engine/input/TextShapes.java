@@ -25,6 +25,10 @@ final class TextShapes {
 
   private static final int MOST_PLACEHOLDERS = 32;
   private static final int MOST_LOOKALIKES = 10_000;
+
+  /** Once the kinds are many, only so many more shapes are studied, to spare judging them again. */
+  private static final int MOST_LATE_SHAPES = 200;
+
   private static final int REMEMBERED_BITS = 7;
   private static final long MIXER = 0x9E3779B97F4A7C15L;
   private static final Pattern DIGIT = Pattern.compile("\\d");
@@ -40,18 +44,20 @@ final class TextShapes {
   /** How many more texts there are than numbers and dates. */
   private long lead;
 
-  /** Counts the field, if its shape shows that it needs no judging. */
-  boolean addIfKnown(Text field) {
+  private int lateShapes;
+
+  /** Counts the field if it needs no judging, and returns what it added to the lead; or else 0. */
+  int addIfKnown(Text field) {
     if (known.length > 0) {
       long shape = hash(field, false);
       if (known[slot(shape)] == shape) {
         lead++;
-        return true;
+        return 1;
       }
     }
     int weight = lookalikes.isEmpty() ? 0 : lookalikes.getOrDefault(TypedValue.string(field), 0);
     lead += weight;
-    return weight != 0;
+    return weight;
   }
 
   /** Counts the {@link #PLAIN} text that the judge has just seen. It uses the judge again. */
@@ -64,7 +70,10 @@ final class TextShapes {
     }
     lead++;
     if (areMany()) {
-      return;
+      if (lateShapes == MOST_LATE_SHAPES) {
+        return;
+      }
+      lateShapes++;
     }
     // Ones fit every part of a date or a time but the year, which must be a likely one.
     String ones = DIGIT.matcher(new String(field.toByteArray(), UTF_8)).replaceAll("1");

@@ -46,6 +46,7 @@ public final class TableColumn {
   private byte kind;
   private @Nullable Form form;
   private boolean hasCells;
+  private int distinctTexts;
 
   /** How many parts have been decoded, and the sum of their values. */
   private int decoded;
@@ -180,6 +181,21 @@ public final class TableColumn {
     return parts[index];
   }
 
+  /** If the column stores each distinct text once, which of them each row has. */
+  public long @Nullable [] codes() {
+    if (kind != CODES) {
+      return null;
+    }
+    var _ = cells();
+    return part(0);
+  }
+
+  /** One more than the greatest of the {@link #codes} can be. */
+  public int distinctTexts() {
+    var _ = cells();
+    return distinctTexts;
+  }
+
   /** Whether any one field can be had without the rest: by {@link #spellOne}, or as a blank. */
   public boolean hasForm() {
     return form != null;
@@ -293,6 +309,7 @@ public final class TableColumn {
 
   private void lookUp(long[] codes) {
     int count = readTexts(entries);
+    distinctTexts = count;
     cells.reserveRows(rows);
     cells.bytes = entries.bytes;
     for (int row = 0; row < rows; row++) {
