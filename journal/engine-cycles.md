@@ -81,4 +81,4 @@ Splitting rows and reading four numbers, two dates and a text from each runs at 
 MB/s warm, with no allocation per row; with every core busy it fell to about 550. The first pass in
 a fresh JVM takes about 0.2 s. FastCSV 4.4.0 does the same work at about 170 MB/s.
 
-To repeat it, run `org.deskfarm.engine.input.ReadBenchmark FILE` from the engine's test classes.
+To repeat it, run `org.deskfarm.engine.input.scan.ReadBenchmark FILE` from the engine's test classes.

@@ -22,7 +22,7 @@ Two rules are not arithmetic. One is for [a first or last row that stands apart]
 
 ## Measured, with sums alone
 
-`org.deskfarm.engine.input.OrdinaryTables 1000 4`, on the test class path of `engine`. The rules were adjusted on seeds 1 to 3. Cells are the percentage of files judged wrongly, **now / by 0.3.0's rules**.
+`org.deskfarm.engine.input.infer.OrdinaryTables 1000 4`, on the test class path of `engine`. The rules were adjusted on seeds 1 to 3. Cells are the percentage of files judged wrongly, **now / by 0.3.0's rules**.
 For files with totals, now is wrong unless it finds exactly those; 0.3.0 is counted right if it refuses at all. "Claims" are log-normal and Pareto amounts in cents. "Hard" are round amounts, counts under ten, word counts, a ledger with reversals, and nine zeros in ten.
 
 | Amounts | File | 3 rows a group | 5 | 10 | 30 | 1,000 |

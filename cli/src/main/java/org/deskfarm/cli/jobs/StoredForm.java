@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.deskfarm.client.Progress;
 import org.deskfarm.client.Store;
-import org.deskfarm.engine.input.LineBreakSign;
+import org.deskfarm.engine.input.scan.LineBreakSign;
 import org.deskfarm.format.text.OptionWords;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.OpenedFiles;

@@ -16,7 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.deskfarm.client.Progress;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.output.CsvExport;
 import org.deskfarm.format.text.OptionsInForce;
 import org.deskfarm.format.wire.ColumnType;

@@ -6,8 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.input.RowReader;
-import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.scan.RowReader;
+import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.wire.TextOptions;
 

@@ -1,7 +1,7 @@
 package org.deskfarm.client.put;
 
 import java.io.IOException;
-import org.deskfarm.engine.input.Ending;
+import org.deskfarm.engine.input.infer.Ending;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.StampedFile;
 import org.jspecify.annotations.Nullable;

@@ -12,7 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.deskfarm.engine.input.FileBytes;
+import org.deskfarm.engine.input.bytes.FileBytes;
 
 /** One file of a put. */
 public interface SourceFile {

@@ -6,7 +6,7 @@ import java.io.PushbackInputStream;
 import java.util.zip.ZipEntry;
 import org.deskfarm.api.BadRecordException;
 import org.deskfarm.client.Crew;
-import org.deskfarm.engine.input.Unpacker;
+import org.deskfarm.engine.input.bytes.Unpacker;
 import org.deskfarm.format.BulkInputStream;
 import org.deskfarm.format.text.ChunkCutter;
 import org.deskfarm.format.text.FileKind;

@@ -23,7 +23,7 @@ import org.deskfarm.client.Secrets;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests;
 import org.deskfarm.core.env.Requests.Unreachable;
-import org.deskfarm.engine.input.ParquetLayout;
+import org.deskfarm.engine.input.parquet.ParquetLayout;
 import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectBuffer;

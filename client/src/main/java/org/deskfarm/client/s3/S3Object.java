@@ -6,7 +6,7 @@ import java.io.InputStream;
 import java.util.Map;
 import org.apache.commons.io.IOUtils;
 import org.deskfarm.client.put.SourceFile;
-import org.deskfarm.engine.input.FileBytes;
+import org.deskfarm.engine.input.bytes.FileBytes;
 import org.deskfarm.format.BulkInputStream;
 import org.jspecify.annotations.Nullable;
 

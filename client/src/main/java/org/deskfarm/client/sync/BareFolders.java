@@ -14,7 +14,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.core.store.state.Days;
-import org.deskfarm.engine.input.Ending;
+import org.deskfarm.engine.input.infer.Ending;
 import org.deskfarm.format.wire.StampedFile;
 
 /**

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.deskfarm.client.put.Merging;
 import org.deskfarm.client.put.SourceFile;
 import org.deskfarm.client.put.UploadBuffers;
-import org.deskfarm.engine.input.Ending;
+import org.deskfarm.engine.input.infer.Ending;
 import org.deskfarm.format.wire.CommitPut;
 import org.deskfarm.format.wire.StampedFile;
 import org.deskfarm.format.wire.TextOptions;

@@ -19,7 +19,7 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.Days;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.core.store.state.Spellings;
-import org.deskfarm.engine.input.Ending;
+import org.deskfarm.engine.input.infer.Ending;
 import org.deskfarm.format.text.InputNames;
 import org.deskfarm.format.wire.StampedFile;
 import org.jspecify.annotations.Nullable;

@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.input.FileBytes;
-import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.bytes.FileBytes;
+import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.wire.NamedFile;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 

@@ -17,7 +17,7 @@ import org.deskfarm.client.get.NotATable;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.env.Requests.Unreachable;
 import org.deskfarm.core.store.state.OpenedVersion;
-import org.deskfarm.engine.input.FileSchema;
+import org.deskfarm.engine.input.infer.FileSchema;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.FileVerdict;

@@ -17,7 +17,7 @@ import java.util.UUID;
 import org.deskfarm.client.Jobs;
 import org.deskfarm.client.Names;
 import org.deskfarm.client.Store;
-import org.deskfarm.engine.totals.SpanningTotals;
+import org.deskfarm.engine.input.infer.totals.SpanningTotals;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.FileSummary;

@@ -13,7 +13,7 @@ import org.deskfarm.client.get.RangeReader;
 import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.store.state.PackedManifest;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.input.FileSchema;
+import org.deskfarm.engine.input.infer.FileSchema;
 import org.deskfarm.format.schema.Judgements;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.FoundSchema;

@@ -2,7 +2,7 @@ package org.deskfarm.client.table;
 
 import java.util.List;
 import org.deskfarm.client.get.NotATable;
-import org.deskfarm.engine.input.FileSchema;
+import org.deskfarm.engine.input.infer.FileSchema;
 import org.deskfarm.format.schema.TableSchema;
 import org.deskfarm.format.wire.NamedFile;
 

@@ -10,7 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
-import org.deskfarm.engine.input.TableFeed;
+import org.deskfarm.engine.input.feed.TableFeed;
 import org.deskfarm.format.object.ChunkKeys;
 import org.deskfarm.format.object.ExtentFiles;
 import org.deskfarm.format.text.Cut;

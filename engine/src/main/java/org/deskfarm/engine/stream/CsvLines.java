@@ -8,10 +8,10 @@ import java.util.List;
 import org.deskfarm.api.Column;
 import org.deskfarm.api.Text;
 import org.deskfarm.engine.TaskContext;
-import org.deskfarm.engine.input.LineBreakSign;
-import org.deskfarm.engine.input.Readers;
-import org.deskfarm.engine.input.RowInput;
-import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.scan.LineBreakSign;
+import org.deskfarm.engine.input.scan.Readers;
+import org.deskfarm.engine.input.scan.RowInput;
+import org.deskfarm.engine.input.scan.Source;
 
 /**
  * Writes CSV rows in one spelling, however they were saved: commas between the fields, quotes only

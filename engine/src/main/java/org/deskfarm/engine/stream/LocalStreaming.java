@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.engine.job.LocalWorkloads;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.LogTail;

@@ -3,7 +3,7 @@ package org.deskfarm.engine.stream;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.deskfarm.engine.TaskContext;
-import org.deskfarm.engine.input.Source;
+import org.deskfarm.engine.input.scan.Source;
 import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.RecordKind;
 

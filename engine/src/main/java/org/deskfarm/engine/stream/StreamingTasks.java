@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.input.Readers;
+import org.deskfarm.engine.input.scan.Readers;
 import org.deskfarm.engine.output.PartWriter;
 import org.deskfarm.engine.process.LogTail;
 import org.deskfarm.engine.shipped.Inventory;

@@ -16,7 +16,7 @@ import java.util.Random;
 import org.deskfarm.api.Output;
 import org.deskfarm.engine.TaskContext;
 import org.deskfarm.engine.TaskException;
-import org.deskfarm.engine.input.StoredFile;
+import org.deskfarm.engine.input.scan.StoredFile;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.scan.LineDigest;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import org.deskfarm.engine.TaskContext;
-import org.deskfarm.engine.input.StoredFile;
+import org.deskfarm.engine.input.scan.StoredFile;
 import org.deskfarm.format.ObjectIds;
 import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.Workload;

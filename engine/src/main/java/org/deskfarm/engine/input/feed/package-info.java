@@ -1,0 +1,2 @@
+/** Turns rows into the typed blocks that a query reads. */
+package org.deskfarm.engine.input.feed;

@@ -1,0 +1,269 @@
+package org.deskfarm.engine.input.infer;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.api.Text;
+import org.deskfarm.engine.TaskException;
+import org.deskfarm.engine.input.scan.RowReader;
+import org.deskfarm.engine.input.scan.Source;
+import org.deskfarm.engine.input.scan.TableRows;
+import org.deskfarm.engine.input.scan.Window;
+import org.deskfarm.format.schema.ColumnTypes;
+import org.deskfarm.format.schema.TextLeads;
+import org.deskfarm.format.schema.ValueRanges;
+import org.deskfarm.format.table.Cells;
+import org.deskfarm.format.table.Figures;
+import org.deskfarm.format.table.TableColumn;
+import org.deskfarm.format.text.Allowance;
+import org.deskfarm.format.wire.ColumnList;
+import org.deskfarm.format.wire.FileSummary;
+import org.deskfarm.format.wire.FileVerdict;
+import org.deskfarm.format.wire.TextOptions;
+import org.deskfarm.format.wire.TypedColumn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all of a text file once, as a job would, for its types, its ranges and its verdict. Where
+ * its rows are stored by column, only the columns that aren't text are decoded.
+ */
+public final class TextJudge {
+  /** A line of a million commas is no table, and would take a gigabyte to survey. */
+  private static final int MOST_COLUMNS = 20_000;
+
+  /** Past this a compressed file is no export of data, and may unpack without end. */
+  private static final int LARGEST_RATIO = 100;
+
+  /** A put stores any bytes, so a file with no line end must not fill its heap. */
+  private static final int HEAP_PER_RECORD_BYTE = 100;
+
+  private final RowReader reader;
+  private final int width;
+  private final ColumnSurvey[] surveys;
+  private final TotalSearch totals;
+  private final Footnotes notes;
+  private final ChunkIndexer indexer;
+  private final @Nullable RowNames rowNames;
+
+  /** Null if the first rows prove the header, or refute it. */
+  private @Nullable HeaderEvidence evidence;
+
+  private @Nullable String problem;
+  private long rows;
+
+  private TextJudge(RowReader reader, boolean findsTypes, boolean isPart, ChunkIndexer indexer) {
+    this.indexer = indexer;
+    this.reader = reader;
+    width = reader.fieldCount();
+    if (width > MOST_COLUMNS) {
+      throw reader.blame(
+          new BadRecordException("a table can have " + MOST_COLUMNS + " columns at most"));
+    }
+    @Nullable TypedColumn[] declared = new TypedColumn[width];
+    List<Column> named = new ArrayList<>();
+    for (TypedColumn type : reader.options.getTypesList()) {
+      var column = Column.named(type.getName());
+      if (reader.has(column)) {
+        named.add(column);
+        reader.requireColumns(List.of(column));
+        declared[reader.placeOf(column)] = type;
+      }
+    }
+    surveys = new ColumnSurvey[findsTypes ? width : 0];
+    Arrays.setAll(surveys, place -> new ColumnSurvey(reader.typedValue(place), declared[place]));
+    indexer.start(reader, surveys);
+    totals = new TotalSearch(reader, isPart);
+    notes = new Footnotes(reader);
+    rowNames =
+        reader.header.width() == width + 1 && !reader.header.declared() ? new RowNames() : null;
+    try {
+      evidence = reader.provesHeader(named) ? null : new HeaderEvidence(reader.header.namesAsRow());
+    } catch (TaskException e) {
+      // A job that names its columns can still read it, and needs the verdict.
+      problem = e.getMessage();
+    }
+    if (reader.header.undecoded()) {
+      problem = reader.file() + ": the header isn't UTF-8; put the file with its --encoding";
+    }
+  }
+
+  static FileSchema judge(Source source, TextOptions options, ChunkIndexer indexer)
+      throws IOException {
+    return judge(source, options, true, indexer);
+  }
+
+  /** Null if the file is malformed. The caller's own reader will say where. */
+  public static @Nullable FileVerdict verdict(Source source, TextOptions options)
+      throws IOException {
+    FileVerdict found =
+        FileSchema.unlessMalformed(() -> judge(source, options, false, new ChunkIndexer()))
+            .summary()
+            .getVerdict();
+    return found.getDelimiter() == 0 ? null : found;
+  }
+
+  private static FileSchema judge(
+      Source source, TextOptions options, boolean findsTypes, ChunkIndexer indexer)
+      throws IOException {
+    try (var reader = new RowReader(source.beingJudged(), options)) {
+      reader.window.mostRecordBytes =
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_PER_RECORD_BYTE,
+              1_000_000,
+              Window.MAX_RECORD_BYTES);
+      var judge = new TextJudge(reader, findsTypes, findsTypes && source.isPart(), indexer);
+      long textLeft = LARGEST_RATIO * (Math.min(source.size(), 1L << 50) + (1 << 20));
+      for (TableRows table; (table = reader.nextTable()) != null || reader.next(); ) {
+        if (table != null) {
+          judge.add(table);
+          continue;
+        }
+        judge.addRow();
+        textLeft -= reader.recordBytes();
+        if (textLeft < 0) {
+          return FileSchema.noTable(
+              source.path() + " unpacks to over a hundred times its size; put it unpacked");
+        }
+      }
+      return judge.finish();
+    }
+  }
+
+  private void addRow() {
+    indexer.add(reader);
+    try {
+      for (int place = 0; place < surveys.length; place++) {
+        if (!surveys[place].isSettled()) {
+          add(place, reader.rawField(place));
+          if (reader.isEmptyText(place)) {
+            surveys[place].addEmptyText();
+          }
+        }
+      }
+    } catch (BadRecordException e) {
+      throw reader.blame(e);
+    }
+    if (evidence != null) {
+      evidence.add(place -> RowReader.withoutSpaces(reader.rawField(place)));
+    }
+    if (rowNames != null) {
+      rowNames.add(reader.splitter);
+    }
+    totals.addRow();
+    notes.addRow();
+    rows++;
+  }
+
+  private void add(TableRows table) {
+    int count = table.table.rows();
+    indexer.add(table, reader.window.nextLine - table.table.lines());
+    for (int place = 0; place < surveys.length; place++) {
+      if (!surveys[place].isSettled()
+          && !addStored(surveys[place], table.table.column(place), count)) {
+        addFields(table, place);
+      }
+    }
+    if (evidence != null && !evidence.isSettled()) {
+      for (int row = 0; row < count; row++) {
+        table.moveTo(row);
+        evidence.add(place -> RowReader.withoutSpaces(table.rawField(place)));
+      }
+    }
+    totals.add(table);
+    notes.addRecords();
+    table.requireIntact();
+    rows += count;
+  }
+
+  /** Returns false unless the column's stored numbers say all that its text would. */
+  private boolean addStored(ColumnSurvey survey, TableColumn stored, int count) {
+    if (!stored.hasForm()
+        || stored.mayHaveLeadingZeros()
+        || (stored.hasBlanks() && !stored.blanksAreEmpty())) {
+      return false;
+    }
+    Figures figures = stored.figures();
+    long[] dates = stored.dates();
+    if (figures == null && dates == null && stored.parts() == 1) {
+      Cells first = stored.spellOne(stored.firstFilled());
+      return survey.addSerials(
+          reader.splitter.value(first.bytes(), first.start(0), first.end(0), new Text()),
+          stored.hasBlanks()
+              ? IntStream.range(0, count).filter(row -> !stored.isBlank(row)).count()
+              : count);
+    }
+    return figures != null
+        ? reader.numbers.readsAsStored(figures, false) && survey.addNumbers(figures, count)
+        : dates != null && survey.addDates(dates, count, reader.dates);
+  }
+
+  private void addFields(TableRows table, int place) {
+    if (reader.options.getOutput().getFromQuery()
+        && table.table.column(place).cells().totalLength(table.table.rows()) > 0) {
+      surveys[place].addEmptyText();
+    }
+    long[] codes = table.table.column(place).codes();
+    int[] weights = new int[codes == null ? 1 : table.table.column(place).distinctTexts()];
+    try {
+      for (int row = 0; row < table.table.rows() && !surveys[place].isSettled(); row++) {
+        int code = codes == null ? 0 : (int) codes[row];
+        if (codes != null && weights[code] != 0) {
+          surveys[place].addAgain(weights[code]);
+        } else {
+          table.moveTo(row);
+          weights[code] = add(place, table.rawField(place));
+        }
+      }
+    } catch (BadRecordException e) {
+      reader.window.line = table.lineNumber();
+      throw reader.blame(e);
+    }
+  }
+
+  private int add(int place, Text field) {
+    try {
+      return surveys[place].add(field);
+    } catch (BadRecordException e) {
+      throw new BadRecordException(
+          "--types has %s, but %s"
+              .formatted(
+                  ColumnTypes.spell(List.of(surveys[place].column(false).build())),
+                  e.getMessage()));
+    }
+  }
+
+  private FileSchema finish() {
+    indexer.finish();
+    FileVerdict.Builder verdict =
+        totals
+            .finish()
+            .addAllNoteLines(notes.lines())
+            .setDelimiter(reader.splitter.dialect.delimiter())
+            .setBodyLine(Math.toIntExact(reader.header.bodyLine()))
+            .setHeaderUnproven(evidence != null && !evidence.proves())
+            .setRowNames(rowNames != null && rowNames.arePossible(reader.header));
+    if (problem == null && verdict.getRowNames() && !Allowance.TRAILING.isIn(reader.options)) {
+      problem = reader.file() + ": " + RowNames.DOUBT;
+    }
+    FileSummary.Builder summary = FileSummary.newBuilder().setVerdict(verdict);
+    var columns = ColumnList.newBuilder();
+    if (problem == null) {
+      for (int place = 0; place < surveys.length; place++) {
+        columns.addColumns(
+            surveys[place]
+                .column(TextLeads.areKeptFor(place))
+                .setName(reader.columnNames().get(place)));
+      }
+      var ranges = Arrays.stream(surveys).map(ColumnSurvey::range).toList();
+      summary.setRows(rows).addAllRanges(ValueRanges.pack(columns.getColumnsList(), ranges));
+      summary.addAllTextLeads(
+          TextLeads.pack(Arrays.stream(surveys).mapToLong(each -> each.textLead(rows)), rows));
+    }
+    return new FileSchema(
+        columns.build(), summary.build(), problem, reader.emptyRows(), totals.sums());
+  }
+}

@@ -1,0 +1,80 @@
+package org.deskfarm.engine.input.scan;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Column;
+import org.deskfarm.format.text.ColumnNames;
+
+/** Where each column is in one file. An exact name comes before one in other case or spacing. */
+final class Places {
+  private static final int MISSING = -1;
+  private static final int REPEATED = -2;
+
+  private final Header header;
+  private final Map<String, Integer> exact = new HashMap<>();
+  private final Map<String, Integer> loose = new HashMap<>();
+  private final Map<String, Integer> bare = new HashMap<>();
+  private int[] byId;
+
+  Places(Header header) {
+    this.header = header;
+    for (int place = 0; place < header.names().size(); place++) {
+      String name = header.names().get(place);
+      exact.merge(name, place, (_, _) -> REPEATED);
+      loose.merge(loosely(name), place, (_, _) -> REPEATED);
+      bare.merge(ColumnNames.withoutLayout(name), place, (_, _) -> REPEATED);
+    }
+    // Not on first use: a branch taken once per file would make the JIT drop the compiled map.
+    byId = findAll();
+  }
+
+  int of(Column column) {
+    int id = column.id();
+    return id < byId.length && byId[id] >= 0 ? byId[id] : findLate(column);
+  }
+
+  boolean has(Column column) {
+    return lookUp(column) != MISSING;
+  }
+
+  private int findLate(Column column) {
+    int place = lookUp(column);
+    if (place >= 0) {
+      return place;
+    }
+    String name = BadRecordException.quote(column.name());
+    throw new BadRecordException(
+        (place == MISSING ? "there is no column " : "there is more than one column ")
+            + name
+            + "; "
+            + header.describe());
+  }
+
+  private int lookUp(Column column) {
+    if (column.id() >= byId.length) {
+      byId = findAll();
+    }
+    return byId[column.id()];
+  }
+
+  private int[] findAll() {
+    return Column.all().stream().map(Column::name).mapToInt(this::find).toArray();
+  }
+
+  private int find(String name) {
+    int place = exact.getOrDefault(name, loose.getOrDefault(loosely(name), MISSING));
+    if (place != MISSING) {
+      return place;
+    }
+    place = bare.getOrDefault(ColumnNames.withoutLayout(name), MISSING);
+    return place >= 0 && ColumnNames.differBySign(name, header.names().get(place))
+        ? MISSING
+        : place;
+  }
+
+  private static String loosely(String name) {
+    return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
+  }
+}

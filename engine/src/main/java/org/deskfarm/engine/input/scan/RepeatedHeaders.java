@@ -1,0 +1,164 @@
+package org.deskfarm.engine.input.scan;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.deskfarm.api.BadRecordException;
+import org.deskfarm.api.Text;
+import org.deskfarm.engine.input.infer.HeaderCheck;
+import org.deskfarm.format.text.Allowance;
+import org.deskfarm.format.text.ColumnNames;
+import org.deskfarm.format.wire.TextOptions;
+
+/** Knows the headers of files that were joined: as the first has it, or with other columns. */
+final class RepeatedHeaders {
+  private static final Pattern FIGURE = Pattern.compile("[-+.,(\\p{Sc}]*\\d");
+  private static final Pattern FILLER = Pattern.compile("^[\\x00\\x1a]+");
+  private static final String JOINED =
+      "put the files that were joined separately, or give --allow lookalikes if the row is data";
+
+  private final List<String> header;
+  private final List<String> names;
+
+  /** The names that aren't figures, as the years of a triangle are. */
+  private final List<String> words;
+
+  /** By place, whether most of the file's first rows have a figure there. */
+  private final boolean[] figureColumns;
+
+  private final boolean haveFigures;
+  private final TextOptions options;
+  private final NullWords nullWords;
+  private final int[] hashes;
+  private final boolean allAscii;
+
+  RepeatedHeaders(List<String> written, List<List<String>> sample, TextOptions options) {
+    nullWords = new NullWords(options);
+    header = nullWords.respell(written);
+    haveFigures = header.stream().anyMatch(RepeatedHeaders::isFigure);
+    figureColumns = new boolean[header.size()];
+    for (int place = 0; place < figureColumns.length; place++) {
+      int figures = 0;
+      for (List<String> row : sample) {
+        figures += place < row.size() && isFigure(row.get(place)) ? 1 : 0;
+      }
+      figureColumns[place] = figures > 0 && 2 * figures >= sample.size();
+    }
+    this.options = options;
+    names = named(ColumnNames.comparable(header));
+    words =
+        named(ColumnNames.withoutLayout(header.stream().filter(n -> !isFigure(n)).toList()))
+            .stream()
+            .distinct()
+            .toList();
+    hashes =
+        named(written).stream().map(Text::of).mapToInt(RepeatedHeaders::hash).sorted().toArray();
+    allAscii = written.stream().flatMapToInt(String::chars).allMatch(c -> c < 0x80);
+  }
+
+  /** If not, a row that has a figure in it is no header. */
+  boolean haveFigures() {
+    return haveFigures;
+  }
+
+  /** Quick, and true of every spelling of a column's name. */
+  boolean mayBeName(Text field) {
+    for (int i = 0; i < field.length() && !allAscii; i++) {
+      if (field.byteAt(i) < 0) {
+        return true;
+      }
+    }
+    return !field.isEmpty() && Arrays.binarySearch(hashes, hash(field)) >= 0;
+  }
+
+  /**
+   * Whether a row is the header again, and not data.
+   *
+   * @throws BadRecordException if it may be either, or is a header of other columns
+   */
+  boolean include(List<String> values) {
+    // The file before it may have ended with padding, and no line end.
+    List<String> fields =
+        nullWords.respell(
+            values.stream().map(value -> FILLER.matcher(value).replaceFirst("")).toList());
+    List<String> row = named(ColumnNames.comparable(fields));
+    boolean same = !row.isEmpty() && row.equals(names);
+    boolean allowed = Allowance.LOOKALIKES.isIn(options);
+    if (options.hasOutput()) {
+      if (same && !options.getHasHeader() && !allowed) {
+        throw new BadRecordException(
+            "the job wrote its columns' names as a row; give --has-header if that is a header, or"
+                + " --allow lookalikes if it is data");
+      }
+      return same && options.getHasHeader();
+    }
+    // Columns of words may well hold each other's names, as in a list of pairs of words.
+    boolean settled = options.getHasHeader() || options.getColumnsCount() > 0;
+    if (same && (names.size() > 1 || fields.getFirst().startsWith("\uFEFF"))) {
+      return true;
+    } else if (allowed || (settled && !hasWordForFigure(fields))) {
+      return false;
+    } else if (same) {
+      throw new BadRecordException(
+          "the row repeats the header, or is a value that equals the one column's name; " + JOINED);
+    } else if (resemblesHeader(fields, row)) {
+      throw new BadRecordException(
+          "the row repeats the header with other columns or in another order; " + JOINED);
+    }
+    return false;
+  }
+
+  private boolean resemblesHeader(List<String> fields, List<String> row) {
+    if (!row.isEmpty() && row.containsAll(names)) {
+      return true;
+    } else if (!haveFigures() && fields.stream().anyMatch(RepeatedHeaders::isFigure)) {
+      return false;
+    }
+    long shared = words.stream().filter(ColumnNames.withoutLayout(fields)::contains).count();
+    if (haveFigures() && shared > 0) {
+      // As the first header has its figures, so must this one.
+      shared =
+          places(fields).allMatch(i -> !isFigure(fields.get(i)) || isFigure(header.get(i)))
+              ? shared
+              : 0;
+    }
+    return 2 * shared > words.size()
+        || (shared > 0
+            && fields.stream().noneMatch(f -> f.chars().anyMatch(Character::isDigit))
+            && hasWordForFigure(fields));
+  }
+
+  /** Whether it has a word where most of the file's first rows have a figure. */
+  private boolean hasWordForFigure(List<String> fields) {
+    return places(fields)
+        .anyMatch(
+            i ->
+                figureColumns[i] && !HeaderCheck.isNull(fields.get(i)) && !isFigure(fields.get(i)));
+  }
+
+  private IntStream places(List<String> fields) {
+    return IntStream.range(0, Math.min(fields.size(), header.size()));
+  }
+
+  /** As a stored table's {@code hasColumnOfFigures} means it, and amounts in brackets too. */
+  static boolean isFigure(String value) {
+    return FIGURE.matcher(value).lookingAt();
+  }
+
+  /** Of the letters and digits of ASCII, in either case. */
+  private static int hash(Text text) {
+    int hash = 0;
+    for (int i = 0; i < text.length(); i++) {
+      byte next = text.byteAt(i);
+      if (next > 0 && Character.isLetterOrDigit(next)) {
+        hash = 31 * hash + (next | ' ');
+      }
+    }
+    return hash;
+  }
+
+  private static List<String> named(List<String> names) {
+    return names.stream().filter(name -> !name.isEmpty()).toList();
+  }
+}
