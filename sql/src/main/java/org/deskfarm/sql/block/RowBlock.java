@@ -9,6 +9,9 @@ public record RowBlock(List<BlockColumn> columns) {
   /** DuckDB's own vector size. */
   public static final int MOST_ROWS = 2048;
 
+  /** A block of several rows is given no more than about so much in texts and lists. */
+  public static final int USUAL_BYTES = 4 << 20;
+
   /** A packed run counts its bits in an int. */
   static final int MOST_BYTES = 250_000_000;
 
@@ -52,6 +55,6 @@ public record RowBlock(List<BlockColumn> columns) {
   }
 
   static IllegalArgumentException tooLarge() {
-    return new IllegalArgumentException("2,048 rows of a query may hold 250 MB at most.");
+    return new IllegalArgumentException("A row of a query may hold 250 MB at most.");
   }
 }

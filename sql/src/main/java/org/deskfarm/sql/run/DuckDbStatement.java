@@ -60,7 +60,7 @@ final class DuckDbStatement implements AutoCloseable {
             .allMatch(at -> agree(columns.get(at).getType(), types.get(at), model.types.get(at)));
   }
 
-  /** Hands over each chunk in the one block, which must have the types of its first columns. */
+  /** Hands over all the rows in the one block, which must have the types of its first columns. */
   void stream(RowBlock block, Consumer<RowBlock> sink) {
     var vectors = new DuckDbVectors(library);
     try (var arena = Arena.ofConfined()) {
@@ -70,11 +70,10 @@ final class DuckDbStatement implements AutoCloseable {
         long chunk;
         while (started && (chunk = library.fetchChunk(result)) != 0) {
           try {
-            vectors.read(chunk, block);
+            vectors.read(chunk, block, sink);
           } finally {
             library.release("destroy_data_chunk", chunk);
           }
-          sink.accept(block);
         }
         // An error after some chunks looks like their end.
         long error = library.call("result_error", result.address());

@@ -8,6 +8,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.deskfarm.format.column.Sums;
 import org.deskfarm.format.scan.Words;
@@ -36,21 +38,40 @@ final class DuckDbVectors {
   private final DuckDbLibrary library;
   private byte[] raw = {};
   private long[] pairs = {};
+  private long bytesLeft;
 
   DuckDbVectors(DuckDbLibrary library) {
     this.library = library;
   }
 
-  void read(long chunk, RowBlock into) {
-    int rows = (int) library.call("data_chunk_get_size", chunk);
-    int[] all = IntStream.range(0, rows).toArray();
-    for (int place = 0; place < into.columns().size(); place++) {
-      read(
-          library.call("data_chunk_get_vector", chunk, place),
-          rows,
-          all,
-          into.columns().get(place));
+  /** Hands a chunk's rows over in one block, or in several if they are long. */
+  void read(long chunk, RowBlock block, Consumer<RowBlock> sink) {
+    int size = (int) library.call("data_chunk_get_size", chunk);
+    for (int from = 0, step = size; from < size; ) {
+      int[] rows = IntStream.range(from, Math.min(size, from + step)).toArray();
+      bytesLeft = rows.length == 1 ? Long.MAX_VALUE : RowBlock.USUAL_BYTES;
+      for (int place = 0; place < block.columns().size() && bytesLeft >= 0; place++) {
+        read(
+            library.call("data_chunk_get_vector", chunk, place),
+            size,
+            rows,
+            block.columns().get(place));
+      }
+      if (bytesLeft < 0) {
+        step = rows.length / 2;
+      } else {
+        sink.accept(block);
+        from += rows.length;
+      }
     }
+  }
+
+  /** Counts the texts or the lists of a column against what a block may still take. */
+  private boolean fit(long[] lengths, int count, int width) {
+    for (int at = 0; at < count; at++) {
+      bytesLeft -= lengths[at] * width;
+    }
+    return bytesLeft >= 0;
   }
 
   private void read(long vector, int size, int[] places, BlockColumn into) {
@@ -85,12 +106,19 @@ final class DuckDbVectors {
     }
     switch (into.layout) {
       case NARROW, WIDE -> {}
-      case TEXT -> readTexts(places, into);
+      case TEXT -> {
+        if (fit(into.low, into.count, 1)) {
+          readTexts(places, into);
+        }
+      }
       case LIST -> {
         // DuckDB has a list's start before its length.
         long[] starts = into.low;
         into.low = into.high;
         into.high = starts;
+        if (!fit(into.low, into.count, Long.BYTES)) {
+          return;
+        }
         int[] elements = into.elements(IntStream.range(0, into.count).toArray());
         into.layOut(0);
         read(
@@ -134,9 +162,27 @@ final class DuckDbVectors {
     }
   }
 
-  void write(RowBlock block, long chunk) {
+  /**
+   * A chunk's own vectors grow within DuckDB's memory limit, and the C API doesn't catch the
+   * exception for passing that. So a column that needs room goes in a vector that is made apart.
+   *
+   * @param types each column's {@code duckdb_logical_type}
+   */
+  void write(RowBlock block, List<Long> types, long chunk) {
     for (int place = 0; place < block.columns().size(); place++) {
-      write(block.columns().get(place), library.call("data_chunk_get_vector", chunk, place));
+      BlockColumn column = block.columns().get(place);
+      long vector = library.call("data_chunk_get_vector", chunk, place);
+      if (column.members.isEmpty() && !hasLongText(column)) {
+        write(column, vector);
+        continue;
+      }
+      long apart = library.call("create_vector", types.get(place), RowBlock.MOST_ROWS);
+      try {
+        write(column, apart);
+        library.call("vector_reference_vector", vector, apart);
+      } finally {
+        library.release("destroy_vector", apart);
+      }
     }
     library.call("data_chunk_set_size", chunk, block.rows());
   }
@@ -184,17 +230,17 @@ final class DuckDbVectors {
     } else {
       pairs = pairs.length < 2 * count ? new long[2 * count] : pairs;
       switch (column.layout) {
-        case TEXT ->
-            pairTexts(
-                column,
-                Sums.largest(column.low, count) > LONGEST_INLINE_TEXT
-                    ? keep(column, vector, data)
-                    : 0);
+        case TEXT -> pairTexts(column, hasLongText(column) ? keep(column, vector, data) : 0);
         case LIST -> pair(column.high, column.low, count);
         default -> pair(column.low, column.high, count);
       }
       MemorySegment.copy(pairs, 0, MEMORY, JAVA_LONG, data, 2 * count);
     }
+  }
+
+  private static boolean hasLongText(BlockColumn column) {
+    return column.layout == Layout.TEXT
+        && Sums.largest(column.low, column.count) > LONGEST_INLINE_TEXT;
   }
 
   private void pair(long[] firsts, long[] seconds, int count) {

@@ -174,7 +174,7 @@ final class SourceFunction implements AutoCloseable {
               throw new IllegalStateException(
                   "a source gave a block of " + rows + " rows, or of uneven columns");
             }
-            vectors.write(input.block, chunk);
+            vectors.write(input.block, input.model.types(), chunk);
           }
         });
   }

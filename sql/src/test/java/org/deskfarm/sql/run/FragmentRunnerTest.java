@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -152,6 +153,43 @@ class FragmentRunnerTest {
         .isInstanceOfSatisfying(
             DuckDbException.class, e -> assertThat(e.isOutOfMemory()).as(e.getMessage()).isTrue());
     assertThat(run(distinct.formatted(20_000), List.of(NUMBER), _ -> false).rows).isOne();
+  }
+
+  /** An exception of DuckDB's that reached Java's frames would end the process. */
+  @Test
+  void aBlockThatIsLargerThanTheMemoryOnlyFailsItsFragment() {
+    BlockSource endless =
+        into -> {
+          into.clear();
+          into.columns().getFirst().addText("n".repeat(70_000_000));
+          return true;
+        };
+    assertThatThrownBy(() -> run("FROM source(0) t(s) ORDER BY length(s)", List.of(TEXT), endless))
+        .isInstanceOfSatisfying(
+            DuckDbException.class, e -> assertThat(e.isOutOfMemory()).as(e.getMessage()).isTrue());
+  }
+
+  @Test
+  void longRowsComeInSmallBlocks() throws IOException {
+    List<Long> sizes = new ArrayList<>();
+    String list = "[{'s': repeat('x', n * 5), 'm': n::DECIMAL(30, 1), 'b': 1::UTINYINT}]";
+    var rows = new PackedRows(NESTED);
+    RUNNER.run(
+        SqlFragment.newBuilder()
+            .setSelect("SELECT n, " + list + " FROM range(2500) t(n)")
+            .addAllColumns(NESTED)
+            .build(),
+        false,
+        List.of(),
+        block -> {
+          sizes.add(block.unpackedBytes());
+          rows.add(block);
+        });
+    assertThat(sizes).allMatch(size -> size < RowBlock.USUAL_BYTES * 1.1);
+    assertThat(
+            run("SELECT DISTINCT * FROM source(0) t(n, l) WHERE l = " + list, NESTED, rows.source())
+                .rows)
+        .isEqualTo(2500);
   }
 
   @Test
