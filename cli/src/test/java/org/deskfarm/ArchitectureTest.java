@@ -1,8 +1,10 @@
 package org.deskfarm;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,7 +47,7 @@ class ArchitectureTest {
           quorum.client quorum.raft quorum.member quorum.recovery
           roster access.leader quarantine.leader
           store.placement store.repair store.tags store.leader
-          jobs.cluster jobs.shuffle jobs.schedule jobs.leader
+          jobs.cluster jobs.layout jobs.shuffle jobs.schedule jobs.leader
           coordinator node
           """
               .split("\\s+"));
@@ -118,6 +120,18 @@ class ArchitectureTest {
                   .filteredOn(use -> layer(use.getTargetClass()) > layer(user))
                   .isEmpty();
             });
+  }
+
+  @Test
+  void theSchedulerSeesOnlyTheShufflesInterfaces() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("..jobs.schedule", "..jobs.leader")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("..jobs.shuffle")
+                .and(not(nameMatching(".*\\.(RunExchange|Homes)(\\$.*)?"))))
+        .check(PRODUCT);
   }
 
   @Test

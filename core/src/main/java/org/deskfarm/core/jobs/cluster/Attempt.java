@@ -7,6 +7,9 @@ import org.deskfarm.format.wire.TaskName;
 
 /** One try at a task, in the leader's memory. */
 public final class Attempt {
+  /** A transfer that has not moved for so long is stuck. */
+  public static final long STUCK_MILLIS = 60_000;
+
   /** An attempt that has been fetching for longer than this is not about to need a slot. */
   private static final long PROMPT_FETCH_MILLIS = 500;
 
@@ -131,6 +134,15 @@ public final class Attempt {
   public boolean overtaken(long now) {
     boolean impatient = ahead || (overtaking && now - stageSince > OVERTAKING_MILLIS);
     return impatient && stage == Stage.QUEUED && worker.heldByOtherJobs(job, now);
+  }
+
+  public boolean stuck(long now) {
+    return (stage == Stage.FETCHING || stage == Stage.STORING) && stillMillis(now) > STUCK_MILLIS;
+  }
+
+  /** For how long it has stood still with no known reason. */
+  public long stillMillis(long now) {
+    return now - Math.max(advancedAt, excusedAt);
   }
 
   /** Whether it has so many splits that it takes many seconds to fetch, to map and to store. */

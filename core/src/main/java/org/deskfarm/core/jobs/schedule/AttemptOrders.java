@@ -70,7 +70,7 @@ final class AttemptOrders {
     if (!neighbours.isEmpty()) {
       input(task).stream().distinct().forEach(object -> addIfNear(object, neighbours, start));
     }
-    return start.addAllBandFloors(planner.runFloors(attempt.worker));
+    return start.addAllBandFloors(planner.exchange.placeFor(attempt.worker));
   }
 
   private List<Long> input(TaskName map) {

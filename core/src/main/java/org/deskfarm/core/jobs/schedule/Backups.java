@@ -11,9 +11,8 @@ import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
-import org.deskfarm.core.jobs.shuffle.Bands;
-import org.deskfarm.core.jobs.shuffle.Crossings;
-import org.deskfarm.core.jobs.shuffle.StalledFetchDetector;
+import org.deskfarm.core.jobs.layout.Bands;
+import org.deskfarm.core.jobs.layout.Crossings;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +156,7 @@ final class Backups {
    */
   private boolean suits(WorkerState worker, Attempt late) {
     String zone = bands.zones.of(worker);
-    if (StalledFetchDetector.stuck(late, context.now())) {
+    if (late.stuck(context.now())) {
       return !worker.session.floor().equals(late.worker.session.floor())
           || bands.workingZones() == bands.zones.bit(zone);
     }

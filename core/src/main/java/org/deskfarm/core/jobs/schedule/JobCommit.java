@@ -3,7 +3,7 @@ package org.deskfarm.core.jobs.schedule;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
-import org.deskfarm.core.jobs.shuffle.LostOutputs;
+import org.deskfarm.core.jobs.shuffle.RunExchange;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.store.tags.Confirmations;
 import org.deskfarm.format.wire.JobRecord;
@@ -21,7 +21,7 @@ final class JobCommit {
 
   private final LoggedJob job;
   private final SchedulerContext context;
-  private final LostOutputs losses;
+  private final RunExchange exchange;
   private final BiConsumer<JobRecord.Builder, Runnable> log;
   private Confirmations.@Nullable Wait tags;
 
@@ -33,18 +33,18 @@ final class JobCommit {
   JobCommit(
       LoggedJob job,
       SchedulerContext context,
-      LostOutputs losses,
+      RunExchange exchange,
       BiConsumer<JobRecord.Builder, Runnable> log) {
     this.job = job;
     this.context = context;
-    this.losses = losses;
+    this.exchange = exchange;
     this.log = log;
   }
 
   /** The log counts the copies of absent PCs too, so only the leader knows what can be read. */
   void advance() {
     if (!job.winners.complete()
-        || !losses.partsInReach(context.now())
+        || !exchange.partsInReach()
         || logging
         || (tags != null && !tags.isOver())
         || !job.ready()

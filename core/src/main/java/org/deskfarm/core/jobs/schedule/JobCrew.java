@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
-import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
+import org.deskfarm.core.jobs.layout.PeerBlocklist;
 import org.deskfarm.core.jobs.state.LoggedJob;
 
 /** Which peers work for one job. */

@@ -1,6 +1,5 @@
 package org.deskfarm.core.jobs.schedule;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,19 +7,13 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.layout.MapDisagreements;
 import org.deskfarm.core.jobs.schedule.SecondOpinions.Verdict;
-import org.deskfarm.core.jobs.shuffle.BaseReach;
-import org.deskfarm.core.jobs.shuffle.LiveCopies;
-import org.deskfarm.core.jobs.shuffle.LostOutputs;
-import org.deskfarm.core.jobs.shuffle.MapDisagreements;
-import org.deskfarm.core.jobs.shuffle.MapOutputFeed;
-import org.deskfarm.core.jobs.shuffle.StalledFetchDetector;
+import org.deskfarm.core.jobs.shuffle.RunExchange;
 import org.deskfarm.core.jobs.state.Counters;
 import org.deskfarm.core.jobs.state.JobWeight;
 import org.deskfarm.core.jobs.state.KeptWork;
@@ -28,7 +21,6 @@ import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.jobs.state.Winners;
 import org.deskfarm.core.roster.Session;
-import org.deskfarm.core.transfer.FetchPlanner;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.AttemptProgress;
 import org.deskfarm.format.wire.BandMove;
@@ -39,7 +31,6 @@ import org.deskfarm.format.wire.ListMapOutputs;
 import org.deskfarm.format.wire.MapOutputs;
 import org.deskfarm.format.wire.Ousting;
 import org.deskfarm.format.wire.PurityVerdict;
-import org.deskfarm.format.wire.Refusal;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.Span;
 import org.deskfarm.format.wire.Stage;
@@ -53,30 +44,27 @@ import org.jspecify.annotations.Nullable;
  * One job under one leader: its attempts, from their start until the log has their result. Nothing
  * here is needed for a right answer, which {@link LoggedJob} guards alone.
  */
-public final class JobExecution implements Winners.Listener {
+public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   private static final long TALLY_MILLIS = 5_000;
   private static final long PAUSE_MILLIS = 1_000;
   private static final long LAST_MAPS_MILLIS = 1_000;
 
   final LoggedJob job;
   final Planner planner;
-  final LostOutputs losses;
+  final RunExchange exchange;
   final JobCommit commit;
   final JobStallDetector stallDetector;
 
   private final SchedulerContext context;
   private final Runnable roomMade;
   private final MapDisagreements disputes;
-  private final LiveCopies liveCopies;
-  final BaseReach base;
+
   private final AttemptLease lease;
   private final JobLogWriter records;
   private final RunningAttempts attempts;
   private final Tally.Builder tally;
 
   private final AttemptOrders orders;
-  private final StalledFetchDetector stalledFetches;
-  private final List<MapOutputFeed> feeds = new ArrayList<>();
 
   private final Set<Long> rerun = new LinkedHashSet<>();
   private final Counters counters = new Counters();
@@ -99,22 +87,19 @@ public final class JobExecution implements Winners.Listener {
     this.roomMade = roomMade;
     this.job = job;
     this.context = context;
-    planner = new Planner(job, context);
+    planner = new Planner(job, context, this);
+    exchange = planner.exchange;
     attempts = new RunningAttempts(job, context, planner, this::discarded);
     records = new JobLogWriter(job, context, attempts::open, changed);
     tally = records.tally;
-    losses =
-        new LostOutputs(job, context.store, peer -> context.sessionManager.session(peer) != null);
-    liveCopies = new LiveCopies(context.loop, job, context.store);
-    stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
+
     stallDetector = new JobStallDetector(context.now());
     disputes = new MapDisagreements(job, peer -> distrust(List.of(peer), Long.MAX_VALUE));
-    base = new BaseReach(job, context, losses);
+
     lease = new AttemptLease(job, context);
-    commit = new JobCommit(job, context, losses, records::append);
+    commit = new JobCommit(job, context, exchange, records::append);
     orders = new AttemptOrders(job, context, planner);
     hadBase = job.kept.hasBase();
-    openFeeds();
     job.winners.watch(this);
     tickedAt = context.now();
     begunAt = tickedAt;
@@ -123,36 +108,23 @@ public final class JobExecution implements Winners.Listener {
   @Override
   public void entered(Winner winner) {
     planner.changed(winner.getTask());
-    feeds.forEach(feed -> feed.entered(winner));
-    liveCopies.entered(winner);
+    exchange.entered(winner);
   }
 
   @Override
   public void ousted(Winner winner) {
     planner.changed(winner.getTask());
-    feeds.forEach(feed -> feed.ousted(winner));
-    liveCopies.ousted(winner);
+    exchange.ousted(winner);
     lease.voidWork.arose();
   }
 
   /** Answers a gathering peer, now or when there is news. */
   public void follow(String reader, ListMapOutputs request, Consumer<MapOutputs> answer) {
-    if (request.getBand() < 0 || request.getBand() >= feeds.size()) {
-      throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
-    }
-    MapOutputFeed feed = feeds.get(request.getBand());
-    boolean trusted = planner.crew.trusted(reader, context.now());
-    feed.noteWanted(request, trusted)
-        .forEach(winner -> losses.wanted(winner, request.getBand(), trusted, context.now()));
-    if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
-      losses.allNeeded(request.getBand(), context.now());
-    }
-    stalledFetches.wanted(reader, request.getBand(), feed.wantedObjects(request));
-    feed.ask(reader, request, losses.any(), answer);
+    exchange.answer(reader, request, answer);
   }
 
   void publish() {
-    feeds.forEach(MapOutputFeed::tick);
+    exchange.publish();
   }
 
   /** Logs the job's layout as soon as it can be decided, since no map starts before that. */
@@ -165,7 +137,6 @@ public final class JobExecution implements Winners.Listener {
           JobRecord.newBuilder().setLayout(layout),
           () -> {
             planner.laidOut();
-            openFeeds();
             roomMade.run();
           });
     }
@@ -244,8 +215,8 @@ public final class JobExecution implements Winners.Listener {
 
   /** A holder may have come back while the log was slow. */
   private void orderIfStillLost(Attempt attempt, boolean counted) {
-    if (losses.stillLost(attempt.task, attempt.replaces, context.now())
-        && !losses.isComingBack(attempt.replaces, context.now())) {
+    if (exchange.stillLost(attempt.task, attempt.replaces)
+        && !exchange.isComingBack(attempt.replaces)) {
       order(attempt);
     } else {
       attempts.discardAll(attempt::equals);
@@ -271,11 +242,11 @@ public final class JobExecution implements Winners.Listener {
 
   void joined(WorkerState worker) {
     planner.peersChanged();
-    planner.homes.joined(worker);
+    exchange.joined(worker);
   }
 
   void gathered(WorkerState worker, Gather gather) {
-    planner.homes.adopt(worker, gather.getRangesList());
+    exchange.gathered(worker, gather);
   }
 
   void progress(WorkerState worker, AttemptProgress progress, boolean joining) {
@@ -284,7 +255,7 @@ public final class JobExecution implements Winners.Listener {
     if (attempt != null) {
       attempt.update(progress, context.now());
       worker.waiting = progress.getWaiting();
-      base.advanced(attempt);
+      exchange.advanced(attempt);
       if (attempt.stage == Stage.STORING) {
         attempts.computed(attempt);
       }
@@ -325,7 +296,7 @@ public final class JobExecution implements Winners.Listener {
       fail(attempt, done.getResult());
     } else {
       planner.gaveUp(attempt);
-      base.gaveUp(attempt);
+      exchange.gaveUp(attempt);
       attempts.discard(attempt);
     }
   }
@@ -348,9 +319,8 @@ public final class JobExecution implements Winners.Listener {
 
   /** Of any peer, whether or not it has slots. */
   void peerLeft(Session peer) {
-    losses.peerLeft(peer, context.now());
+    exchange.holderLeft(peer);
     planner.peersChanged();
-    feeds.forEach(feed -> feed.left(peer.name()));
   }
 
   void noteAbsence(int peers, long lostMillis) {
@@ -362,9 +332,7 @@ public final class JobExecution implements Winners.Listener {
   void left(WorkerState worker) {
     orders.left(worker);
     planner.opinions.left(worker.name(), context.now());
-    if (planner.left(worker)) {
-      losses.neededByOpenRanges(context.now());
-    }
+    planner.left(worker);
     for (Attempt attempt : List.copyOf(worker.attempts)) {
       if (attempt.job == job.id() && !attempt.reported) {
         tally.setDepartedAttempts(tally.getDepartedAttempts() + 1);
@@ -385,12 +353,9 @@ public final class JobExecution implements Winners.Listener {
     stallDetector.idle(
         attempts.all().isEmpty() && !awaitsWokenPcs() && JobStatusView.couldStart(this, context),
         now);
-    if (awaitsWokenPcs() || (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS)) {
-      losses.restart(now);
-    }
-    losses.review(now);
-    planner.baseWait.review(now);
-    attempts.discardAll(each -> each.replaces != 0 && losses.recovered(each.replaces));
+    exchange.review(
+        awaitsWokenPcs() || (!context.sessionManager.settled() && now - tickedAt >= PAUSE_MILLIS));
+    attempts.discardAll(each -> each.replaces != 0 && exchange.recovered(each.replaces));
     attempts.discardAll(each -> each.overtaken(now));
     Set<TaskName> overlong = planner.sizer.overlong(attempts.all());
     if (!overlong.isEmpty()) {
@@ -400,8 +365,8 @@ public final class JobExecution implements Winners.Listener {
 
     List<TaskName> lost = dueReruns(records.appliedAsOf(), slack);
     boolean lossAwaitsLog = dueReruns(now, slack).size() > lost.size();
-    Predicate<Attempt> excused = awaitsMaps(losses.anyNeeded());
-    for (Attempt stuck : stalledFetches.review(attempts.all(), excused)) {
+    Predicate<Attempt> excused = exchange.excused();
+    for (Attempt stuck : exchange.stalled(attempts.all(), excused)) {
       planner.madeWay(stuck);
       attempts.discard(stuck);
     }
@@ -426,7 +391,7 @@ public final class JobExecution implements Winners.Listener {
           JobRecord.newBuilder().setMove(move),
           () -> {
             awaitingLog = false;
-            planner.homes.moved();
+            exchange.bandMoved();
           });
     } else if (leased()
         && (lossAwaitsLog
@@ -440,21 +405,7 @@ public final class JobExecution implements Winners.Listener {
   }
 
   private List<TaskName> dueReruns(long asOf, long slackMillis) {
-    if (awaitsWokenPcs()) {
-      return List.of();
-    }
-    return context.sessionManager.settled()
-        ? losses.due(asOf, slackMillis)
-        : losses.dueUnderNewLeader(asOf, slackMillis);
-  }
-
-  /** The reduces that wait for input which no other attempt could get either. */
-  private Predicate<Attempt> awaitsMaps(boolean anyLost) {
-    return each ->
-        each.task.hasRange()
-            && each.stage == Stage.FETCHING
-            && (anyLost
-                || !job.winners.mapsComplete(job.shuffle.bandOf(each.task.getRange()).getNumber()));
+    return awaitsWokenPcs() ? List.of() : exchange.lost(asOf, slackMillis);
   }
 
   private void takeLeaseIfDue() {
@@ -479,7 +430,7 @@ public final class JobExecution implements Winners.Listener {
     job.winners.watch(null);
     context.eligible.spareAgain(job);
     commit.close();
-    liveCopies.close();
+    exchange.close();
     attempts.clear();
     context.everyWorker().forEach(worker -> worker.forget(job.id(), begunAt));
   }
@@ -497,7 +448,7 @@ public final class JobExecution implements Winners.Listener {
     var record = JobRecord.newBuilder();
     if (verdict != null) {
       record.setPurity(verdict);
-    } else if (base.lost()) {
+    } else if (exchange.baseLost()) {
       record.getRevokeBuilder().addAttempts(KeptWork.BASE);
     } else {
       return;
@@ -509,14 +460,6 @@ public final class JobExecution implements Winners.Listener {
           judging = false;
           roomMade.run();
         });
-  }
-
-  private void openFeeds() {
-    if (job.shuffle.laidOut() && job.spec.getReducers() > 0) {
-      job.shuffle
-          .bands()
-          .forEach(band -> feeds.add(new MapOutputFeed(job, context, band.getNumber())));
-    }
   }
 
   /** The attempt that a report speaks of. A joining peer's attempts are adopted if still of use. */
@@ -531,7 +474,7 @@ public final class JobExecution implements Winners.Listener {
     }
     if (joining && job.mayWin(id)) {
       boolean open = job.winners.open(task);
-      if (open || (replaces != 0 && losses.stillLost(task, replaces, context.now()))) {
+      if (open || (replaces != 0 && exchange.stillLost(task, replaces))) {
         lease.voidWork.adopted(id);
         records.adopted();
         rerun.add(replaces);
@@ -548,9 +491,7 @@ public final class JobExecution implements Winners.Listener {
     attempts.proposed(attempt);
     attempt.worker.attempts.remove(attempt);
     planner.succeeded(attempt, done);
-    base.advanced(attempt);
-    losses.stored(done.getStoredList());
-    doWithout(stalledFetches.failingFloors(attempt, attempts.all()));
+    exchange.succeeded(attempt, done, attempts.all());
     // Nearly every rival is a backup, and those are far quicker to find.
     discardRivals(attempt, TaskName::equals);
     discardRivals(attempt, Tasks::overlap);
@@ -572,7 +513,7 @@ public final class JobExecution implements Winners.Listener {
           }
           settleDispute(done, peer);
           attempts.remove(attempt);
-          feeds.forEach(MapOutputFeed::publishIfDue);
+          exchange.judged();
           commit.advance();
           if (planner.merges.follow(attempt.task)) {
             roomMade.run();
@@ -599,23 +540,15 @@ public final class JobExecution implements Winners.Listener {
     }
   }
 
-  private void distrust(Collection<String> peers, long until) {
+  @Override
+  public boolean trusted(String peer, long now) {
+    return planner.crew.trusted(peer, now);
+  }
+
+  @Override
+  public void distrust(Collection<String> peers, long until) {
     peers.forEach(peer -> planner.distrust(peer, until));
     attempts.discardAll(each -> peers.contains(each.worker.name()));
-  }
-
-  /** These PCs answer, but pass no data. */
-  private void doWithout(List<Session> failing) {
-    if (!failing.isEmpty()) {
-      losses.doubt(failing, context.now());
-      shun(failing);
-    }
-  }
-
-  private void shun(List<Session> peers) {
-    distrust(
-        peers.stream().map(Session::name).collect(Collectors.toSet()),
-        context.now() + StalledFetchDetector.DOUBT_MILLIS);
   }
 
   private void settleDispute(AttemptDone done, String peer) {

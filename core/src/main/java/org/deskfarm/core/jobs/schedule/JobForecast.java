@@ -10,7 +10,7 @@ import org.deskfarm.core.jobs.cluster.PhaseForecast;
 import org.deskfarm.core.jobs.cluster.PhaseForecast.Estimate;
 import org.deskfarm.core.jobs.cluster.PhaseForecast.Running;
 import org.deskfarm.core.jobs.cluster.PhaseForecast.State;
-import org.deskfarm.core.jobs.shuffle.RangeSizes;
+import org.deskfarm.core.jobs.layout.RangeSizes;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobStatus;

@@ -72,8 +72,7 @@ public final class JobStatusView {
           + run.planner.failures.lastLack;
     }
     if (run.attempts().stream().allMatch(each -> each.stage == Stage.FETCHING)) {
-      List<String> holders = run.losses.awaitedHolders(context.now());
-      holders = holders.isEmpty() ? run.base.awaitedHolders() : holders;
+      List<String> holders = run.exchange.awaitedHolders();
       if (!holders.isEmpty()) {
         return "finished work is on PCs that are away, and is done again if none is back soon: "
             + named(holders);

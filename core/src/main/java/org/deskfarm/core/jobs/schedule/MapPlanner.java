@@ -1,6 +1,6 @@
 package org.deskfarm.core.jobs.schedule;
 
-import static org.deskfarm.core.jobs.shuffle.Crossings.PATIENT_SECONDS;
+import static org.deskfarm.core.jobs.layout.Crossings.PATIENT_SECONDS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -16,13 +16,13 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.layout.Backlog;
+import org.deskfarm.core.jobs.layout.Bands;
+import org.deskfarm.core.jobs.layout.Crossings;
+import org.deskfarm.core.jobs.layout.JobZones;
+import org.deskfarm.core.jobs.layout.MapSizer;
+import org.deskfarm.core.jobs.layout.SplitIndex;
 import org.deskfarm.core.jobs.schedule.MapOffer.Reason;
-import org.deskfarm.core.jobs.shuffle.Backlog;
-import org.deskfarm.core.jobs.shuffle.Bands;
-import org.deskfarm.core.jobs.shuffle.Crossings;
-import org.deskfarm.core.jobs.shuffle.JobZones;
-import org.deskfarm.core.jobs.shuffle.MapSizer;
-import org.deskfarm.core.jobs.shuffle.SplitIndex;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.core.roster.Session;

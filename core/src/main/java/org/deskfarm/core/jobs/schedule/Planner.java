@@ -2,28 +2,25 @@ package org.deskfarm.core.jobs.schedule;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
-import org.deskfarm.core.jobs.shuffle.Backlog;
-import org.deskfarm.core.jobs.shuffle.Bands;
-import org.deskfarm.core.jobs.shuffle.BaseWait;
-import org.deskfarm.core.jobs.shuffle.Crossings;
-import org.deskfarm.core.jobs.shuffle.LayoutPlanner;
-import org.deskfarm.core.jobs.shuffle.MapSizer;
-import org.deskfarm.core.jobs.shuffle.PeerBlocklist;
-import org.deskfarm.core.jobs.shuffle.RangeSizes;
-import org.deskfarm.core.jobs.shuffle.ReducerAssignment;
-import org.deskfarm.core.jobs.shuffle.Sampler;
-import org.deskfarm.core.jobs.shuffle.SplitIndex;
-import org.deskfarm.core.jobs.shuffle.StalledFetchDetector;
+import org.deskfarm.core.jobs.layout.Backlog;
+import org.deskfarm.core.jobs.layout.Bands;
+import org.deskfarm.core.jobs.layout.Crossings;
+import org.deskfarm.core.jobs.layout.LayoutPlanner;
+import org.deskfarm.core.jobs.layout.MapSizer;
+import org.deskfarm.core.jobs.layout.PeerBlocklist;
+import org.deskfarm.core.jobs.layout.RangeSizes;
+import org.deskfarm.core.jobs.layout.Sampler;
+import org.deskfarm.core.jobs.layout.SplitIndex;
+import org.deskfarm.core.jobs.shuffle.Homes;
+import org.deskfarm.core.jobs.shuffle.RunExchange;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.Replication;
@@ -67,7 +64,7 @@ final class Planner {
   /** An output that would take the trunk longer gets its copy on another floor after the commit. */
   private static final double PROMPT_CROSSING_SECONDS = 10;
 
-  final ReducerAssignment homes;
+  final RunExchange exchange;
   final DueMerges merges;
   final Sampler sampler;
   final PurityCheck purity;
@@ -75,13 +72,14 @@ final class Planner {
   final MapSizer sizer;
   final JobCrew crew;
   final SmallJobRules small;
-  final BaseWait baseWait;
+
   final TaskClaims claims;
   final SecondOpinions opinions;
 
   private final LoggedJob job;
   private final SchedulerContext context;
   private final SplitIndex index;
+  private final Homes homes;
   private final Bands bands;
   private final Crossings crossings;
   private final LayoutPlanner layouts;
@@ -99,7 +97,7 @@ final class Planner {
   private Backlog backlog;
   private long progressedAt;
 
-  Planner(LoggedJob job, SchedulerContext context) {
+  Planner(LoggedJob job, SchedulerContext context, RunExchange.Crew ofExchange) {
     this.job = job;
     this.context = context;
     crew = new JobCrew(job, context, blocklist);
@@ -118,7 +116,8 @@ final class Planner {
     rebuildLimit =
         new RebuildLimit(split -> job.splits.bytes(split) > 0 && index.holders(split).isEmpty());
     maps = new MapPlanner(job, context, index, bands, sizer, crossings, rebuildLimit);
-    homes = new ReducerAssignment(job, context, bands, sizes);
+    exchange = RunExchange.open(job, context, bands, sizes, ofExchange);
+    homes = exchange.homes();
     claims = new TaskClaims(job, homes, index, maps, () -> backlog);
     costs = new TaskCosts(job, context, index, bands, blocklist, crew::onDuty);
     failures = new FailureClassifier(job, context, blocklist);
@@ -135,7 +134,7 @@ final class Planner {
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
     merges = new DueMerges(job);
-    baseWait = new BaseWait(job, context, bands.influx);
+
     reduces = new ReducePlanner(job, context, homes, merges, sizes, costs, speculator, crossings);
     backups = new Backups(job, context, bands, crossings, costs, speculator);
     startedAt = context.now();
@@ -188,14 +187,13 @@ final class Planner {
   }
 
   boolean awaitsWokenPcs() {
-    return layouts.waits() || baseWait.waits();
+    return layouts.waits() || exchange.awaitsWokenPcs();
   }
 
   void laidOut() {
     backlog = new Backlog(job);
     bands.review(crew.onDuty(context.eligible.of(job)));
-    homes.invalidate();
-    homes.review(false);
+    exchange.laidOut();
   }
 
   @Nullable BandMove dueMove() {
@@ -207,7 +205,6 @@ final class Planner {
   /** The ledger has taken this task in, or put it out. */
   void changed(TaskName task) {
     if (task.hasRange()) {
-      homes.invalidate();
       merges.changed(task.getRange());
     } else {
       backlog.refresh(task);
@@ -215,12 +212,11 @@ final class Planner {
     }
   }
 
-  /** Returns whether the peer was gathering an unfinished range. */
-  boolean left(WorkerState worker) {
+  void left(WorkerState worker) {
     failures.left(worker);
     costs.left(worker);
     speculator.peerLeft();
-    return homes.left(worker, slackMillis());
+    exchange.left(worker, slackMillis());
   }
 
   /** The job gives the peer no more work, unless it has no other. */
@@ -306,7 +302,7 @@ final class Planner {
     for (int band = 0; job.shuffle.allBands() >> band != 0; band++) {
       anyBandMapped |= job.winners.mapsComplete(band);
     }
-    return anyBandMapped && backlog.isEmpty() && !baseWait.waits();
+    return anyBandMapped && backlog.isEmpty() && !exchange.awaitsWokenPcs();
   }
 
   @Nullable TaskName next(WorkerState worker, Search search) {
@@ -365,7 +361,7 @@ final class Planner {
    * be back in the backlog.
    */
   private boolean holdsJobUp(Attempt late) {
-    return !maps.farFromItsEnd() || StalledFetchDetector.stuck(late, context.now());
+    return !maps.farFromItsEnd() || late.stuck(context.now());
   }
 
   int queueDepth() {
@@ -447,11 +443,6 @@ final class Planner {
     return index.zones.of(worker);
   }
 
-  /** By band, the floors on which a peer's map is to store its runs. */
-  List<String> runFloors(WorkerState writer) {
-    return job.shuffle.floors().stream().map(zone -> index.zones.floorFor(zone, writer)).toList();
-  }
-
   /** Whether the attempt should rebuild its input on its own floor, where that can be done. */
   boolean rebuilds(Attempt attempt) {
     return attempt.foreign
@@ -476,9 +467,7 @@ final class Planner {
 
   void succeeded(Attempt attempt, AttemptDone done) {
     TaskOutput output = done.getResult().getOutput();
-    if (attempt.task.hasRange()) {
-      homes.reduced(attempt.task.getRange());
-    } else {
+    if (!attempt.task.hasRange()) {
       long weight = attempt.weight;
       sizer.mapFinished(attempt.worker.session, weight, output, done.getTimes().getRunMillis());
       output.getRunsList().forEach(sizes::add);
@@ -555,17 +544,14 @@ final class Planner {
     crossings.review(attempts);
     reduces.review(attempts);
     rebuildLimit.review(attempts, context.slots(), context.store.storming());
-    homes.review(!backlog.isEmpty());
-    if (bands.influx.filling() && maps.farFromItsEnd()) {
-      homes.shareWithNewcomers(crew.onDuty(fit));
-    }
-    if (job.winners.mapped() > 0 && baseWait.mayGather()) {
-      homes.settle(
-          fit,
-          crew.onDuty(fit).stream()
-              .filter(worker -> !small.shuns(worker))
-              .collect(Collectors.toCollection(LinkedHashSet::new)));
-    }
+    homes.review(
+        new Homes.Outlook(
+            fit,
+            crew.onDuty(fit),
+            small::shuns,
+            !backlog.isEmpty(),
+            maps.farFromItsEnd(),
+            slackMillis()));
     claims.review(attempts, lost);
     opinions.review(context.now());
     backups.review(attempts, lost, excused, claims::doubled);

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
-import org.deskfarm.core.jobs.shuffle.SplitIndex;
+import org.deskfarm.core.jobs.layout.SplitIndex;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.PurityVerdict;

@@ -6,9 +6,9 @@ import java.util.Map;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
-import org.deskfarm.core.jobs.shuffle.Crossings;
-import org.deskfarm.core.jobs.shuffle.RangeSizes;
-import org.deskfarm.core.jobs.shuffle.ReducerAssignment;
+import org.deskfarm.core.jobs.layout.Crossings;
+import org.deskfarm.core.jobs.layout.RangeSizes;
+import org.deskfarm.core.jobs.shuffle.Homes;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Stage;
@@ -24,7 +24,7 @@ final class ReducePlanner {
 
   private final LoggedJob job;
   private final SchedulerContext context;
-  private final ReducerAssignment homes;
+  private final Homes homes;
   private final DueMerges merges;
   private final RangeSizes sizes;
   private final TaskCosts costs;
@@ -40,7 +40,7 @@ final class ReducePlanner {
   ReducePlanner(
       LoggedJob job,
       SchedulerContext context,
-      ReducerAssignment homes,
+      Homes homes,
       DueMerges merges,
       RangeSizes sizes,
       TaskCosts costs,

@@ -1,7 +1,7 @@
 package org.deskfarm.core.jobs.schedule;
 
-import org.deskfarm.core.jobs.shuffle.MapSizer;
-import org.deskfarm.core.jobs.shuffle.Sampler;
+import org.deskfarm.core.jobs.layout.MapSizer;
+import org.deskfarm.core.jobs.layout.Sampler;
 
 /**
  * Into how many maps and reduces a job is cut, where it doesn't say.

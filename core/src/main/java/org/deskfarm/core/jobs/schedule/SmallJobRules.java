@@ -2,7 +2,7 @@ package org.deskfarm.core.jobs.schedule;
 
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
-import org.deskfarm.core.jobs.shuffle.MapSizer;
+import org.deskfarm.core.jobs.layout.MapSizer;
 import org.deskfarm.core.jobs.state.LoggedJob;
 
 /** What gets a small job past a large one. None of it holds for a job that is large, or old. */

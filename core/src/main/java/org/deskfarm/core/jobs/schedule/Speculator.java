@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.deskfarm.core.jobs.cluster.Attempt;
-import org.deskfarm.core.jobs.shuffle.MapSizer;
+import org.deskfarm.core.jobs.layout.MapSizer;
 import org.deskfarm.format.wire.Stage;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskTimes;

@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
-import org.deskfarm.core.jobs.shuffle.Backlog;
-import org.deskfarm.core.jobs.shuffle.ReducerAssignment;
-import org.deskfarm.core.jobs.shuffle.SplitIndex;
+import org.deskfarm.core.jobs.layout.Backlog;
+import org.deskfarm.core.jobs.layout.SplitIndex;
+import org.deskfarm.core.jobs.shuffle.Homes;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.wire.TaskName;
 
@@ -20,17 +20,13 @@ final class TaskClaims {
   final List<TaskName> reruns = new ArrayList<>();
 
   private final LoggedJob job;
-  private final ReducerAssignment homes;
+  private final Homes homes;
   private final SplitIndex index;
   private final MapPlanner maps;
   private final Supplier<Backlog> backlog;
 
   TaskClaims(
-      LoggedJob job,
-      ReducerAssignment homes,
-      SplitIndex index,
-      MapPlanner maps,
-      Supplier<Backlog> backlog) {
+      LoggedJob job, Homes homes, SplitIndex index, MapPlanner maps, Supplier<Backlog> backlog) {
     this.job = job;
     this.homes = homes;
     this.index = index;

@@ -1,7 +1,7 @@
 package org.deskfarm.core.jobs.schedule;
 
+import org.deskfarm.core.jobs.layout.Bands;
 import org.deskfarm.core.jobs.schedule.MapOffer.Reason;
-import org.deskfarm.core.jobs.shuffle.Bands;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.layout.RangeSizes;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.format.wire.MapOutput;

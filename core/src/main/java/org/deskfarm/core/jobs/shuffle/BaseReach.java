@@ -22,7 +22,7 @@ import org.deskfarm.format.wire.Stage;
  * <p>Holders may also answer the leader and pass no data. Only the reduces can tell, so the base
  * goes too once they have tried for it in vain for long enough, on enough PCs.
  */
-public final class BaseReach {
+final class BaseReach {
   private static final long LOOK_MILLIS = 500;
   private static final long LEAST_GRACE_MILLIS = 3_000;
   private static final double MAPPED_BYTES_PER_SLOT_MILLI = 50_000;
@@ -45,7 +45,7 @@ public final class BaseReach {
   private long lookedAt = Long.MIN_VALUE / 2;
   private long reachedAt;
 
-  public BaseReach(LoggedJob job, SchedulerContext context, LostOutputs losses) {
+  BaseReach(LoggedJob job, SchedulerContext context, LostOutputs losses) {
     this.losses = losses;
     this.job = job;
     this.context = context;
@@ -53,7 +53,7 @@ public final class BaseReach {
   }
 
   /** The attempt could not fetch its input. */
-  public void gaveUp(Attempt attempt) {
+  void gaveUp(Attempt attempt) {
     if (!attempt.task.hasRange()
         || job.kept.base(attempt.task.getRange()).isEmpty()
         || !context.sessionManager.settled()
@@ -81,20 +81,20 @@ public final class BaseReach {
   }
 
   /** The attempt has told of its progress, or has succeeded. */
-  public void advanced(Attempt attempt) {
+  void advanced(Attempt attempt) {
     if (attempt.task.hasRange() && (attempt.reported || attempt.stage == Stage.COMPUTING)) {
       vainTries.remove(attempt.task.getRange());
     }
   }
 
   /** Some of the absent PCs that the base is waiting for. */
-  public List<String> awaitedHolders() {
+  List<String> awaitedHolders() {
     return job.kept.hasBase() && missed != 0 && context.now() - reachedAt > LEAST_GRACE_MILLIS
         ? context.store.awayHolders(missed)
         : List.of();
   }
 
-  public boolean lost() {
+  boolean lost() {
     long now = context.now();
     if (!job.kept.hasBase() || now - lookedAt < LOOK_MILLIS) {
       return false;

@@ -2,6 +2,8 @@ package org.deskfarm.core.jobs.shuffle;
 
 import java.util.stream.IntStream;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.layout.Influx;
+import org.deskfarm.core.jobs.layout.LayoutPlanner;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.format.policy.OfficePolicy;
 import org.deskfarm.format.wire.MapOutput;
@@ -11,7 +13,7 @@ import org.deskfarm.format.wire.ObjectRef;
  * Holds a job's reduces and reruns back while PCs are woken, if rebuilding the part of its kept
  * base that has no holder present would take longer. See journal/night-tails.md.
  */
-public final class BaseWait {
+final class BaseWait {
   /** A slot's share of a disk, where each byte is the sum of up to 32. */
   private static final double REBUILT_BYTES_PER_SLOT_MILLI = 800;
 
@@ -23,7 +25,7 @@ public final class BaseWait {
   private boolean waits;
   private boolean woken;
 
-  public BaseWait(LoggedJob job, SchedulerContext context, Influx influx) {
+  BaseWait(LoggedJob job, SchedulerContext context, Influx influx) {
     this.influx = influx;
     until = context.now() + LayoutPlanner.WAKING_MILLIS;
     waits =
@@ -37,16 +39,16 @@ public final class BaseWait {
                 > LayoutPlanner.WAKING_MILLIS;
   }
 
-  public boolean waits() {
+  boolean waits() {
     return waits;
   }
 
   /** Homes are chosen among the holders, so only once those have come. */
-  public boolean mayGather() {
+  boolean mayGather() {
     return !waits || woken;
   }
 
-  public void review(long now) {
+  void review(long now) {
     if (waits && !woken && (now >= until || influx.waveHasPassed())) {
       woken = true;
       until = now + GATHERING_MILLIS;

@@ -17,7 +17,7 @@ import org.deskfarm.format.wire.Winner;
  * <p>A fourth copy is off by default. It spares most reruns when many PCs go in the same second, so
  * it suits costly maps, but it costs a calm job about a tenth (journal/renewal.md).
  */
-public final class LiveCopies {
+final class LiveCopies {
   private static final int OBJECTS_PER_TURN = 10_000;
 
   private final Loop loop;
@@ -26,7 +26,7 @@ public final class LiveCopies {
   private final int wanted;
   private boolean closed;
 
-  public LiveCopies(Loop loop, LoggedJob job, ObjectLocations store) {
+  LiveCopies(Loop loop, LoggedJob job, ObjectLocations store) {
     this.loop = loop;
     this.job = job;
     this.store = store;
@@ -40,16 +40,16 @@ public final class LiveCopies {
         });
   }
 
-  public void entered(Winner winner) {
+  void entered(Winner winner) {
     keep(winner, wanted);
   }
 
-  public void ousted(Winner winner) {
+  void ousted(Winner winner) {
     keep(winner, 0);
   }
 
   /** The job is over. */
-  public void close() {
+  void close() {
     closed = true;
     if (job.history.state() == JobState.COMMITTED) {
       inTurns(job.winners.all().toList().iterator(), this::ousted);

@@ -28,7 +28,7 @@ import org.deskfarm.format.wire.Winner;
  * reach for a grace period. Waiting as long as doing its work again would take costs at most twice
  * the best choice. If a holder answers before the new attempt ends, its copy is used after all.
  */
-public final class LostOutputs {
+final class LostOutputs {
   static final long LEAST_GRACE_MILLIS = 1_000;
 
   /** A peer that still needs an output says so about once a second. */
@@ -83,14 +83,14 @@ public final class LostOutputs {
   private final Deque<Winner> unsurveyed = new ArrayDeque<>();
 
   /** {@code answers} tells whether a peer has a session, though its copies may not count yet. */
-  public LostOutputs(LoggedJob job, ObjectLocations store, Predicate<String> answers) {
+  LostOutputs(LoggedJob job, ObjectLocations store, Predicate<String> answers) {
     this.answers = answers;
     this.job = job;
     this.store = store;
   }
 
   /** An output is often gone for seconds before a reducer's new home asks for it. */
-  public void peerLeft(Session peer, long now) {
+  void peerLeft(Session peer, long now) {
     surveyDue =
         surveyDue
             || job.kept.active()
@@ -107,12 +107,12 @@ public final class LostOutputs {
   }
 
   /** These holders are present, but seem to pass no data. */
-  public void doubt(List<Session> holders, long now) {
+  void doubt(List<Session> holders, long now) {
     holders.forEach(holder -> doubted.put(holder, now + StalledFetchDetector.DOUBT_MILLIS));
   }
 
   /** Whoever has taken a copy passes data after all. */
-  public void stored(List<StoredObject> objects) {
+  void stored(List<StoredObject> objects) {
     doubted
         .keySet()
         .removeIf(
@@ -123,7 +123,7 @@ public final class LostOutputs {
   }
 
   /** A leader that was paused can't tell who was in reach meanwhile. */
-  public void restart(long now) {
+  void restart(long now) {
     losses.values().forEach(loss -> loss.since = now);
   }
 
@@ -131,12 +131,12 @@ public final class LostOutputs {
    * A range is about to be gathered afresh, so it needs every run of its band, and has yet to say
    * so.
    */
-  public void allNeeded(int band, long now) {
+  void allNeeded(int band, long now) {
     bandNeededUntil.put(band, now + NEED_LASTS_MILLIS);
   }
 
   /** The same, for every range that has yet to be reduced. */
-  public void neededByOpenRanges(long now) {
+  void neededByOpenRanges(long now) {
     IntStream.range(0, job.winners.reduceTasks())
         .filter(
             range -> job.winners.open(Tasks.reduce(range)) && !job.shuffle.ranges().isMerge(range))
@@ -147,7 +147,7 @@ public final class LostOutputs {
    * A reader could not fetch the map's run for this band. Unless the job trusts that reader, that
    * says nothing about holders that are present.
    */
-  public void wanted(Winner map, int band, boolean trusted, long now) {
+  void wanted(Winner map, int band, boolean trusted, long now) {
     wantedUntil.put(map.getAttempt(), now + NEED_LASTS_MILLIS);
     Loss known = losses.get(map.getAttempt());
     if (trusted && known != null) {
@@ -170,7 +170,7 @@ public final class LostOutputs {
   }
 
   /** Whether this attempt is the task's winner, and its output is out of reach. */
-  public boolean stillLost(TaskName task, long attempt, long now) {
+  boolean stillLost(TaskName task, long attempt, long now) {
     Winner winner = job.winners.of(task);
     if (winner == null || winner.getAttempt() != attempt || readable(winner, now)) {
       return false;
@@ -183,7 +183,7 @@ public final class LostOutputs {
    * Whether all that is missed of this attempt's output has a holder that is back. Its copies count
    * only once the log has that.
    */
-  public boolean isComingBack(long winner, long now) {
+  boolean isComingBack(long winner, long now) {
     Loss loss = losses.get(winner);
     return loss != null
         && !loss.missed.isEmpty()
@@ -192,7 +192,7 @@ public final class LostOutputs {
   }
 
   /** The commit needs every part. */
-  public boolean partsInReach(long now) {
+  boolean partsInReach(long now) {
     boolean all = true;
     for (Winner part : job.winners.parts()) {
       all &= needed(part, 0, now);
@@ -206,17 +206,17 @@ public final class LostOutputs {
     return winner != null && losses.containsKey(winner.getAttempt());
   }
 
-  public boolean any() {
+  boolean any() {
     return !losses.isEmpty();
   }
 
   /** Whether this attempt's output was in reach at the last review, and no reader lacks it. */
-  public boolean recovered(long winner) {
+  boolean recovered(long winner) {
     return !losses.containsKey(winner) && !wantedUntil.containsKey(winner);
   }
 
   /** The absent holders of the outputs that the job is waiting for. */
-  public List<String> awaitedHolders(long now) {
+  List<String> awaitedHolders(long now) {
     return losses.values().stream()
         .filter(loss -> now - loss.since > NEED_LASTS_MILLIS)
         .flatMap(loss -> awayHolders(loss.missed))
@@ -224,11 +224,11 @@ public final class LostOutputs {
         .toList();
   }
 
-  public boolean anyNeeded() {
+  boolean anyNeeded() {
     return losses.values().stream().anyMatch(loss -> !loss.missed.isEmpty());
   }
 
-  public void review(long now) {
+  void review(long now) {
     doubted.values().removeIf(until -> now >= until);
     wantedUntil.values().removeIf(until -> now >= until);
     if (surveyDue && unsurveyed.isEmpty()) {
@@ -257,12 +257,12 @@ public final class LostOutputs {
    *
    * @param slackMillis how long the job's other maps have yet to run
    */
-  public List<TaskName> due(long asOf, long slackMillis) {
+  List<TaskName> due(long asOf, long slackMillis) {
     return due(losses.values().stream(), asOf, slackMillis);
   }
 
   /** The same while holders may still be on their way, which may be all of a leader's time. */
-  public List<TaskName> dueUnderNewLeader(long asOf, long slackMillis) {
+  List<TaskName> dueUnderNewLeader(long asOf, long slackMillis) {
     Stream<Loss> old =
         losses.values().stream()
             .filter(loss -> asOf - loss.since >= MOMENT_MILLIS)

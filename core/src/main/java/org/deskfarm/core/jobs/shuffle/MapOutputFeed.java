@@ -32,7 +32,7 @@ import org.deskfarm.format.wire.Winner;
  * The more readers there are, the rarer the editions, so that each fetches many pieces from a
  * holder at once. A new leader, or a retry, starts a new feed.
  */
-public final class MapOutputFeed {
+final class MapOutputFeed {
   private static final long EDITION_MILLIS_PER_READER = 2;
 
   /** An edition waits for this much, which makes each read from a holder 100 kB or more. */
@@ -79,7 +79,7 @@ public final class MapOutputFeed {
   private long allBytes;
   private long publishedAt = Long.MIN_VALUE / 2;
 
-  public MapOutputFeed(LoggedJob job, SchedulerContext context, int band) {
+  MapOutputFeed(LoggedJob job, SchedulerContext context, int band) {
     this.job = job;
     this.context = context;
     this.band = band;
@@ -87,7 +87,7 @@ public final class MapOutputFeed {
     job.winners.maps().forEach(this::entered);
   }
 
-  public void entered(Winner map) {
+  void entered(Winner map) {
     for (MapOutput run : runs(map)) {
       var listing = new Listing(map, run, new HashSet<>());
       listings.put(run.getDigest(), listing);
@@ -98,7 +98,7 @@ public final class MapOutputFeed {
     }
   }
 
-  public void ousted(Winner map) {
+  void ousted(Winner map) {
     for (MapOutput run : runs(map)) {
       listings.remove(run.getDigest());
       byObject.remove(run.getObject().getId());
@@ -108,7 +108,7 @@ public final class MapOutputFeed {
     }
   }
 
-  public void left(String peer) {
+  void left(String peer) {
     Integer number = numbers.get(peer);
     if (number != null && away.add(peer)) {
       draft.addDeparted(number);
@@ -148,7 +148,7 @@ public final class MapOutputFeed {
    * Takes in the runs that a reader could not fetch, and returns their maps. Hundreds of readers
    * want the same, so those that a trusted one has named since the last tick are left out.
    */
-  public List<Winner> noteWanted(ListMapOutputs request, boolean trusted) {
+  List<Winner> noteWanted(ListMapOutputs request, boolean trusted) {
     List<Winner> maps = new ArrayList<>();
     for (int i = 0; i < request.getWantedCount(); i++) {
       long digest = request.getWanted(i);
@@ -169,7 +169,7 @@ public final class MapOutputFeed {
   }
 
   /** The objects of those runs. */
-  public List<Long> wantedObjects(ListMapOutputs request) {
+  List<Long> wantedObjects(ListMapOutputs request) {
     var objects = new LongArrayList(request.getWantedCount());
     for (int i = 0; i < request.getWantedCount(); i++) {
       Listing listing = listings.get(request.getWanted(i));
@@ -181,8 +181,7 @@ public final class MapOutputFeed {
   }
 
   /** Answers when there is news. A reader that may lack something soon asks again sooner. */
-  public void ask(
-      String peer, ListMapOutputs request, boolean anyLost, Consumer<MapOutputs> answer) {
+  void ask(String peer, ListMapOutputs request, boolean anyLost, Consumer<MapOutputs> answer) {
     boolean wants = request.getWantedCount() > 0;
     long hold =
         Math.clamp(
@@ -196,7 +195,7 @@ public final class MapOutputFeed {
     }
   }
 
-  public void tick() {
+  void tick() {
     noted.clear();
     if (context.store.storming()) {
       reviewSilence();
@@ -215,7 +214,7 @@ public final class MapOutputFeed {
   }
 
   /** The last edition is never held back, since every reduce waits for it. */
-  public void publishIfDue() {
+  void publishIfDue() {
     boolean tiled = job.winners.mapsComplete(band);
     long gap = tiled ? Math.min(gapMillis(), URGENT_MILLIS) : gapMillis();
     boolean runsDue =

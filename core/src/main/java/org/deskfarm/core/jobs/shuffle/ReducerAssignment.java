@@ -14,11 +14,15 @@ import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.layout.Bands;
+import org.deskfarm.core.jobs.layout.RangeSizes;
 import org.deskfarm.core.jobs.state.LoggedJob;
 import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.Band;
@@ -36,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A range that is far larger than the others sets the job's time. So it gets its homes to
  * itself, and has two or three if it is long to do again. All of them reduce it.
  */
-public final class ReducerAssignment {
+final class ReducerAssignment implements Homes {
   private static final long TINY_BYTES = 500_000;
 
   /** Fetched in about a second, which beats waiting for another job's task. */
@@ -88,6 +92,7 @@ public final class ReducerAssignment {
   private final SchedulerContext context;
   private final Bands bands;
   private final RangeSizes sizes;
+  private final BooleanSupplier mayGather;
   private final Map<String, Absence> absences = new LinkedHashMap<>();
   private final Map<Integer, Integer> claims = new HashMap<>();
   private final NavigableSet<Integer> homeless = new TreeSet<>();
@@ -102,16 +107,37 @@ public final class ReducerAssignment {
   private boolean stale = true;
   private long sharedAt = Long.MIN_VALUE;
 
-  public ReducerAssignment(LoggedJob job, SchedulerContext context, Bands bands, RangeSizes sizes) {
+  ReducerAssignment(
+      LoggedJob job,
+      SchedulerContext context,
+      Bands bands,
+      RangeSizes sizes,
+      BooleanSupplier mayGather) {
+    this.mayGather = mayGather;
     this.job = job;
     this.context = context;
     this.bands = bands;
     this.sizes = sizes;
-    review(false);
+    recount(false);
+  }
+
+  @Override
+  public void review(Outlook outlook) {
+    recount(outlook.mapsPending());
+    if (bands.influx.filling() && outlook.farFromItsEnd()) {
+      shareWithNewcomers(outlook.onDuty());
+    }
+    if (job.winners.mapped() > 0 && mayGather.getAsBoolean()) {
+      settle(
+          outlook.fit(),
+          outlook.onDuty().stream()
+              .filter(outlook.shunned().negate())
+              .collect(Collectors.toCollection(LinkedHashSet::new)));
+    }
   }
 
   /** The job has been laid out, or a range has been won or put out. */
-  public void invalidate() {
+  void invalidate() {
     stale = true;
   }
 
@@ -120,7 +146,7 @@ public final class ReducerAssignment {
    *
    * @param patient whether there is still time to wait for absent homes
    */
-  public void review(boolean patient) {
+  void recount(boolean patient) {
     stale |= absences.values().removeIf(absence -> !patient || context.now() >= absence.until);
     if (!stale) {
       return;
@@ -149,7 +175,7 @@ public final class ReducerAssignment {
    * Shares the ranges that have no home that is {@code fit} out between those of the {@code
    * workers} that read their band.
    */
-  public void settle(Set<WorkerState> fit, Set<WorkerState> workers) {
+  private void settle(Set<WorkerState> fit, Set<WorkerState> workers) {
     homes.keySet().stream().filter(worker -> !fit.contains(worker)).toList().forEach(this::evict);
     if (job.kept.hasBase() && !homeless.isEmpty()) {
       settleAtBase(workers);
@@ -168,7 +194,7 @@ public final class ReducerAssignment {
    * Takes from each home what it has far beyond its share, to be settled again. PCs that came in
    * mid-job would otherwise fetch their ranges only after the last map.
    */
-  public void shareWithNewcomers(List<WorkerState> workers) {
+  private void shareWithNewcomers(List<WorkerState> workers) {
     if (job.kept.hasBase() || context.now() < sharedAt + SHARING_MILLIS) {
       return;
     }
@@ -266,7 +292,7 @@ public final class ReducerAssignment {
   }
 
   /** The band has moved, so its ranges need homes on its new floor. */
-  public void moved() {
+  void moved() {
     for (WorkerState worker : List.copyOf(homes.keySet())) {
       if (!at(worker).stream().allMatch(range -> bands.reads(worker, range))) {
         evict(worker);
@@ -275,7 +301,7 @@ public final class ReducerAssignment {
   }
 
   /** Returns whether the peer had an unfinished range. The maps have {@code slackMillis} to run. */
-  public boolean left(WorkerState worker, long slackMillis) {
+  boolean left(WorkerState worker, long slackMillis) {
     List<Integer> ranges = List.copyOf(at(worker));
     boolean hadAny = evict(worker);
     long cost = (long) (ranges.stream().mapToLong(sizes::bytes).sum() / GATHERED_BYTES_PER_MILLI);
@@ -288,7 +314,7 @@ public final class ReducerAssignment {
   }
 
   /** The peer is back. Its ranges are its own again if it {@linkplain #adopt still has them}. */
-  public void joined(WorkerState worker) {
+  void joined(WorkerState worker) {
     Absence absence = absences.remove(worker.name());
     if (absence != null) {
       homeless.addAll(absence.ranges);
@@ -297,7 +323,7 @@ public final class ReducerAssignment {
   }
 
   /** Keeps what a joining peer has gathered, where no other peer has been given it since. */
-  public void adopt(WorkerState worker, List<Integer> ranges) {
+  void adopt(WorkerState worker, List<Integer> ranges) {
     for (int range : ranges) {
       if (homeless.remove(range)) {
         homes.computeIfAbsent(worker, _ -> new TreeSet<>()).add(range);
@@ -316,37 +342,43 @@ public final class ReducerAssignment {
     return hadAny;
   }
 
+  @Override
   public void claim(int range) {
     claims.merge(range, 1, Integer::sum);
   }
 
+  @Override
   public void release(int range) {
     claims.compute(range, (_, count) -> count == null || count == 1 ? null : count - 1);
   }
 
   /** An attempt at the range has succeeded, so it wants no other. */
-  public void reduced(int range) {
+  void reduced(int range) {
     replicated.remove(range);
   }
 
-  /** About how many ranges have neither a winner nor an attempt. */
+  @Override
   public int unclaimed() {
     return Math.max(0, job.shuffle.ranges().count() - job.winners.reduces().size() - claims.size());
   }
 
+  @Override
   public boolean claimed(int range) {
     return claims.containsKey(range);
   }
 
+  @Override
   public boolean isHome(WorkerState worker) {
     return !at(worker).isEmpty();
   }
 
+  @Override
   public boolean contested(int range) {
     return claims.getOrDefault(range, 0) > 1;
   }
 
   /** The largest range that waits for this peer. Those that a merge waits for go first. */
+  @Override
   public @Nullable Integer own(WorkerState worker) {
     return at(worker).stream()
         .filter(range -> claims.getOrDefault(range, 0) < wanted(range))
@@ -357,15 +389,10 @@ public final class ReducerAssignment {
   }
 
   /**
-   * A range that is worth fetching all over again to an idle peer: one that is tiny or has no home,
-   * or whose home seems asleep or is short of slots rather than of bandwidth. Of the homes that
-   * have most waiting, the slowest gives one up.
-   *
-   * @param slow whether a reduce takes so long that even one wave is worth saving
-   * @param delayMillis how much later than an idle peer a home would have reduced one more range
-   * @param anyWillDo whether a range without a home goes to this peer. If not, it waits a moment to
-   *     be {@linkplain #settle settled}.
+   * One that is tiny or has no home, or whose home seems asleep or is short of slots rather than of
+   * bandwidth. Of the homes that have most waiting, the slowest gives one up.
    */
+  @Override
   public @Nullable Integer spare(
       WorkerState idle,
       boolean slow,
@@ -408,11 +435,6 @@ public final class ReducerAssignment {
       noneSpareAt.put(idle.session.floor(), now);
     }
     return longest.isEmpty() ? null : longest.getLast();
-  }
-
-  /** Whether fetching a range across the trunk beats waiting so many waves at its home. */
-  public interface Crossing {
-    boolean worthIt(int range, double waves);
   }
 
   /** With fewer ranges than peers, floors take turns, and so do the machines of a floor. */

@@ -31,11 +31,9 @@ import org.deskfarm.format.wire.TaskName;
  * still too, the fault is with the holders of the runs that neither could fetch, unless another PC
  * can copy those. If it succeeds while nothing moves on the first floor, the fault is that floor's.
  */
-public final class StalledFetchDetector {
+final class StalledFetchDetector {
   /** How long the job does without such PCs before it tries them again. */
-  public static final long DOUBT_MILLIS = 600_000;
-
-  private static final long PATIENCE_MILLIS = 60_000;
+  static final long DOUBT_MILLIS = 600_000;
 
   /** So many PCs of one floor are not ill by chance. */
   private static final int MANY_STUCK = 5;
@@ -75,7 +73,7 @@ public final class StalledFetchDetector {
    * {@code doubt} is told of PCs that have been found to pass no data, and {@code shun} of those
    * that should get no tasks, though their copies still count.
    */
-  public StalledFetchDetector(
+  StalledFetchDetector(
       LoggedJob job,
       SchedulerContext context,
       Consumer<List<Session>> doubt,
@@ -87,16 +85,7 @@ public final class StalledFetchDetector {
     trials = new ControlledTrials(context);
   }
 
-  public static boolean stuck(Attempt attempt, long now) {
-    return (attempt.stage == Stage.FETCHING || attempt.stage == Stage.STORING)
-        && stillMillis(attempt, now) > PATIENCE_MILLIS;
-  }
-
-  private static long stillMillis(Attempt attempt, long now) {
-    return now - Math.max(attempt.advancedAt, attempt.excusedAt);
-  }
-
-  public void wanted(String peer, int band, List<Long> objects) {
+  void wanted(String peer, int band, List<Long> objects) {
     if (!doubtedFloors.isEmpty()) {
       objects.stream().filter(run -> heldOnlyOn(doubtedFloors, run)).forEach(disputed::add);
     }
@@ -113,7 +102,7 @@ public final class StalledFetchDetector {
    *
    * @param excused those that wait for input which no other attempt could get either
    */
-  public List<Attempt> review(Collection<Attempt> attempts, Predicate<Attempt> excused) {
+  List<Attempt> review(Collection<Attempt> attempts, Predicate<Attempt> excused) {
     long now = context.now();
     disputed.removeIf(this::judgeHolders);
     boolean nowhereToStore =
@@ -124,11 +113,11 @@ public final class StalledFetchDetector {
           || excused.test(attempt)
           || (nowhereToStore && attempt.stage == Stage.STORING)) {
         attempt.excusedAt = now;
-      } else if (!attempt.reported && stuck(attempt, now)) {
+      } else if (!attempt.reported && attempt.stuck(now)) {
         byTask.computeIfAbsent(attempt.task, _ -> new ArrayList<>()).add(attempt);
         noteStuck(attempt);
       }
-      if (attempt.task.hasRange() && stillMillis(attempt, now) > PATIENCE_MILLIS / 2) {
+      if (attempt.task.hasRange() && attempt.stillMillis(now) > Attempt.STUCK_MILLIS / 2) {
         wantsOf(attempt).objects.forEach(run -> trials.missed(run, attempt.worker.session));
       }
     }
@@ -149,7 +138,7 @@ public final class StalledFetchDetector {
    * The PCs that the job should do without, now that this attempt has succeeded: those of a floor
    * where its rival is stuck, and has not been the only one.
    */
-  public List<Session> failingFloors(Attempt success, Collection<Attempt> attempts) {
+  List<Session> failingFloors(Attempt success, Collection<Attempt> attempts) {
     stillSince.remove(success.task);
     lastSuccessOn = success.worker.session.floor();
     stuckOn.remove(lastSuccessOn);
@@ -159,7 +148,7 @@ public final class StalledFetchDetector {
     }
     Set<String> floors =
         attempts.stream()
-            .filter(each -> each.task.equals(success.task) && stuck(each, context.now()))
+            .filter(each -> each.task.equals(success.task) && each.stuck(context.now()))
             .map(each -> each.worker.session.floor())
             .filter(floor -> stuckOn.getOrDefault(floor, Set.of()).size() > 1)
             .collect(Collectors.toSet());

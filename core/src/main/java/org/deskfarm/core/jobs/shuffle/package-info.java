@@ -1,2 +1,5 @@
-/** On the leader: a job's key ranges and bands, who gathers them, and where their runs are. */
+/**
+ * On the leader: how a job's runs get from its maps to its reduces. The scheduler sees only {@link
+ * org.deskfarm.core.jobs.shuffle.RunExchange} and {@link org.deskfarm.core.jobs.shuffle.Homes}.
+ */
 package org.deskfarm.core.jobs.shuffle;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.deskfarm.core.jobs.shuffle.SampledKeys;
+import org.deskfarm.core.jobs.layout.SampledKeys;
 import org.deskfarm.format.BoundaryPacking;
 import org.deskfarm.format.KeyRanges;
 import org.deskfarm.format.ObjectIds;

@@ -1,4 +1,4 @@
-package org.deskfarm.core.jobs.shuffle;
+package org.deskfarm.core.jobs.layout;
 
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;

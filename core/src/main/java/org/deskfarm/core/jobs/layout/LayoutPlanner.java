@@ -1,4 +1,4 @@
-package org.deskfarm.core.jobs.shuffle;
+package org.deskfarm.core.jobs.layout;
 
 import static java.util.Objects.requireNonNull;
 
@@ -32,7 +32,7 @@ public final class LayoutPlanner {
   private static final int SAMPLED_SPLITS = 2_000;
 
   /** PCs that haven't come by then can't be woken. */
-  static final long WAKING_MILLIS = 135_000;
+  public static final long WAKING_MILLIS = 135_000;
 
   /** A job waits for them only if it is this many times as long. */
   private static final int WAITS_PER_JOB = 5;

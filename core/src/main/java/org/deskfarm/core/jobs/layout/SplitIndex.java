@@ -1,4 +1,4 @@
-package org.deskfarm.core.jobs.shuffle;
+package org.deskfarm.core.jobs.layout;
 
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;

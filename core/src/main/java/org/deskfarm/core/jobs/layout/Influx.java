@@ -1,4 +1,4 @@
-package org.deskfarm.core.jobs.shuffle;
+package org.deskfarm.core.jobs.layout;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,7 +36,7 @@ public final class Influx {
     return growthOver(FILLING_MILLIS) > NOTABLE_GROWTH;
   }
 
-  boolean waveHasPassed() {
+  public boolean waveHasPassed() {
     return !waveIsToCome
         && growthOver(WAVE_MILLIS) > WAVE_GROWTH
         && growthOver(LULL_MILLIS) < NOTABLE_GROWTH;

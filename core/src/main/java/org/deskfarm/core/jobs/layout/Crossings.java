@@ -1,4 +1,4 @@
-package org.deskfarm.core.jobs.shuffle;
+package org.deskfarm.core.jobs.layout;
 
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,4 +1,4 @@
-package org.deskfarm.core.jobs.shuffle;
+package org.deskfarm.core.jobs.layout;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.deskfarm.core.jobs.state.LoggedJob;
@@ -50,7 +50,7 @@ public final class RangeSizes {
         : (long) ((double) seen.getLong(range) / all * band.getRanges() * mean());
   }
 
-  long mean() {
+  public long mean() {
     return job.history.shuffleBytes() / Math.max(1, job.shuffle.ranges().count());
   }
 }

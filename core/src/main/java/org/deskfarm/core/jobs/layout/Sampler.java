@@ -1,4 +1,4 @@
-package org.deskfarm.core.jobs.shuffle;
+package org.deskfarm.core.jobs.layout;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;

@@ -1,0 +1,262 @@
+package org.deskfarm.core.jobs.shuffle;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.deskfarm.core.env.Refused;
+import org.deskfarm.core.jobs.cluster.Attempt;
+import org.deskfarm.core.jobs.cluster.SchedulerContext;
+import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.layout.Bands;
+import org.deskfarm.core.jobs.layout.RangeSizes;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.roster.Session;
+import org.deskfarm.core.transfer.FetchPlanner;
+import org.deskfarm.format.wire.AttemptDone;
+import org.deskfarm.format.wire.Gather;
+import org.deskfarm.format.wire.ListMapOutputs;
+import org.deskfarm.format.wire.MapOutputs;
+import org.deskfarm.format.wire.Refusal;
+import org.deskfarm.format.wire.Stage;
+import org.deskfarm.format.wire.TaskName;
+import org.deskfarm.format.wire.Winner;
+
+/** Maps store three copies of their runs, and each range's home gathers its pieces of them. */
+final class GatheredExchange implements RunExchange {
+  private final LoggedJob job;
+  private final SchedulerContext context;
+  private final Bands bands;
+  private final Crew crew;
+  private final BaseWait baseWait;
+  private final ReducerAssignment homes;
+  private final LostOutputs losses;
+  private final LiveCopies liveCopies;
+  private final StalledFetchDetector stalledFetches;
+  private final BaseReach base;
+  private final List<MapOutputFeed> feeds = new ArrayList<>();
+
+  GatheredExchange(
+      LoggedJob job, SchedulerContext context, Bands bands, RangeSizes sizes, Crew crew) {
+    this.job = job;
+    this.context = context;
+    this.bands = bands;
+    this.crew = crew;
+    baseWait = new BaseWait(job, context, bands.influx);
+    homes = new ReducerAssignment(job, context, bands, sizes, baseWait::mayGather);
+    losses =
+        new LostOutputs(job, context.store, peer -> context.sessionManager.session(peer) != null);
+    liveCopies = new LiveCopies(context.loop, job, context.store);
+    stalledFetches = new StalledFetchDetector(job, context, this::doWithout, this::shun);
+    base = new BaseReach(job, context, losses);
+    openFeeds();
+  }
+
+  @Override
+  public void laidOut() {
+    homes.invalidate();
+    homes.recount(false);
+    openFeeds();
+  }
+
+  @Override
+  public void bandMoved() {
+    homes.moved();
+  }
+
+  @Override
+  public void close() {
+    liveCopies.close();
+  }
+
+  @Override
+  public void entered(Winner winner) {
+    changed(winner.getTask());
+    feeds.forEach(feed -> feed.entered(winner));
+    liveCopies.entered(winner);
+  }
+
+  @Override
+  public void ousted(Winner winner) {
+    changed(winner.getTask());
+    feeds.forEach(feed -> feed.ousted(winner));
+    liveCopies.ousted(winner);
+  }
+
+  @Override
+  public List<String> placeFor(WorkerState writer) {
+    return job.shuffle.floors().stream().map(zone -> bands.zones.floorFor(zone, writer)).toList();
+  }
+
+  @Override
+  public Homes homes() {
+    return homes;
+  }
+
+  @Override
+  public void answer(String reader, ListMapOutputs request, Consumer<MapOutputs> answer) {
+    if (request.getBand() < 0 || request.getBand() >= feeds.size()) {
+      throw new Refused(Refusal.Reason.NOT_FOUND, "the job has no band " + request.getBand());
+    }
+    MapOutputFeed feed = feeds.get(request.getBand());
+    boolean trusted = crew.trusted(reader, context.now());
+    feed.noteWanted(request, trusted)
+        .forEach(winner -> losses.wanted(winner, request.getBand(), trusted, context.now()));
+    if (request.getWantedCount() >= FetchPlanner.MOST_WANTED) {
+      losses.allNeeded(request.getBand(), context.now());
+    }
+    stalledFetches.wanted(reader, request.getBand(), feed.wantedObjects(request));
+    feed.ask(reader, request, losses.any(), answer);
+  }
+
+  @Override
+  public void publish() {
+    feeds.forEach(MapOutputFeed::tick);
+  }
+
+  @Override
+  public void judged() {
+    feeds.forEach(MapOutputFeed::publishIfDue);
+  }
+
+  @Override
+  public void joined(WorkerState worker) {
+    homes.joined(worker);
+  }
+
+  @Override
+  public void gathered(WorkerState worker, Gather gather) {
+    homes.adopt(worker, gather.getRangesList());
+  }
+
+  @Override
+  public void left(WorkerState worker, long slackMillis) {
+    if (homes.left(worker, slackMillis)) {
+      losses.neededByOpenRanges(context.now());
+    }
+  }
+
+  @Override
+  public void holderLeft(Session peer) {
+    losses.peerLeft(peer, context.now());
+    feeds.forEach(feed -> feed.left(peer.name()));
+  }
+
+  @Override
+  public void advanced(Attempt attempt) {
+    base.advanced(attempt);
+  }
+
+  @Override
+  public void succeeded(Attempt attempt, AttemptDone done, Collection<Attempt> running) {
+    if (attempt.task.hasRange()) {
+      homes.reduced(attempt.task.getRange());
+    }
+    base.advanced(attempt);
+    losses.stored(done.getStoredList());
+    doWithout(stalledFetches.failingFloors(attempt, running));
+  }
+
+  @Override
+  public void gaveUp(Attempt attempt) {
+    base.gaveUp(attempt);
+  }
+
+  @Override
+  public void review(boolean blind) {
+    long now = context.now();
+    if (blind) {
+      losses.restart(now);
+    }
+    losses.review(now);
+    baseWait.review(now);
+  }
+
+  @Override
+  public List<TaskName> lost(long asOf, long slackMillis) {
+    return context.sessionManager.settled()
+        ? losses.due(asOf, slackMillis)
+        : losses.dueUnderNewLeader(asOf, slackMillis);
+  }
+
+  @Override
+  public boolean stillLost(TaskName task, long attempt) {
+    return losses.stillLost(task, attempt, context.now());
+  }
+
+  @Override
+  public boolean isComingBack(long winner) {
+    return losses.isComingBack(winner, context.now());
+  }
+
+  @Override
+  public boolean recovered(long winner) {
+    return losses.recovered(winner);
+  }
+
+  @Override
+  public boolean partsInReach() {
+    return losses.partsInReach(context.now());
+  }
+
+  @Override
+  public boolean baseLost() {
+    return base.lost();
+  }
+
+  @Override
+  public boolean awaitsWokenPcs() {
+    return baseWait.waits();
+  }
+
+  @Override
+  public List<String> awaitedHolders() {
+    List<String> holders = losses.awaitedHolders(context.now());
+    return holders.isEmpty() ? base.awaitedHolders() : holders;
+  }
+
+  @Override
+  public Predicate<Attempt> excused() {
+    boolean anyLost = losses.anyNeeded();
+    return each ->
+        each.task.hasRange()
+            && each.stage == Stage.FETCHING
+            && (anyLost
+                || !job.winners.mapsComplete(job.shuffle.bandOf(each.task.getRange()).getNumber()));
+  }
+
+  @Override
+  public List<Attempt> stalled(Collection<Attempt> running, Predicate<Attempt> excused) {
+    return stalledFetches.review(running, excused);
+  }
+
+  private void changed(TaskName task) {
+    if (task.hasRange()) {
+      homes.invalidate();
+    }
+  }
+
+  private void openFeeds() {
+    if (job.shuffle.laidOut() && job.spec.getReducers() > 0) {
+      job.shuffle
+          .bands()
+          .forEach(band -> feeds.add(new MapOutputFeed(job, context, band.getNumber())));
+    }
+  }
+
+  /** These PCs answer, but pass no data. */
+  private void doWithout(List<Session> failing) {
+    if (!failing.isEmpty()) {
+      losses.doubt(failing, context.now());
+      shun(failing);
+    }
+  }
+
+  private void shun(List<Session> peers) {
+    crew.distrust(
+        peers.stream().map(Session::name).collect(Collectors.toSet()),
+        context.now() + StalledFetchDetector.DOUBT_MILLIS);
+  }
+}
