@@ -1,5 +1,6 @@
 """Checks an answer that is too large to compare whole: by its totals, and by a sample of its lines."""
 
+import hashlib
 import json
 import subprocess
 import tempfile
@@ -8,6 +9,9 @@ from pathlib import Path
 
 from harness import oracle
 from harness.tools import ROOT, java, output_of
+
+# What `expect` prints for the beds at full size, which takes it 10 CPU s for each GB.
+EXPECTED = ROOT / "bench/fleet-expected.json"
 
 
 def with_generator(options: Namespace, source: Path) -> list[str]:
@@ -29,7 +33,19 @@ def expect(options: Namespace) -> None:
         sums = output_of(*adder(options), "claims", round(options.gb * 1000) * 10**6, 1, temporary)
         oracle.write(oracle.risk_sql(Path(temporary)), Path(temporary, "answer"))
         lines = [line for part in Path(temporary, "answer").iterdir() for line in part.read_text().splitlines()]
-    print(json.dumps({"totals": totals([sums]), "sample": sorted(lines)}))
+    print(json.dumps({f"{options.gb:g}": summary([sums], lines)}))
+
+
+def summary(sums: list[str], sample: list[str]) -> dict[str, object]:
+    digest = hashlib.sha256("\n".join(sorted(sample)).encode()).hexdigest()
+    return {"totals": totals(sums), "sampled_lines": len(sample), "sample_sha256": digest}
+
+
+def expected(options: Namespace) -> object:
+    known = json.loads((options.expected or EXPECTED).read_text())
+    if f"{options.gb:g}" not in known:
+        raise SystemExit(f"the answer for {options.gb:g} GB is not known: give `expect`'s output as --expected")
+    return known[f"{options.gb:g}"]
 
 
 def add_up(options: Namespace, reader: list[object]) -> list[str]:
@@ -42,6 +58,5 @@ def add_up(options: Namespace, reader: list[object]) -> list[str]:
 
 
 def is_right(options: Namespace, shares: list[list[str]]) -> bool:
-    sample = sorted(line for share in shares for line in share[:-1])
-    found = {"totals": totals([share[-1] for share in shares]), "sample": sample}
-    return bool(found == json.loads(options.expected.read_text()))
+    sample = [line for share in shares for line in share[:-1]]
+    return summary([share[-1] for share in shares], sample) == expected(options)

@@ -4,7 +4,7 @@ import shutil
 from argparse import Namespace
 from collections.abc import Callable
 
-from . import answer, client, layout, machine
+from . import answer, client, faults, layout, machine
 from .lockstep import Lockstep
 
 SMALL_INPUT = "/small"
@@ -35,6 +35,14 @@ class Fleet:
     def start_everyone(self) -> None:
         self.steps.on_pcs(lambda: machine.start(self.options))
         self.steps.on_client(lambda: client.await_everyone(self.options, self.lost_peers()))
+
+    def keep_errors(self) -> dict[str, int]:
+        """Gives the client the stack traces that peers have logged since the last call, and counts them."""
+        errors = [error for each in self.steps.on_pcs(lambda: faults.new_errors(self.options)) for error in each]
+        if errors:
+            with (self.options.records / "errors.txt").open("a") as file:
+                file.writelines(errors)
+        return {"errors": len(errors), "halts": sum(faults.HALT in error for error in errors)}
 
     def share_profile(self) -> None:
         admin = self.options.folder / "admin"
@@ -77,6 +85,8 @@ def load(options: Namespace) -> None:
     steps.on_client(lambda: client.generate(own))
     steps.on_client(lambda: layout.ask(own, "gen", "claims", SMALL_INPUT, "--remote", "--size", "200MB"))
     steps.on_client(lambda: client.await_protection(own))
+    errors = fleet.keep_errors()
+    steps.on_client(lambda: print("{errors} errors were logged, and {halts} peers halted".format(**errors)))
 
 
 def stop(options: Namespace) -> None:

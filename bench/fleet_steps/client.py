@@ -12,9 +12,7 @@ from harness.tools import output_of
 from . import layout, machine
 
 FOUNDER = "founder"
-MAPS_PER_GB = 45
-REDUCERS_PER_GB = 2
-GATHERING_SECONDS = 90
+GATHERING_SECONDS = 180
 PARITY_SECONDS = 600
 
 
@@ -64,8 +62,8 @@ def await_protection(options: Namespace) -> None:
     print(f"{left} chunks unprotected {time.time() - stored:.0f} s later", flush=True)
 
 
-def shape(options: Namespace) -> list[object]:
-    return ["--maps", round(MAPS_PER_GB * options.gb), "--reducers", round(REDUCERS_PER_GB * options.gb)]
+def explain(options: Namespace, job: object) -> Any:
+    return json.loads(layout.ask(options, "--timeout", GATHERING_SECONDS, "job", "explain", job, "--json"))
 
 
 def risk(options: Namespace, source: str, output: str, *more: object) -> dict[str, Any]:

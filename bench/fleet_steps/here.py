@@ -9,18 +9,16 @@ from harness.tools import ROOT
 
 from . import table
 
-TRUNK_BITS_PER_PEER = 5e6
-
 
 def measure(options: Namespace) -> None:
     office = Office(isolate(lambda: None), options.count, 2, capped=False)
     machines = office.scratch / "machines"
     machines.write_text("".join(f"pc{pc} {office.floor(pc)}\n" for pc in office.pcs))
-    trunk = TRUNK_BITS_PER_PEER * options.count * options.peers_each
     shared = [
-        *("--builds", options.builds, "--installed", office.scratch / "builds", "--expected", options.expected),
-        *("--machines", machines, "--client", "master", "--trunk", trunk),
-        *("--gb", options.gb, "--peers-each", options.peers_each),
+        *("--builds", options.builds, "--installed", office.scratch / "builds"),
+        *(["--expected", options.expected] if options.expected else []),
+        *("--machines", machines, "--client", "master", "--trunk", options.trunk, "--bed", options.bed),
+        *("--gb", options.gb, "--peers-each", options.peers_each, "--slots", options.slots),
     ]
 
     def begin(host: str, prefix: list[str], step: str) -> subprocess.Popen[bytes]:
@@ -29,7 +27,7 @@ def measure(options: Namespace) -> None:
         return subprocess.Popen([*prefix, *map(str, words)])
 
     for step in options.steps:
-        rate = 100e9 if "load" in step else trunk
+        rate = 100e9 if "load" in step else options.trunk
         for floor in (0, 1):
             run(f"tc qdisc replace dev trunk{floor} root tbf rate {rate:.0f}bit burst 256kb latency 50ms")
         begun = [begin("master", [], step), *(begin(f"pc{pc}", office.on(pc), step) for pc in office.pcs)]

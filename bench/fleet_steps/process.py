@@ -26,7 +26,10 @@ class Process:
         self.file.write_text(f"{pid} {started(pid)}")
 
     def pid(self) -> int | None:
-        pid, _, start = (self.file.read_text() if self.file.exists() else "").partition(" ")
+        try:
+            pid, _, start = self.file.read_text().partition(" ")
+        except FileNotFoundError:
+            return None
         return int(pid) if start and start == started(int(pid)) else None
 
     def signal(self, which: signal.Signals) -> None:
@@ -34,7 +37,7 @@ class Process:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(pid, which)
             if which == signal.SIGKILL:
-                self.file.unlink()
+                self.file.unlink(missing_ok=True)
 
 
 def stat(pid: int) -> list[str]:

@@ -11,7 +11,7 @@ from harness.hadoop import DATA_NODE, NAME_NODE, SHELL, HdfsSetup, install, sett
 from harness.spark import HEAP_MB_PER_SLOT, MASTER, SparkSetup
 from harness.tools import ROOT, output_of, wait_until
 
-from . import answer, client, layout, table
+from . import answer, layout, sizes, table
 from .bed import Fleet
 from .process import Process
 
@@ -69,8 +69,8 @@ class Rival:
 
     def run(self) -> None:
         options, steps, hosts = self.options, self.steps, self.fleet.living()
-        sizes = {"heap": HEAP_MB_PER_SLOT * SLOTS, "reducers": round(client.REDUCERS_PER_GB * options.gb)}
-        values = settings("spark/spark.properties", master=options.client, **sizes)
+        filled = {"heap": HEAP_MB_PER_SLOT * SLOTS, "reducers": sizes.reducers(options)}
+        values = settings("spark/spark.properties", master=options.client, **filled)
         values |= settings("spark/two-floors.properties") | dict(each.split("=", 1) for each in options.set)
         spark = SparkSetup(self.folder, self.hdfs, values)
         named = ["env", f"SPARK_LOCAL_HOSTNAME={options.host}"]

@@ -20,16 +20,14 @@ def line(cells: Iterable[object]) -> str:
 def usage(samples: list[dict[str, float]], leader: str) -> dict[str, Any]:
     """Adds up what the machines measured during a run."""
 
-    def total(prefix: str) -> float:
-        return sum(count for sample in samples for name, count in sample.items() if name.startswith(prefix))
+    def total(name: str) -> float:
+        return sum(sample.get(name, 0) for sample in samples)
 
-    own = [sample for sample in samples if f"cpu {leader}" in sample]
     return {
-        "cpu": [total(name) for name in ("workers", "cpu ", "machine")],
+        "cpu": [total(name) for name in ("workers", "peers", "machine")],
         "connections": round(total("connections") / 2),
         "across_bytes": total("across"),
-        "leader_cores": max((each[f"cpu {leader}"] / (each["time"] - each["since"]) for each in own), default=0),
-        "leader_mb": max((each.get(f"memory {leader}", 0) for each in own), default=0),
+        "leader_mb": max((each.get(f"memory {leader}", 0) for each in samples), default=0),
     }
 
 
@@ -49,7 +47,9 @@ def row(run: dict[str, Any]) -> dict[str, object]:
         "GB: shuffle, across, repair": figures(sizes),
         "Maps; run again": f"{run['maps']}; {run['finished_maps_rerun']}" if "maps" in run else "",
         "Leader changes": run.get("leader_changes", ""),
-        "Last leader: peak cores, MB": f"{run['leader_cores']:.2f}, {run['leader_mb']}" if metered else "",
+        "Last leader's MB": run.get("leader_mb", ""),
+        "Departures": run.get("departures", ""),
+        "Errors logged; halts": f"{run['errors']}; {run['halts']}" if "errors" in run else "",
         "Machines": run["machines"],
         "Answer": run.get("answer", f"digest {run.get('output_digest')}"[:15]),
         "Small jobs: alone; beside": "; ".join(figures(run[key]) for key in run if key.startswith("small_")),

@@ -1,5 +1,6 @@
 """One timed run: the departures, the job and the check."""
 
+import gzip
 import json
 import random
 import re
@@ -10,14 +11,15 @@ from argparse import ArgumentTypeError, Namespace
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from harness.storm import Event, Storm
+from harness.storm import RETURNS, Event, Storm
 
-from . import client, layout, machine, meter, table
+from . import answer, client, layout, machine, meter, sizes, table, where
 from .bed import SMALL_INPUT, Fleet
 
-SHAPES = r"cold|warm-up|calm|small|exodus|sleepers|storm-\d+"
+SHAPES = r"cold|warm-up|calm|defaults|small|exodus|sleepers|killed-leader|frozen-leader|storm-\d+"
 LEAVING_SHARE = 0.3
 NAP_SECONDS = 90
+LEADER_FALLS_AT = 0.4
 SMALL_JOBS = 10
 SETTLING_SECONDS = 3
 
@@ -29,6 +31,7 @@ def shape(text: str) -> str:
 
 
 def play(options: Namespace) -> None:
+    answer.expected(options)
     fleet = Fleet(options)
     for name in options.shapes:
         if name == "cold":
@@ -41,8 +44,9 @@ def play(options: Namespace) -> None:
 
 def run(fleet: Fleet, name: str) -> None:
     options, steps = fleet.options, fleet.steps
-    events = departures(name, layout.peer_count(options), steps.on_client(lambda: calm_seconds(fleet)))
-    before = steps.on_client(lambda: client.status(options)["repair_bytes"])
+    repaired, leader = steps.on_client(lambda: standing(options))
+    events = departures(name, layout.peer_count(options), steps.on_client(lambda: calm_seconds(fleet)), int(leader))
+    job = {"small": with_small_jobs, "defaults": with_defaults}.get(name, big_job)
     began, over = time.time(), threading.Event()
     output = steps.on_client(lambda: f"/risk/{round(began)}")
     with ThreadPoolExecutor() as pool:
@@ -50,30 +54,42 @@ def run(fleet: Fleet, name: str) -> None:
             if not steps.is_client:
                 pool.submit(machine.play, options, events, began, over)
                 samples = pool.submit(meter.record, options, over)
-            record = steps.on_client(lambda: (with_small_jobs if name == "small" else big_job)(options, output))
+            record: dict[str, Any] = steps.on_client(lambda: job(options, output))
         finally:
             over.set()
-        usage = [sample for each in steps.on_pcs(lambda: samples.result()) for sample in each]
+    record |= fleet.keep_errors()
     fleet.start_everyone()
+    repaired_now, last_leader = steps.on_client(lambda: standing(options))
+    leaders = [leader, last_leader]
+    usage = [sample for each in steps.on_pcs(lambda: meter.only_for(leaders, samples.result())) for sample in each]
 
     def reader(parts: range) -> list[object]:
         return [*layout.as_admin(options), "cat", *(f"{output}/part-{part:05}" for part in parts)]
 
     def measured() -> dict[str, Any]:
-        now = client.status(options)
-        (options.records / f"samples-{round(began)}.json").write_text(json.dumps(usage))
-        return table.usage(usage, now["leader"]) | {"repair_bytes": now["repair_bytes"] - before}
+        with gzip.open(options.records / f"samples-{round(began)}.json.gz", "wt") as file:
+            json.dump(usage, file)
+        record["explained"] = client.explain(options, record["id"])
+        return record | table.usage(usage, last_leader) | where.measured(record, usage, leaders)
 
-    record |= steps.on_client(measured) | {"build": options.build, "run": name, "machines": len(fleet.living())}
+    record = steps.on_client(measured) | {"build": options.build, "run": name, "machines": len(fleet.living())}
+    record["repair_bytes"] = repaired_now - repaired
+    ended = record["start"] + record["client_seconds"] - began
+    record["departures"] = len({peer for at, peer, what in events if at < ended and what not in RETURNS})
     try:
         if record["state"] == "committed":
             if name != "warm-up" and not steps.on_client(lambda: repeats_right_answer(fleet, name, record)):
-                record["answer"] = fleet.verdict(round(client.REDUCERS_PER_GB * options.gb), reader)
+                record["answer"] = fleet.verdict(record["reducers"], reader)
             steps.on_client(lambda: layout.ask(options, "rm", "-r", "--purge", "/risk"))
     finally:
         if steps.is_client:
             layout.note(fleet.results, record)
             print(table.line(table.row(record).values()), flush=True)
+
+
+def standing(options: Namespace) -> tuple[int, str]:
+    status = client.status(options)
+    return status["repair_bytes"], status["leader"]
 
 
 def earlier(fleet: Fleet) -> list[dict[str, Any]]:
@@ -92,15 +108,17 @@ def calm_seconds(fleet: Fleet) -> float:
     return float(statistics.median(calm or [0]))
 
 
-def departures(name: str, peers: int, calm: float) -> list[Event]:
+def departures(name: str, peers: int, calm: float, leader: int) -> list[Event]:
     """Every machine works the same ones out."""
     kind, _, seed = name.partition("-")
-    if kind not in ("storm", "exodus", "sleepers"):
+    if kind not in ("storm", "exodus", "sleepers", "killed", "frozen"):
         return []
     if not calm:
         raise SystemExit(f"{name} needs a calm run before it")
     if kind == "storm":
         return Storm(peers, calm, int(seed)).with_deadlines()
+    if kind in ("killed", "frozen"):
+        return [Event(LEADER_FALLS_AT * calm, leader, "crash" if kind == "killed" else "sleep")]
     draw = random.Random(1)
     leavers = {peer: calm * draw.uniform(0.25, 0.5) for peer in draw.sample(range(peers), round(LEAVING_SHARE * peers))}
     steps = [(0, "crash")] if kind == "exodus" else [(0, "sleep"), (NAP_SECONDS, "wake")]
@@ -108,7 +126,11 @@ def departures(name: str, peers: int, calm: float) -> list[Event]:
 
 
 def big_job(options: Namespace, output: str) -> dict[str, Any]:
-    return client.risk(options, "/claims", output, *client.shape(options), *options.job_option)
+    return client.risk(options, "/claims", output, *sizes.job_options(options), *options.job_option)
+
+
+def with_defaults(options: Namespace, output: str) -> dict[str, Any]:
+    return client.risk(options, "/claims", output, *options.job_option)
 
 
 def with_small_jobs(options: Namespace, output: str) -> dict[str, Any]:
