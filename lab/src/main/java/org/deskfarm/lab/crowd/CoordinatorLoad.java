@@ -1,7 +1,6 @@
 package org.deskfarm.lab.crowd;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,19 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.deskfarm.format.wire.ClusterStatus;
-import org.deskfarm.format.wire.Contact;
-import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
-import org.deskfarm.format.wire.Presence;
-import org.deskfarm.net.Authority;
 
 /** What {@code bench/coordinator} runs: real seats under a crowd of stand-ins. Linux only. */
 public final class CoordinatorLoad {
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
   private static final Duration MINUTE = Duration.ofMinutes(1);
   private static final int COMPANY_REDUCERS = 10_000;
   private static final int REDUCERS = 400;
@@ -33,28 +26,16 @@ public final class CoordinatorLoad {
     void run() throws IOException, InterruptedException;
   }
 
+  private final Bed bed;
   private final SeatHosts hosts;
   private final Crowd crowd;
   private final Operator operator;
 
-  private CoordinatorLoad(
-      Path launcher, Path folder, Workplace workplace, int hostCount, int peers, List<String> cores)
-      throws IOException, InterruptedException {
-    var authority = Authority.create();
-    List<Contact> contacts =
-        IntStream.range(0, hostCount)
-            .mapToObj(
-                number ->
-                    SeatHosts.contact(folder, "host" + number, number)
-                        .setFloor(workplace.floor(number))
-                        .build())
-            .toList();
-    crowd = new Crowd(authority, folder, peers, workplace);
-    hosts =
-        new SeatHosts(launcher, folder, authority, cores, contacts, SeededHistory.snapshot(folder));
-    Runtime.getRuntime().addShutdownHook(new Thread(hosts::close));
-
-    operator = new Operator(authority, hosts.contacts);
+  private CoordinatorLoad(Bed bed) {
+    this.bed = bed;
+    hosts = bed.hosts;
+    crowd = bed.crowd;
+    operator = bed.operator;
   }
 
   /**
@@ -69,12 +50,13 @@ public final class CoordinatorLoad {
     int trials = Integer.parseInt(arguments[6]);
     var load =
         new CoordinatorLoad(
-            Path.of(arguments[0]),
-            Path.of(arguments[1]),
-            workplace,
-            Integer.parseInt(arguments[3]),
-            peers,
-            List.of(arguments).subList(7, arguments.length));
+            new Bed(
+                Path.of(arguments[0]),
+                Path.of(arguments[1]),
+                workplace,
+                Integer.parseInt(arguments[3]),
+                peers,
+                List.of(arguments).subList(7, arguments.length)));
     load.operator.keepRenaming();
     System.out.println(
         "                              seconds  leader's:       longest  longest   peak MB, "
@@ -86,7 +68,7 @@ public final class CoordinatorLoad {
       load.company(trials);
       return;
     }
-    load.awaitPresent(0);
+    load.bed.awaitPresent(0);
     if (peers > 0) {
       load.office(objects);
     }
@@ -102,7 +84,7 @@ public final class CoordinatorLoad {
   /** Leaders are killed and frozen in turn, while a job reads the whole history. */
   private void company(int failovers) throws IOException, InterruptedException {
     measure("the seats load", operator::awaitCommit);
-    measure(crowd.size + " join", () -> arrive(crowd.size, MINUTE.dividedBy(4)));
+    measure(crowd.size + " join", () -> bed.arrive(crowd.size, MINUTE.dividedBy(4)));
     measure("calm", () -> Thread.sleep(MINUTE.dividedBy(4)));
     var job = new AtomicLong();
     measure(
@@ -127,17 +109,19 @@ public final class CoordinatorLoad {
 
   private void office(long objects) throws IOException, InterruptedException {
     int most = crowd.size * 3 / 4;
-    measure(crowd.size + " join", () -> arrive(crowd.size, MINUTE.dividedBy(2)));
+    measure(crowd.size + " join", () -> bed.arrive(crowd.size, MINUTE.dividedBy(2)));
     measure("puts", () -> fill(objects));
     System.out.println(operator.status().getObjects() + " objects");
     measure("the half minute after", () -> Thread.sleep(MINUTE.dividedBy(2)));
     measure("calm", () -> Thread.sleep(MINUTE.dividedBy(2)));
     measure("pause", () -> pause(true));
     measure("resume", () -> pause(false));
-    measure(Operator.CHUNKS_PER_PUT + " maps", () -> runJob());
-    measure(most + " leave", () -> spread(most, MINUTE, crowd::crash));
+    measure(
+        Operator.CHUNKS_PER_PUT + " maps",
+        () -> operator.runJob("/claims/0", Operator.CHUNKS_PER_PUT, REDUCERS));
+    measure(most + " leave", () -> Bed.spread(most, MINUTE, crowd::crash));
     IntStream.range(0, most).forEach(peer -> crowd.tell(new Note(Note.Kind.LOSE_AN_OBJECT, peer)));
-    measure(most + " rejoin", () -> arrive(most, MINUTE));
+    measure(most + " rejoin", () -> bed.arrive(most, MINUTE));
   }
 
   private void fill(long objects) throws IOException, InterruptedException {
@@ -147,24 +131,12 @@ public final class CoordinatorLoad {
     }
   }
 
-  private void runJob() throws IOException, InterruptedException {
-    long job = operator.submit("/claims/0", Operator.CHUNKS_PER_PUT, REDUCERS);
-    if (operator.follow(job, PATIENCE).getState() != JobState.COMMITTED) {
-      throw new IOException("the job did not end in " + PATIENCE.toSeconds() + " s");
-    }
-  }
-
   private void pause(boolean paused) throws IOException, InterruptedException {
     operator.setPolicy(paused);
-    await(
+    bed.await(
         status ->
             status.getPeersList().stream().filter(peer -> peer.getInfo().getSlots() > 0).count()
                 == (paused ? 0 : crowd.size));
-  }
-
-  private void arrive(int peers, Duration span) throws IOException, InterruptedException {
-    spread(peers, span, crowd::start);
-    awaitPresent(0);
   }
 
   /** The step ends when the seats are full again and everyone is back. */
@@ -178,11 +150,11 @@ public final class CoordinatorLoad {
           } else {
             hosts.kill(leader);
           }
-          awaitPresent(1);
+          bed.awaitPresent(1);
         });
     hosts.kill(leader);
     hosts.start(leader);
-    awaitPresent(0);
+    bed.awaitPresent(0);
     Thread.sleep(crowd.size == 0 ? Duration.ofSeconds(3) : Duration.ofSeconds(15));
   }
 
@@ -200,42 +172,11 @@ public final class CoordinatorLoad {
           for (String seat : lost) {
             hosts.kill(seat);
           }
-          await(
+          bed.await(
               status ->
                   status.getSeatsCount() == hosts.seats()
                       && Collections.disjoint(status.getSeatsList(), lost));
         });
-  }
-
-  private void awaitPresent(int missing) throws IOException, InterruptedException {
-    int expected = hosts.contacts.size() + crowd.running();
-    await(
-        status ->
-            status.getSeatsCount() == hosts.seats()
-                && status.getPeersList().stream()
-                        .filter(peer -> peer.getPresence() == Presence.PRESENT)
-                        .count()
-                    == expected - missing);
-  }
-
-  private void await(Predicate<ClusterStatus> done) throws IOException, InterruptedException {
-    long start = System.nanoTime();
-    while (!done.test(operator.status())) {
-      if (System.nanoTime() - start > PATIENCE.toNanos()) {
-        throw new IOException("the cluster did not settle in " + PATIENCE.toSeconds() + " s");
-      }
-      // The status lists every peer, so asking for it is itself a load.
-      Thread.sleep(250 + crowd.size / 4);
-    }
-  }
-
-  private static void spread(int peers, Duration span, IntConsumer visit)
-      throws InterruptedException {
-    long start = System.nanoTime();
-    for (int number = 0; number < peers; number++) {
-      NANOSECONDS.sleep(start + span.toNanos() * number / peers - System.nanoTime());
-      visit.accept(number);
-    }
   }
 
   /** The CPU time is that of the process which leads at the end. */
@@ -246,8 +187,7 @@ public final class CoordinatorLoad {
     hosts.contacts.forEach(host -> logs.put(host.getName(), hosts.watch(host.getName())));
     hosts.peakMegabytes();
     operator.longestWaitMillis();
-    crowd.brokenSessions.reset();
-    crowd.inventories.reset();
+    var _ = crowd.tallies.take();
     long start = System.nanoTime();
     step.run();
     operator.awaitCommit();
@@ -264,8 +204,8 @@ public final class CoordinatorLoad {
         log.longestCollectionMillis(),
         hosts.peakMegabytes(),
         operator.longestWaitMillis(),
-        crowd.brokenSessions.sum(),
-        crowd.inventories.sum(),
+        crowd.tallies.get(Tallies.BROKEN_SESSIONS),
+        crowd.tallies.get(Tallies.INVENTORIES),
         leader);
   }
 }

@@ -5,20 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import org.deskfarm.net.Authority;
 
 /** Thousands of {@link StandIn}s, known by their numbers, in as many {@link Room}s as they need. */
 final class Crowd {
   final int size;
-  final LongAdder brokenSessions = new LongAdder();
-  final LongAdder inventories = new LongAdder();
+  final Tallies tallies = new Tallies();
   private final List<PrintWriter> rooms = new ArrayList<>();
   private final BitSet running = new BitSet();
 
@@ -39,9 +36,9 @@ final class Crowd {
                   "-XX:TieredStopAtLevel=1",
                   "-XX:+UseSerialGC",
                   "-XX:+UseTransparentHugePages",
-                  "-Xms1500m",
+                  "-Xms800m",
                   "-Xmn100m",
-                  "-Xmx1500m",
+                  "-Xmx800m",
                   "-cp",
                   System.getProperty("java.class.path"),
                   Room.class.getName(),
@@ -82,18 +79,6 @@ final class Crowd {
   }
 
   private void listen(BufferedReader pipe) {
-    try {
-      Note.readAll(
-          pipe,
-          note -> {
-            switch (note.kind()) {
-              case SESSION_BROKE -> brokenSessions.increment();
-              case INVENTORY_LISTED -> inventories.increment();
-              default -> tell(note);
-            }
-          });
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    pipe.lines().filter(line -> !tallies.addLine(line)).map(Note::parse).forEach(this::tell);
   }
 }

@@ -148,6 +148,15 @@ final class Operator {
     return ask(JobRequest.newBuilder().setSubmit(submit)).getJob();
   }
 
+  /** Returns once it has committed. */
+  JobStatus runJob(String input, int maps, int reducers) throws IOException, InterruptedException {
+    JobStatus status = follow(submit(input, maps, reducers), Bed.PATIENCE);
+    if (status.getState() != JobState.COMMITTED) {
+      throw new IOException("the job did not end in " + Bed.PATIENCE.toSeconds() + " s: " + status);
+    }
+    return status;
+  }
+
   /** Until it has committed, or for so long at most. */
   JobStatus follow(long job, Duration longest) throws IOException, InterruptedException {
     long end = System.nanoTime() + longest.toNanos();

@@ -28,13 +28,9 @@ import org.deskfarm.lab.pc.ModelTasks;
 
 /** Tasks that take time, and ask and tell the leader what real ones do, but compute nothing. */
 final class PretendWork extends ModelTasks<PretendWork.Cursor> {
-  /** A task takes from this long to three times as long. */
-  private static final long LEAST_TASK_MILLIS = 2_000;
-
-  /** A large map takes longer. At this pace 20,000 slots map 250 TB in ten minutes. */
-  private static final long BYTES_PER_MILLI = 21_000;
 
   private static final long PAUSE_MILLIS = 150;
+  private static final long STORE_MILLIS = 100;
   private static final long PATIENCE_MILLIS = 30_000;
   private static final int OUTPUT_BYTES = 3_000_000;
 
@@ -80,16 +76,7 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
         ticket.moved(gatherer(task.getJob(), order.getBand()).question.getFrom());
         loop.after(PAUSE_MILLIS, this::start);
       } else {
-        long bytes =
-            order.getName().getSample()
-                ? 0
-                : task.getMap().getSplitsList().stream()
-                    .mapToLong(split -> split.getChunks(0).getLength())
-                    .sum();
-        long millis =
-            Math.max(
-                bytes / BYTES_PER_MILLI,
-                loop.random().nextLong(LEAST_TASK_MILLIS, 3 * LEAST_TASK_MILLIS));
+        long millis = self.workplace.taskMillis(task, loop.random());
         ticket.ready(() -> compute(0, millis));
       }
     }
@@ -105,18 +92,23 @@ final class PretendWork extends ModelTasks<PretendWork.Cursor> {
       }
       if (spent < millis) {
         ticket.progress((double) spent / millis, "");
-        loop.after(PAUSE_MILLIS, () -> compute(spent + PAUSE_MILLIS, millis));
+        long step = Math.min(PAUSE_MILLIS, millis - spent);
+        loop.after(step, () -> compute(spent + step, millis));
       } else {
         ticket.computed();
         done.getTimesBuilder().setRunMillis(millis);
         TaskOutput output = output(order);
         done.getResultBuilder().setOutput(output);
-        store(OutputPlace.of(order, output, self.info.getContact().getFloor()));
+        var objects = OutputPlace.of(order, output, self.info.getContact().getFloor());
+        loop.after(STORE_MILLIS, () -> store(objects));
       }
     }
 
     private void store(List<OutputPlace> objects) {
       if (done.getStoredCount() == objects.size()) {
+        if (!over && !order.getName().getSample()) {
+          Room.count(order.getTask().hasReduce() ? Tallies.REDUCES : Tallies.MAPS, 1);
+        }
         close(done);
         return;
       }

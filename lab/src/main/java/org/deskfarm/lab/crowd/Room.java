@@ -5,19 +5,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.core.env.Identity;
+import org.deskfarm.core.env.Loop;
 import org.deskfarm.format.wire.Contact;
 import org.deskfarm.net.Authority;
 import org.deskfarm.net.EventLoop;
 
 /** A process of {@link StandIn}s. It obeys {@link Note}s until its standard input ends. */
 public final class Room {
-  /** Each may come to have a socket to every host of a seat, and a process has 20,000 files. */
-  static final int SIZE = 1_000;
+  /**
+   * Each may come to have sockets to the seats and to dozens of others, and a process has 20,000
+   * files.
+   */
+  static final int SIZE = 500;
+
+  private static final long TELLING_MILLIS = 20;
+  private static final PrintWriter OUT = new PrintWriter(System.out, false, UTF_8);
+  private static final Tallies UNTOLD = new Tallies();
 
   private Room() {}
 
@@ -29,22 +38,34 @@ public final class Room {
 
     List<Contact> seed = List.of(SeatHosts.contact(folder, "host0", 0).build());
     var loop = new EventLoop();
+    var workplace = Workplace.valueOf(arguments[2]);
     List<StandIn> peers = new ArrayList<>();
     for (int number = first; number < first + SIZE; number++) {
       String name = StandIn.PREFIX + number;
       var credentials = authority.issue(new Identity(Identity.Role.PEER, name));
-      peers.add(
-          new StandIn(Workplace.valueOf(arguments[2]).describe(folder, number), credentials, loop));
+      peers.add(new StandIn(workplace, workplace.describe(folder, number), credentials, loop));
       SeededHistory.fill(peers.getLast().objects, name, folder);
     }
     System.out.println("ready");
-    Note.readAll(
-        new BufferedReader(new InputStreamReader(System.in, UTF_8)),
-        note -> obey(note, peers.get(note.peer() - first), seed));
+    loop.execute(() -> keepTelling(loop));
+    new BufferedReader(new InputStreamReader(System.in, UTF_8))
+        .lines()
+        .map(Note::parse)
+        .forEach(note -> obey(note, peers.get(note.peer() - first), seed));
   }
 
   static void tell(Note note) {
-    System.out.println(note.line());
+    OUT.println(note.line());
+  }
+
+  static void count(String what, long more) {
+    UNTOLD.add(what, more);
+  }
+
+  private static void keepTelling(Loop loop) {
+    UNTOLD.takeLines().forEach(OUT::println);
+    OUT.flush();
+    loop.after(TELLING_MILLIS, () -> keepTelling(loop));
   }
 
   private static void obey(Note note, StandIn peer, List<Contact> seed) {
@@ -54,7 +75,6 @@ public final class Room {
         case CRASH -> peer.crash();
         case LOSE_AN_OBJECT -> peer.loseAnObject();
         case WRITE -> peer.receive(note.object(), note.size());
-        case SESSION_BROKE, INVENTORY_LISTED -> throw new IllegalArgumentException(note.line());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.deskfarm.core.env.Identity;
 import org.deskfarm.core.quorum.raft.StoredSeat;
 import org.deskfarm.format.wire.Contact;
@@ -163,6 +165,36 @@ final class SeatHosts implements AutoCloseable {
 
   double cpuSeconds(String name) {
     return process(name).info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+  }
+
+  /** For how long the thread on which the host decides has run, and has waited for a core. */
+  record ThreadTime(long runningNanos, long waitingNanos) {}
+
+  /** Gives zeros once the host has ended. */
+  Supplier<ThreadTime> decidingThread(String name) throws IOException {
+    try (Stream<Path> threads =
+        Files.list(Path.of("/proc", Long.toString(process(name).pid()), "task"))) {
+      Path figures =
+          threads
+              .filter(thread -> read(thread.resolve("comm")).equals("loop"))
+              .findFirst()
+              .orElseThrow()
+              .resolve("schedstat");
+      return () -> {
+        String[] words = read(figures).split(" ", -1);
+        return words.length < 2
+            ? new ThreadTime(0, 0)
+            : new ThreadTime(Long.parseLong(words[0]), Long.parseLong(words[1]));
+      };
+    }
+  }
+
+  private static String read(Path ofThread) {
+    try {
+      return Files.readString(ofThread).strip();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /** What the host logs from now on. */

@@ -11,11 +11,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.deskfarm.core.coordinator.Coordinator;
@@ -25,6 +26,7 @@ import org.deskfarm.core.store.state.ParityGroup;
 import org.deskfarm.core.store.state.PeerRecord;
 import org.deskfarm.core.store.tags.TagDigests;
 import org.deskfarm.format.ObjectIds;
+import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.AddChunks;
 import org.deskfarm.format.wire.BeginPut;
 import org.deskfarm.format.wire.CatalogueCopy;
@@ -41,7 +43,7 @@ import org.deskfarm.net.EventLoop;
 
 /**
  * A stored history, made up in a minute where its puts would take hours. Every chunk has its copies
- * in turn in each site, its parity and its tags.
+ * in turn in each zone, its parity and its tags.
  */
 public final class SeededHistory {
   private static final String FOLDER = "history";
@@ -55,31 +57,39 @@ public final class SeededHistory {
   private final Coordinator coordinator = new Coordinator(new EventLoop());
   private final Catalogue catalogue = coordinator.catalogue();
   private final RandomGenerator random = new SplittableRandom(1);
-  private final List<IntList> desktopsBySite =
-      Stream.<IntList>generate(IntArrayList::new).limit(Workplace.SITES).toList();
+  private final List<IntList> desktopsByZone;
 
-  private SeededHistory(Path run, int peers, long objects) {
+  private SeededHistory(Path run, Workplace workplace, int peers, long chunks) {
+    desktopsByZone = Stream.<IntList>generate(IntArrayList::new).limit(workplace.zones()).toList();
     for (int number = 0; number < peers; number++) {
-      PeerInfo info = Workplace.COMPANY.describe(run, number);
+      PeerInfo info = workplace.describe(run, number);
       apply(StoreRecord.newBuilder().setJoined(info));
       if (!info.getStoresNothing()) {
-        desktopsBySite.get(number % Workplace.SITES).add(number);
+        desktopsByZone.get(workplace.zone(number)).add(number);
       }
     }
     // The folder that the operator renames.
     apply(
         StoreRecord.newBuilder()
             .setCommitPut(CommitPut.newBuilder().setLease(begin("/0")).addEmptyFolders("")));
-    for (int file = 0; catalogue.objects.count() < objects; file++) {
-      protect(put("/claims/" + file));
+    for (long done = 0; done < chunks; done += CHUNKS_PER_FILE) {
+      int count = (int) Math.min(CHUNKS_PER_FILE, chunks - done);
+      protect(put("/claims/" + done / CHUNKS_PER_FILE, count), count);
     }
   }
 
-  /** Takes the folder of the run that is to begin with it, and how many stand-ins and objects. */
+  /**
+   * Takes the folder of the run that is to begin with it, the workplace, and how many stand-ins and
+   * chunks.
+   */
   public static void main(String[] arguments) throws IOException {
     Path run = Path.of(arguments[0]);
     var history =
-        new SeededHistory(run, Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]));
+        new SeededHistory(
+            run,
+            Workplace.valueOf(arguments[1]),
+            Integer.parseInt(arguments[2]),
+            Long.parseLong(arguments[3]));
     history.writeDisks(run);
     try (var out = Files.newOutputStream(run.resolve(FOLDER, SNAPSHOT))) {
       CatalogueCopy.newBuilder().addAllParts(history.coordinator.snapshot()).build().writeTo(out);
@@ -109,6 +119,9 @@ public final class SeededHistory {
 
   static void fill(ObjectDisk disk, String peer, Path folder) throws IOException {
     Path file = folder.resolve(FOLDER, peer);
+    if (!Files.exists(file)) {
+      return;
+    }
 
     for (ByteBuffer held = ByteBuffer.wrap(Files.readAllBytes(file)); held.hasRemaining(); ) {
       long object = held.getLong();
@@ -121,12 +134,12 @@ public final class SeededHistory {
   }
 
   /** Returns the id of its first chunk. */
-  private long put(String path) {
+  private long put(String path, int chunks) {
     int lease = begin(path);
     var add = AddChunks.newBuilder().setLease(lease);
     long offset = 0;
     long line = 1;
-    for (int i = 0; i < CHUNKS_PER_FILE; i++) {
+    for (int i = 0; i < chunks; i++) {
       PutChunk.Builder put = add.addChunksBuilder();
       int length = DEFAULT_CHUNK_SIZE - random.nextInt(SPREAD);
       put.getChunkBuilder()
@@ -137,7 +150,11 @@ public final class SeededHistory {
           .getObjectBuilder()
           .setId(ObjectIds.first(lease) + i)
           .setSize(Operator.CHUNK_BYTES - random.nextInt(SPREAD * 1_000));
-      IntStream.range(0, Workplace.SITES).forEach(site -> put.addCopies(anyCopyIn(site)));
+      Set<Copy> copies = new LinkedHashSet<>();
+      while (copies.size() < Replication.COPIES) {
+        copies.add(anyCopyIn(i + copies.size()));
+      }
+      put.addAllCopies(copies);
       offset += length;
       line += LINES_PER_CHUNK + random.nextInt(SPREAD);
     }
@@ -156,9 +173,9 @@ public final class SeededHistory {
     return apply(StoreRecord.newBuilder().setBeginPut(begin)).getPutBegun().getLease();
   }
 
-  private void protect(long first) {
+  private void protect(long first, int chunks) {
     apply(ParityPlanner.nextPlan(catalogue));
-    LongStream.range(first, first + CHUNKS_PER_FILE)
+    LongStream.range(first, first + chunks)
         .mapToObj(catalogue.objects::group)
         .filter(Objects::nonNull)
         .distinct()
@@ -166,8 +183,7 @@ public final class SeededHistory {
         .forEach(
             id -> {
               while (catalogue.objects.copies(id) < catalogue.holdings.wantedCopies(id)) {
-                Copy holder =
-                    anyCopyIn(Math.floorMod(id + catalogue.objects.copies(id), Workplace.SITES));
+                Copy holder = anyCopyIn(id + catalogue.objects.copies(id));
                 apply(
                     StoreRecord.newBuilder()
                         .setCopies(CopiesChanged.newBuilder().setHolder(holder).addGained(id)));
@@ -175,8 +191,8 @@ public final class SeededHistory {
             });
   }
 
-  private Copy anyCopyIn(int site) {
-    IntList desktops = desktopsBySite.get(site);
+  private Copy anyCopyIn(long turn) {
+    IntList desktops = desktopsByZone.get(Math.floorMod(turn, desktopsByZone.size()));
     return StandIn.copyAt(desktops.getInt(random.nextInt(desktops.size())));
   }
 

@@ -33,6 +33,7 @@ final class StandIn implements Directory.Memory {
 
   private static final long DISK_BYTES = 150_000_000_000L;
 
+  final Workplace workplace;
   final PeerInfo info;
   final ObjectDisk objects;
   private final Credentials credentials;
@@ -40,7 +41,8 @@ final class StandIn implements Directory.Memory {
   private volatile Seating remembered = Seating.getDefaultInstance();
   private @Nullable Stay stay;
 
-  StandIn(PeerInfo info, Credentials credentials, Loop sharedLoop) {
+  StandIn(Workplace workplace, PeerInfo info, Credentials credentials, Loop sharedLoop) {
+    this.workplace = workplace;
     this.info = info;
     objects =
         new ObjectDisk(
@@ -111,15 +113,15 @@ final class StandIn implements Directory.Memory {
     Stay(List<Contact> seeds) throws IOException {
       super(objects);
       transport = new Transport(credentials, this);
-      var directory = new Directory(this, transport, StandIn.this, seeds);
-      var caller = new Caller(this, transport, directory);
+      var network = new CountedNetwork(transport);
+      var directory = new Directory(this, network, StandIn.this, seeds);
+      var caller = new Caller(this, network, directory);
       var work = new PretendWork(StandIn.this, this, caller);
       var none = new NoSeatFiles();
       node =
-          new Node(
-              info, directory, caller, new Node.Ports(this, transport, none, none, this, work));
+          new Node(info, directory, caller, new Node.Ports(this, network, none, none, this, work));
       node.followPolicy(0, (policy, _) -> follow(new OfficePolicy(policy), directory.size()));
-      transport.receiveWith(node);
+      transport.receiveWith(CountedNetwork.passingTo(node));
       // The leader admits only a peer that it can call back.
       transport.listen(info.getContact().getHost(), info.getContact().getPort());
       execute(node::start);
@@ -133,7 +135,7 @@ final class StandIn implements Directory.Memory {
     @Override
     protected void tell(StoreEvent.Builder event) {
       if (event.hasInventory()) {
-        Room.tell(new Note(Note.Kind.INVENTORY_LISTED, numberOf(info.getContact())));
+        Room.count(Tallies.INVENTORIES, 1);
       }
       node.tell(event.build());
     }
@@ -150,7 +152,7 @@ final class StandIn implements Directory.Memory {
 
     @Override
     public void sessionEnded() {
-      Room.tell(new Note(Note.Kind.SESSION_BROKE, numberOf(info.getContact())));
+      Room.count(Tallies.BROKEN_SESSIONS, 1);
     }
 
     @Override

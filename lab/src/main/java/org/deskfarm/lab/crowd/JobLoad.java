@@ -1,0 +1,115 @@
+package org.deskfarm.lab.crowd;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/**
+ * What {@code bench/coordinator job} runs: whole jobs on stand-ins, and what each costs the leader.
+ */
+public final class JobLoad {
+  private enum Fate {
+    CALM,
+    KILLED,
+    FROZEN
+  }
+
+  /** As in 800 GB of the risk job. */
+  private static final double MAPS_PER_RANGE = 22.5;
+
+  /** The leader is lost when this part of the maps is stored. */
+  private static final double FATEFUL_SHARE = 0.3;
+
+  private static final Duration ARRIVAL_PER_PEER = Duration.ofMillis(3);
+  private static final Duration REST = Duration.ofSeconds(5);
+
+  private final Bed bed;
+  private final int maps;
+
+  private JobLoad(Bed bed, int maps) {
+    this.bed = bed;
+    this.maps = maps;
+  }
+
+  /**
+   * Takes deskfarm's launcher, the folder of a {@link SeededHistory} with a chunk for each map, the
+   * workplace, how many real peers, stand-ins and maps, and then the leader's fate in each job.
+   */
+  public static void main(String[] arguments)
+      throws IOException, InterruptedException, ExecutionException {
+    var bed =
+        new Bed(
+            Path.of(arguments[0]),
+            Path.of(arguments[1]),
+            Workplace.valueOf(arguments[2]),
+            Integer.parseInt(arguments[3]),
+            Integer.parseInt(arguments[4]),
+            List.of());
+    var load = new JobLoad(bed, Integer.parseInt(arguments[5]));
+    bed.awaitPresent(0);
+    bed.arrive(bed.crowd.size, ARRIVAL_PER_PEER.multipliedBy(bed.crowd.size));
+    load.rest();
+    System.out.println(JobMeter.HEADING);
+    for (String fate : List.of(arguments).subList(6, arguments.length)) {
+      load.play(Fate.valueOf(fate.toUpperCase(Locale.ROOT)));
+    }
+  }
+
+  private void rest() throws IOException, InterruptedException {
+    String leader = bed.operator.status().getLeader();
+    System.out.println("All are present, under " + leader);
+    Thread.sleep(REST);
+    var thread = bed.hosts.decidingThread(leader);
+    long before = thread.get().runningNanos();
+    Thread.sleep(REST);
+    System.out.printf(
+        "With no job, the leader's thread runs for %.1f%% of the time%n",
+        100.0 * (thread.get().runningNanos() - before) / REST.toNanos());
+  }
+
+  private void play(Fate fate) throws IOException, InterruptedException, ExecutionException {
+    String leader = bed.operator.status().getLeader();
+    var meter = new JobMeter(bed);
+    var _ = bed.crowd.tallies.take();
+    meter.sample();
+    meter.ledFrom(0, leader);
+    var job =
+        new FutureTask<>(() -> bed.operator.runJob("/claims", maps, (int) (maps / MAPS_PER_RANGE)));
+    Thread.ofPlatform().daemon().start(job);
+    int lostAt = 0;
+    while (!job.isDone()) {
+      Thread.sleep(JobMeter.SAMPLE_MILLIS);
+      meter.sample();
+      if (fate != Fate.CALM
+          && lostAt == 0
+          && bed.crowd.tallies.get(Tallies.MAPS) >= FATEFUL_SHARE * maps) {
+        lostAt = meter.latest();
+        if (fate == Fate.KILLED) {
+          bed.hosts.kill(leader);
+        } else {
+          bed.hosts.freeze(leader);
+        }
+      }
+    }
+    var _ = job.get();
+    Map<String, Long> counts = bed.crowd.tallies.take();
+    if (lostAt > 0) {
+      meter.ledFrom(lostAt, bed.operator.status().getLeader());
+    }
+    System.out.println(meter.row(fate.name().toLowerCase(Locale.ROOT) + " " + leader, maps));
+    System.out.println("  " + counts);
+    if (lostAt > 0) {
+      bed.hosts.kill(leader);
+      bed.hosts.start(leader);
+      bed.awaitPresent(0);
+      // The peers connect to the next heirs over this long.
+      Thread.sleep(ARRIVAL_PER_PEER.multipliedBy(bed.crowd.size));
+    }
+    Thread.sleep(REST);
+  }
+}
