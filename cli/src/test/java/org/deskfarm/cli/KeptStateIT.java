@@ -1,54 +1,16 @@
 package org.deskfarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
-import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.deskfarm.core.env.Releases;
 import org.deskfarm.format.schema.Judgements;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What each release left on a cluster's disks, kept by {@code tools/keep-state}, opens whole. */
-final class KeptStateIT {
-
-  @TempDir Path folder;
-
-  /** Two clusters from one archive have the same keys and addresses, and would join each other. */
-  private FileChannel turn;
-
-  @AfterEach
-  void endTurn() throws IOException {
-    if (turn != null) {
-      turn.close();
-    }
-  }
-
-  /**
-   * What this release kept is for later ones: its office has switched, and its maps still count.
-   */
-  static List<Path> archives() throws IOException {
-    String own = "deskfarm-" + Releases.own().getVersion();
-    try (Stream<Path> files = Files.list(Path.of("src/test/kept").toAbsolutePath())) {
-      return files.filter(each -> !each.getFileName().toString().startsWith(own)).sorted().toList();
-    }
-  }
-
-  /** Their seats' logs differ in length, and that of peer 0 ends with entries that no other has. */
-  static List<Path> powerCuts() throws IOException {
-    return archives().stream()
-        .filter(each -> each.toString().endsWith("-power-cut.tar.gz"))
-        .toList();
-  }
+final class KeptStateIT extends KeptCluster {
 
   @ParameterizedTest
   @MethodSource("archives")
@@ -106,39 +68,6 @@ final class KeptStateIT {
       } else {
         requireJudgedAgain(farm, "/files/claims");
       }
-    }
-  }
-
-  @ParameterizedTest
-  @MethodSource("powerCuts")
-  void aRecoveryOpensTheOneLogThatIsLeft(Path archive) throws Exception {
-    try (var farm = new Farm(folder, unpack(archive))) {
-      recoverWithout(farm, "[1-7]/seat 0/seat/catalogue-copy");
-      requireFiles(farm);
-      requireLastChange(farm);
-    }
-  }
-
-  /** The keeper was made a member before the last change. Those of 0.1.0 lagged much further. */
-  @ParameterizedTest
-  @MethodSource("powerCuts")
-  void aRecoveryOpensAKeepersCopy(Path archive) throws Exception {
-    assumeThat(archive.toString()).doesNotContain("0.1.0");
-    try (var farm = new Farm(folder, unpack(archive))) {
-      recoverWithout(farm, "*/seat/log");
-
-      if (!archive.toString().contains("0.2.0")) {
-        var found = new StringBuilder();
-        for (String name : List.of("/last-change", "/moved-*")) {
-          found
-              .append(farm.run("cat", name).out())
-              .append(farm.run("cat", "/recovered" + name).out());
-        }
-        assertThat(found.toString().strip())
-            .as("the last put, which has tags")
-            .isEqualTo(expected("last-change"));
-      }
-      requireFiles(farm);
     }
   }
 
@@ -212,51 +141,5 @@ final class KeptStateIT {
     assertThat(farm.ok("admin", "backup", "expected/backup", "--prune").err())
         .contains(" 0 B copied");
     assertThat(folder.resolve("expected/backup/catalogues").toFile().list()).hasSize(1);
-  }
-
-  private void recoverWithout(Farm farm, String destroyed) throws Exception {
-    tool("sh", "-c", "cd cluster/peers && rm -rf " + destroyed);
-    farm.launchAll();
-    Farm.eventually(
-        "all answer",
-        () -> farm.run("admin", "recover", "--dry-run").out().contains("8 peers answered"));
-    farm.ok("admin", "recover");
-  }
-
-  /** Returns the number of peers. */
-  private int unpack(Path archive) throws Exception {
-    Path lock = Path.of(System.getProperty("java.io.tmpdir"), archive.getFileName() + ".lock");
-    turn = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    var _ = turn.lock();
-    tool("tar", "-xzf", archive);
-    try (Stream<Path> peers = Files.list(folder.resolve("cluster/peers"))) {
-      return (int) peers.count();
-    }
-  }
-
-  private void requireLastChange(Farm farm) throws Exception {
-    if (Files.exists(folder.resolve("expected/last-change"))) {
-      assertThat(farm.ok("cat", "/last-change").out().strip()).isEqualTo(expected("last-change"));
-    }
-  }
-
-  private void requireFiles(Farm farm) throws Exception {
-    farm.ok("trash", "restore", "/trashed.txt");
-    for (String name : List.of("files", "risk", "trashed.txt")) {
-      farm.ok("get", "/" + name, name);
-      tool("diff", "-r", "expected/" + name, name);
-    }
-    assertThat(farm.ok("fsck", "--json").number("corrupt")).isZero();
-    assertThat(farm.ok("user", "list").out()).contains("analyst").doesNotContain("former");
-    assertThat(farm.ok("admin", "changes").out()).containsPattern("revoke.*former");
-    assertThat(farm.ok("job", "list").out()).containsPattern("committed.*nightly");
-  }
-
-  private String expected(String name) throws IOException {
-    return Files.readString(folder.resolve("expected").resolve(name)).strip();
-  }
-
-  private void tool(String program, Object... arguments) throws Exception {
-    new Deskfarm(Path.of(program), folder, Map.of(), arguments).await().expect(0);
   }
 }
