@@ -52,7 +52,7 @@ public final class FedRows {
     return of(table, table.getColumnsList(), List.of(wholeFiles));
   }
 
-  static List<String> of(QueryTable table, List<SqlColumn> columns, List<Source> sources)
+  public static List<String> of(QueryTable table, List<SqlColumn> columns, List<Source> sources)
       throws IOException {
     List<String> lines = new ArrayList<>();
     RowBlock block = RowBlock.of(columns);

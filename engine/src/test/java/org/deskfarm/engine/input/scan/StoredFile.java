@@ -27,6 +27,11 @@ public record StoredFile(Manifest manifest, List<Extent> extents) {
 
   /** Packs all the objects into one local file. */
   public static StoredFile put(Path folder, byte[] content, int chunkSize) throws IOException {
+    return put(folder, content, chunkSize, 1);
+  }
+
+  public static StoredFile put(Path folder, byte[] content, int chunkSize, long firstId)
+      throws IOException {
     Path file = folder.resolve("objects");
     Files.deleteIfExists(file);
     var manifest = Manifest.newBuilder().setKey(KEY);
@@ -36,7 +41,7 @@ public record StoredFile(Manifest manifest, List<Extent> extents) {
           new ChunkCutter(
               chunkSize,
               cut -> {
-                long id = 1L + extents.size();
+                long id = firstId + extents.size();
                 var object = new ObjectBuffer(256);
                 Chunk chunk = cut.seal(id, KEY.toByteArray(), object);
                 cut.release();
