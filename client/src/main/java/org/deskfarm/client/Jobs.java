@@ -187,6 +187,12 @@ public final class Jobs {
     return watch(job, 0);
   }
 
+  /** The same, with a running job's phases as they are just now. */
+  public JobStatus explain(long job) throws Unreachable, InterruptedException {
+    var watch = WatchJob.newBuilder().setJob(job).setExplain(true);
+    return ask(JobRequest.newBuilder().setWatch(watch)).getStatus();
+  }
+
   /** Of the job that wrote this folder. */
   public JobStatus statusOf(String output) throws Unreachable, InterruptedException {
     var watch = WatchJob.newBuilder().setOutput(output);

@@ -3,6 +3,7 @@ package org.deskfarm.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -92,6 +93,11 @@ public final class EventLoop implements Loop, AutoCloseable {
   public int starvedPercent() {
     stalls.keepWatching();
     return stalls.starvedPercent();
+  }
+
+  @Override
+  public long cpuMicros() {
+    return NANOSECONDS.toMicros(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
   }
 
   @Override

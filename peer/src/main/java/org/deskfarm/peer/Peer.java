@@ -37,6 +37,7 @@ import org.deskfarm.peer.seat.Bookmark;
 import org.deskfarm.peer.seat.CopyFile;
 import org.deskfarm.peer.seat.SeatFiles;
 import org.deskfarm.peer.seat.SeatKeys;
+import org.deskfarm.peer.tasks.PcSensors;
 import org.deskfarm.peer.tasks.PieceMemory;
 import org.deskfarm.peer.tasks.TaskHost;
 import org.deskfarm.peer.tasks.Tools;
@@ -127,19 +128,21 @@ public final class Peer implements Closeable {
     var directory = new Directory(loop, transport, memory, config.peers());
     var caller = new Caller(loop, transport, directory);
     var requests = new BlockingRequests(loop, caller, directory, REQUEST_PATIENCE);
+    var sensors = new PcSensors(storage.syncs());
     var tools =
         new Tools(
             config.contact(),
             loop,
-            requests,
-            storage.transfers(requests),
+            sensors.timed(requests),
+            storage.transfers(sensors.timed(requests)),
             storage,
             workers,
             PieceMemory.ofThisPc(allowed.memoryBytes()),
             folder.resolve(SCRATCH),
             confines ? modes::restore : () -> {});
     var copy = new CopyFile(folder.resolve(SEAT), loop, credentials);
-    var ports = new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools));
+    var ports =
+        new Node.Ports(loop, transport, seatFiles, copy, storage, new TaskHost(tools, sensors));
     var started = new Node(describe(config, alarm, allowed, storage), directory, caller, ports);
     started.wakeOthersWith(alarm::ring);
     started.followPolicy(

@@ -92,7 +92,7 @@ final class DashboardData implements Server.Source {
 
   @Override
   public JsonElement story(long id) throws IOException, InterruptedException {
-    JobStatus job = cluster.jobs().status(id);
+    JobStatus job = cluster.jobs().explain(id);
     try {
       boolean failed = job.getState() == JobState.FAILED;
       return JobStory.of(job, failed ? cluster.jobs().logs(id) : List.of());

@@ -42,7 +42,7 @@ final class Server implements AutoCloseable {
   private static final String TIMELINE = "timeline/";
   private static final String STORY = "story/";
   private static final List<String> SCRIPTS =
-      List.of("page.js", "text.js", "floors.js", "timeline.js");
+      List.of("page.js", "text.js", "floors.js", "phases.js", "timeline.js");
   private static final Map<String, String> HEADERS =
       Map.of(
           "Content-Security-Policy",

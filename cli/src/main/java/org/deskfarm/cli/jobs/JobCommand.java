@@ -133,14 +133,14 @@ public final class JobCommand extends Subcommand {
   void explain(@Parameters(paramLabel = "ID|REMOTE") String which, @Mixin JsonOption format)
       throws IOException, InterruptedException {
     JobStatus job = find(which);
-    format.print(terminal(), () -> JobJson.of(job), () -> new Explanation(job));
+    format.print(terminal(), () -> ExplanationJson.of(job), () -> new Explanation(job));
   }
 
   private JobStatus find(String which) throws IOException, InterruptedException {
     boolean id = which.matches("\\d{1,18}");
     require(id || which.startsWith("/"), "'" + which + "' is neither a job's id nor a store path");
     try (Cluster cluster = connect()) {
-      return id ? cluster.jobs().status(Long.parseLong(which)) : cluster.jobs().statusOf(which);
+      return id ? cluster.jobs().explain(Long.parseLong(which)) : cluster.jobs().statusOf(which);
     }
   }
 }

@@ -1,6 +1,7 @@
 // Reads the cluster over and over, and fills in the page.
 
 import {showFloors} from './floors.js';
+import {phaseTable} from './phases.js';
 import {byId, bytes, count, duration, element, escaped, fill, meter, number, sum, write} from './text.js';
 import {showTimeline} from './timeline.js';
 
@@ -214,7 +215,7 @@ function showJobs() {
   if (queued(job)) story.push(element('p', 'warn', 'It is waiting for slots that other jobs have.'));
   if (told?.id === job.id) {
     if (told.last_words) story.push(element('pre', 'tail', told.last_words));
-    story.push(element('p', 'note', `Phases: ${told.phases.join(' · ')}`));
+    story.push(...phaseTable(told));
     story.push(...told.findings.filter(line => !line.startsWith('Stalled')).map(line => element('p', 'note', line)));
   }
   fill(byId('story'), ...story);

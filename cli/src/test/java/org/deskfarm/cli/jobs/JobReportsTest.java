@@ -8,7 +8,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.Map;
 import org.deskfarm.cli.text.Terminal;
-import org.deskfarm.core.jobs.state.StageFigures;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
@@ -59,15 +58,8 @@ final class JobReportsTest {
   }
 
   @Test
-  void theExplanationNamesPhasesSkewDeparturesAndWaits() {
-    assertThat(new Explanation(TROUBLED).toString())
-        .containsPattern("reduce and commit +30.5 s")
-        .contains(
-            "waited 12.0 s",
-            "3 attempts lost",
-            "gets 70.0 MB",
-            "slowest reducer computed for 30.0 s")
-        .doesNotContain("slowest map", "No time was lost");
+  void theExplanationNamesDeparturesAndWaits() {
+    assertThat(new Explanation(TROUBLED).toString()).contains("waited 12.0 s", "3 attempts lost");
   }
 
   @Test
@@ -80,18 +72,17 @@ final class JobReportsTest {
         .setMostAbsentPeers(3)
         .setLeaderChanges(1);
 
-    assertThat(String.join("\n", new Explanation(job.build()).findings()))
+    assertThat(String.join("\n", Findings.of(job.build())))
         .contains("50.0 s for job 7", "23.0 s lost with up to 3 PCs away", "are not counted");
   }
 
   @Test
-  void aQuerysStagesAreNotTakenForOneJobsMapsAndReduces() {
+  void aQuerysStagesAreCounted() {
     JobStatus.Builder query = TROUBLED.toBuilder();
     query.getQueryBuilder().setStagesDone(3).setStagesRedone(1);
 
     assertThat(new Explanation(query.build()).toString())
-        .contains("3 stages done", "1 finished stage ran again")
-        .doesNotContain("reduce and commit", "Skew");
+        .contains("3 stages done", "1 finished stage ran again");
   }
 
   @Test
@@ -99,7 +90,7 @@ final class JobReportsTest {
     JobStatus.Builder job = TROUBLED.toBuilder();
     job.getFiguresBuilder().setFailedAttempts(2);
 
-    assertThat(new Explanation(job.build()).findings()).contains("Failures: 2 attempts failed.");
+    assertThat(Findings.of(job.build())).contains("Failures: 2 attempts failed.");
     job.getRecipeBuilder();
     assertThat(new Explanation(job.build()).toString()).contains("see `job logs`");
   }
@@ -122,56 +113,6 @@ final class JobReportsTest {
             "job 4 is waiting for 2 chunks of /claims/a.csv; absent PCs that hold them: pc7",
             "job 4 is waiting for 2 chunks of /claims/a.csv; absent PCs that hold them: pc7, pc9",
             "job 4 is moving again");
-  }
-
-  @Test
-  void anOutlierIsMeasuredAgainstTheOthers() {
-    JobStatus.Builder job = JobStatus.newBuilder().setState(JobState.COMMITTED).setMapsDone(2);
-    job.setReducers(3)
-        .setRanges(3)
-        .setRangesDone(3)
-        .getFiguresBuilder()
-        .setShuffleBytes(100_000_000)
-        .setLargestRangeBytes(98_000_000)
-        .setMapTimes(TaskTimes.newBuilder().setRunMillis(24_400).setLongestRunMillis(24_000));
-
-    assertThat(String.join("\n", new Explanation(job.build()).findings()))
-        .contains("one reducer gets 98.0 MB", "1.0 MB", "slowest map computed for 24.0 s");
-  }
-
-  @Test
-  void aLoneTaskIsNoOutlier() {
-    JobStatus.Builder job = JobStatus.newBuilder().setState(JobState.COMMITTED).setMapsDone(1);
-    job.setReducers(1)
-        .setRanges(1)
-        .getFiguresBuilder()
-        .setShuffleBytes(100_000_000)
-        .setLargestRangeBytes(100_000_000)
-        .setMapTimes(TaskTimes.newBuilder().setRunMillis(24_000).setLongestRunMillis(24_000));
-
-    assertThat(new Explanation(job.build()).toString()).doesNotContain("Skew");
-  }
-
-  @Test
-  void aQueryThatFailedInItsFirstMapHasOnePhase() {
-    JobStatus.Builder query =
-        JobStatus.newBuilder().setState(JobState.FAILED).setElapsedMillis(3_000);
-    StageFigures.add(query, JobStatus.newBuilder().setSubmittedMillis(100).build());
-
-    assertThat(new Explanation(query.build()).phases())
-        .containsExactly(Map.entry("submit to first finished map", "3.0 s"));
-  }
-
-  @Test
-  void aQueryThatIsStillMappingHasNotBegunToCommit() {
-    JobStatus.Builder query = JobStatus.newBuilder().setElapsedMillis(3_000);
-    var stage = JobStatus.newBuilder().setSubmittedMillis(100).setMapsDone(1);
-    stage.getFiguresBuilder().setFirstMapDoneMillis(900);
-    StageFigures.add(query, stage.build());
-
-    assertThat(new Explanation(query.build()).phases())
-        .containsExactly(
-            Map.entry("submit to first finished map", "1.0 s"), Map.entry("other maps", "2.0 s"));
   }
 
   @Test

@@ -37,6 +37,11 @@ record AgreedTimeLoop(Loop loop, Replica.Log log) implements Loop {
   }
 
   @Override
+  public long cpuMicros() {
+    return loop.cpuMicros();
+  }
+
+  @Override
   public void survive(Throwable fault) {
     loop.survive(fault);
   }

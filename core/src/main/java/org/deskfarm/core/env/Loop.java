@@ -40,6 +40,11 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** The CPU time of the loop's thread so far. It is for reports: nothing may be decided by it. */
+  default long cpuMicros() {
+    return 0;
+  }
+
   /**
    * Hears of a fault in deskfarm's own code that need not stop the process. Only a real process
    * carries on, so that no test or model can pass over one.

@@ -246,6 +246,7 @@ public final class SessionClient implements Network.Receiver {
     long now = loop.now();
     storage.officeHas(directory.size());
     heirs.tick();
+    taskSlots.meter.tick();
     if (taskSlots.busy()) {
       storage.tasksAreRunning();
     }

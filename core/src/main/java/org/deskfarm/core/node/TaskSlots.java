@@ -37,6 +37,8 @@ public final class TaskSlots {
   /** As long as an idle worker stays. */
   private static final long WARM_MILLIS = 120_000;
 
+  final SlotMeter meter;
+
   private final LongSupplier clock;
   private final Work work;
   private final Runnable news;
@@ -62,6 +64,7 @@ public final class TaskSlots {
     this.slots = slots;
     freeSlots = slots;
     this.memoryAllowance = memoryAllowance;
+    meter = new SlotMeter(clock, work.sensors(), slots, memoryAllowance);
   }
 
   /** Stops every attempt, and has this many slots and this much memory from now on. */
@@ -75,6 +78,7 @@ public final class TaskSlots {
     }
     freeSlots += count - slots;
     slots = count;
+    meter.resize(count, memoryAllowance);
     this.memoryAllowance = memoryAllowance;
   }
 
@@ -120,6 +124,7 @@ public final class TaskSlots {
       }
     }
     unreported.clear();
+    meter.describe(report, named);
   }
 
   private void start(StartAttempt order) {
@@ -154,6 +159,7 @@ public final class TaskSlots {
 
   private void forget(long job) {
     boundaries.remove(job);
+    meter.forget(job);
     if (jobs.remove(job) != null) {
       work.forget(job);
     }
@@ -194,6 +200,7 @@ public final class TaskSlots {
     private final TaskName name;
     private final PackedBoundaries packed;
     private final AttemptProgress.Builder progress;
+    private final SlotMeter.Watch watch;
     private Runnable compute = () -> {};
     private boolean hasSlot;
     private long enteredAt = clock.getAsLong();
@@ -211,6 +218,7 @@ public final class TaskSlots {
               .setJob(order.getTask().getJob())
               .setReplaces(order.getReplaces());
       name = order.getName();
+      watch = meter.begin(order);
       // A task that samples or checks has no boundaries, and may come between two maps.
       packed =
           order.getTask().getMap().getBandsCount() > 0 && (!name.getSample() || name.getProbe())
@@ -236,6 +244,7 @@ public final class TaskSlots {
     /** All the input that has arrived, and all the output that has been sent. */
     public void moved(long bytes) {
       progress.setMovedBytes(bytes);
+      watch.moved();
       changed();
     }
 
@@ -290,6 +299,7 @@ public final class TaskSlots {
               .setTask(name)
               .setReplaces(progress.getReplaces())
               .build();
+      watch.end(result, !equals(tickets.get(progress.getAttempt())));
       changed();
       yieldSlot();
       // Only short tasks are queued, so a success can go with the news of the next free slot.
@@ -313,6 +323,7 @@ public final class TaskSlots {
     private void enter(Stage stage) {
       enteredAt = clock.getAsLong();
       progress.setStage(stage);
+      watch.enter(stage);
       changed();
     }
 

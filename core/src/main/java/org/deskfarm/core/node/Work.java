@@ -14,4 +14,8 @@ public interface Work {
   void gather(Gather order);
 
   void forget(long job);
+
+  default Sensors sensors() {
+    return Sensors.NONE;
+  }
 }

@@ -281,14 +281,35 @@ final class LinuxPlatform implements Platform {
   }
 
   @Override
-  public boolean anyOtherThreadRuns(List<ProcessHandle> descendants) {
+  public ThreadStates otherThreads(List<ProcessHandle> descendants, int enough) {
     String caller = thisThread();
-    // The newest threads are the tasks'.
-    return Stream.concat(descendants.stream(), Stream.of(ProcessHandle.current()))
-        .flatMap(process -> KernelFiles.list(proc(process, "task")).reversed().stream())
-        .filter(thread -> !thread.endsWith(caller))
-        .map(thread -> read(thread.resolve("stat")))
-        .anyMatch(stat -> stat.contains(") R ") || stat.contains(") D "));
+    int running = 0;
+    int onDisk = 0;
+    for (ProcessHandle process : withThisProcess(descendants)) {
+      // The newest threads are the tasks'.
+      for (Path thread : KernelFiles.list(proc(process, "task")).reversed()) {
+        String stat = thread.endsWith(caller) ? "" : read(thread.resolve("stat"));
+        running += stat.contains(") R ") ? 1 : 0;
+        onDisk += stat.contains(") D ") ? 1 : 0;
+        if (running == enough) {
+          return new ThreadStates(running, onDisk);
+        }
+      }
+    }
+    return new ThreadStates(running, onDisk);
+  }
+
+  @Override
+  public long cpuMicros(List<ProcessHandle> descendants) {
+    long micros = 0;
+    for (ProcessHandle process : withThisProcess(descendants)) {
+      micros += LinuxProcess.of(process.pid()).map(LinuxProcess::cpuMicros).orElse(0L);
+    }
+    return micros;
+  }
+
+  private static List<ProcessHandle> withThisProcess(List<ProcessHandle> descendants) {
+    return Stream.concat(descendants.stream(), Stream.of(ProcessHandle.current())).toList();
   }
 
   @Override

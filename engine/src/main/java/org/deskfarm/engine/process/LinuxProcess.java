@@ -11,8 +11,11 @@ import java.util.Optional;
  * What Linux says of a process.
  *
  * @param ended whether it is a zombie whose last thread has gone
+ * @param cpuMicros with that of the children that it has cleared away
  */
-public record LinuxProcess(long pid, long parent, long group, long session, boolean ended) {
+public record LinuxProcess(
+    long pid, long parent, long group, long session, boolean ended, long cpuMicros) {
+  private static final long TICK_MICROS = 10_000;
   private static final int KCMP = System.getProperty("os.arch").equals("amd64") ? 312 : 272;
   private static final int KCMP_VM = 1;
 
@@ -39,6 +42,16 @@ public record LinuxProcess(long pid, long parent, long group, long session, bool
                 Long.parseLong(fields[1]),
                 Long.parseLong(fields[2]),
                 Long.parseLong(fields[3]),
-                fields[0].equals("Z") && Integer.parseInt(fields[17]) <= 1));
+                fields[0].equals("Z") && Integer.parseInt(fields[17]) <= 1,
+                TICK_MICROS * ticks(fields)));
+  }
+
+  /** The 12th to 15th fields: its own and its children's, in user code and in the kernel. */
+  private static long ticks(String[] fields) {
+    long ticks = 0;
+    for (int field = 11; field < 15; field++) {
+      ticks += Long.parseLong(fields[field]);
+    }
+    return ticks;
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -174,8 +175,16 @@ final class OtherPlatform implements Platform {
   }
 
   @Override
-  public boolean anyOtherThreadRuns(List<ProcessHandle> descendants) {
-    return true;
+  public ThreadStates otherThreads(List<ProcessHandle> descendants, int enough) {
+    return new ThreadStates(enough, 0);
+  }
+
+  @Override
+  public long cpuMicros(List<ProcessHandle> descendants) {
+    return Stream.concat(descendants.stream(), Stream.of(ProcessHandle.current()))
+        .flatMap(process -> process.info().totalCpuDuration().stream())
+        .mapToLong(TimeUnit.MICROSECONDS::convert)
+        .sum();
   }
 
   @Override

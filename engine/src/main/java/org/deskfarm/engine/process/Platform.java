@@ -169,10 +169,15 @@ public interface Platform {
   List<ProcessHandle> children(ProcessHandle parent);
 
   /**
-   * Whether a thread of this process or of these, but for the caller, wants a core or awaits the
-   * disk; true if that can't be told.
+   * Of the threads of this process and of these, but for the caller. Counting ends once {@code
+   * enough} are running, and that many are if it can't be told.
    */
-  boolean anyOtherThreadRuns(List<ProcessHandle> descendants);
+  ThreadStates otherThreads(List<ProcessHandle> descendants, int enough);
+
+  /**
+   * The CPU time of this process and of these; where that is known, with their ended children's.
+   */
+  long cpuMicros(List<ProcessHandle> descendants);
 
   /** Whether a descendant was started with this NAME=value; false if that can't be told. */
   boolean hasVariable(ProcessHandle descendant, String assignment);

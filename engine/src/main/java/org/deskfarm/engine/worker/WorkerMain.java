@@ -41,6 +41,7 @@ public final class WorkerMain {
   private final TaskRunner runner = new TaskRunner(folder);
   private final HeapCap heapCap = new HeapCap();
   private final OutsideHeap outsideHeap = new OutsideHeap(TaskJvm.workingFolder(folder));
+  private final UsageMeter usage = new UsageMeter();
   private volatile boolean ending;
   private boolean sharedMemoryProvided;
 
@@ -131,6 +132,7 @@ public final class WorkerMain {
     }
     long attempt = workload.getTask().getAttempt();
     RunningTask task = new RunningTask(workload);
+    usage.start(attempt);
     running.put(attempt, task);
     heapCap.allow(running.size() * workload.getTask().getProgram().getMemoryBytes());
     outsideHeap.starting(workload.getTask());
@@ -182,7 +184,7 @@ public final class WorkerMain {
     while (true) {
       WorkerReport result = results.take();
       if (!ending) {
-        send(result);
+        send(result.toBuilder().setUsage(usage.end(result.getAttempt())).build());
       }
       if (running.isEmpty()) {
         heapCap.tidy();
@@ -204,12 +206,14 @@ public final class WorkerMain {
   private void report() {
     List<ProcessHandle> descendants = ProcessTree.descendants(ProcessHandle.current());
     var processes = descendants.stream().map(ProcessHandle::pid).toList();
-    boolean idle = !Platform.CURRENT.anyOtherThreadRuns(descendants);
+    boolean idle = !usage.look(descendants);
     double share = idleness + WEIGHT_OF_LOOK * ((idle ? 1 : 0) - idleness);
     idleness = share;
     for (RunningTask task : running.values()) {
       task.look(descendants);
-      send(task.report().addAllProcesses(processes).setWaiting(share > 0.5).build());
+      WorkerReport.Builder report = task.report();
+      report.setUsage(usage.take(report.getAttempt()));
+      send(report.addAllProcesses(processes).setWaiting(share > 0.5).build());
     }
   }
 

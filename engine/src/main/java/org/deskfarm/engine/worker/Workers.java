@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.BiConsumer;
 import org.deskfarm.engine.process.Folders;
 import org.deskfarm.engine.process.Launcher;
 import org.deskfarm.engine.process.LogTail;
@@ -25,6 +26,7 @@ import org.deskfarm.format.wire.Task;
 import org.deskfarm.format.wire.TaskFailure;
 import org.deskfarm.format.wire.TaskFailure.Blame;
 import org.deskfarm.format.wire.TaskResult;
+import org.deskfarm.format.wire.TaskUsage;
 import org.deskfarm.format.wire.WorkerReport;
 import org.deskfarm.format.wire.Workload;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ public final class Workers implements AutoCloseable {
   private volatile long suspectJob = -1;
 
   private volatile long waitingJob = -1;
+  private volatile BiConsumer<Task, TaskUsage> usageListener = (_, _) -> {};
 
   /** The folder is for workers alone: whatever an earlier run left there is deleted. */
   public Workers(Launcher launcher, Path folder, int slots) {
@@ -69,6 +72,11 @@ public final class Workers implements AutoCloseable {
     this.folder = folder;
     Folders.delete(folder);
     pool = new WorkerPool(launcher, folder.toAbsolutePath(), slots, idleLimit);
+  }
+
+  /** It is told what each task uses, a few times a second and before {@link #run} returns. */
+  public void onUsage(BiConsumer<Task, TaskUsage> listener) {
+    usageListener = listener;
   }
 
   /** Whether the last task to report was this job's, and had lately wanted no core. */
@@ -197,6 +205,9 @@ public final class Workers implements AutoCloseable {
         News news = inbox.poll(Silence.TICK_MILLIS, MILLISECONDS);
         silence.waited(System.nanoTime() - before);
         last = isLast(news) ? news : null;
+        if (news instanceof Report(WorkerReport report)) {
+          usageListener.accept(task, report.getUsage());
+        }
         switch (news) {
           case Report(WorkerReport report) when report.hasResult() -> {
             return Tenant.needsOwnWorker(task)

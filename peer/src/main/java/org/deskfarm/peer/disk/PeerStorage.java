@@ -54,6 +54,8 @@ public final class PeerStorage implements Storage, Closeable {
   private final ExecutorService background =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("store-", 0).daemon().factory());
 
+  private Stopwatch syncs = new Stopwatch();
+
   /**
    * Opens or creates the store in {@code root}, a folder of its own, and serves its streams.
    *
@@ -67,6 +69,7 @@ public final class PeerStorage implements Storage, Closeable {
     var holdings =
         new Holdings(volume, config.diskAllowanceBytes(), config.diskReserveBytes(), events);
     var storage = new PeerStorage(root, volume, holdings, config.contact(), transport);
+    storage.syncs = volume.waits;
     storage.measure();
     storage
         .holders
@@ -77,6 +80,11 @@ public final class PeerStorage implements Storage, Closeable {
     storage.background.execute(storage.rechecker);
     storage.background.execute(storage::keepMeasuring);
     return storage;
+  }
+
+  /** Times the waits for this disk. */
+  public Stopwatch syncs() {
+    return syncs;
   }
 
   PeerStorage(Path root, Volume volume, Holdings holdings, Contact self, Transport transport)

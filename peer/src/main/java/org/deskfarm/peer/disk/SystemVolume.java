@@ -10,6 +10,8 @@ import org.deskfarm.net.FolderSync;
 
 /** The real disk. */
 class SystemVolume implements Volume {
+  final Stopwatch waits = new Stopwatch();
+
   private final FileStore store;
 
   SystemVolume(Path folder) throws IOException {
@@ -38,12 +40,22 @@ class SystemVolume implements Volume {
 
   @Override
   public void syncFile(FileChannel file) throws IOException {
-    file.force(false);
+    waits.start();
+    try {
+      file.force(false);
+    } finally {
+      waits.stop();
+    }
   }
 
   @Override
   public void syncFolder(Path folder) throws IOException {
-    FolderSync.sync(folder);
+    waits.start();
+    try {
+      FolderSync.sync(folder);
+    } finally {
+      waits.stop();
+    }
   }
 
   @Override

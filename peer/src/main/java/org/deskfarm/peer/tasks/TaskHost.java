@@ -3,6 +3,7 @@ package org.deskfarm.peer.tasks;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.deskfarm.core.node.Sensors;
 import org.deskfarm.core.node.TaskSlots;
 import org.deskfarm.core.node.Work;
 import org.deskfarm.engine.process.Folders;
@@ -16,11 +17,14 @@ public final class TaskHost implements Work {
   private static final Duration RECENT = Duration.ofMinutes(2);
 
   private final Tools tools;
+  private final PcSensors sensors;
   private final Map<Long, PooledThread> attempts = new HashMap<>();
   private final Map<Long, JobSpace> jobs = new HashMap<>();
 
   /** Deletes whatever an earlier process left in the scratch space. */
-  public TaskHost(Tools tools) {
+  public TaskHost(Tools tools, PcSensors sensors) {
+    this.sensors = sensors;
+    tools.workers().onUsage(sensors::used);
     this.tools = tools;
     // Each attempt changes the folder. If the last was recent, its job is probably still running.
     long idleMillis = System.currentTimeMillis() - tools.scratch().toFile().lastModified();
@@ -58,6 +62,11 @@ public final class TaskHost implements Work {
     if (space != null) {
       space.close();
     }
+  }
+
+  @Override
+  public Sensors sensors() {
+    return sensors;
   }
 
   private JobSpace space(long job) {

@@ -8,8 +8,11 @@ import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.jobs.state.Tasks;
+import org.deskfarm.core.jobs.time.Timekeeper;
 import org.deskfarm.format.wire.JobTimeline;
+import org.deskfarm.format.wire.Repeat;
 import org.deskfarm.format.wire.Span;
+import org.deskfarm.format.wire.Stage;
 
 /** The latest attempts that ended under this leader, for the dashboard's timelines. */
 public final class AttemptTimeline {
@@ -26,9 +29,11 @@ public final class AttemptTimeline {
       Span.Outcome outcome) {}
 
   private final Loop loop;
+  private final Timekeeper times;
   private final Deque<Entry> ended = new ArrayDeque<>();
 
-  AttemptTimeline(Loop loop) {
+  AttemptTimeline(Loop loop, Timekeeper times) {
+    this.times = times;
     this.loop = loop;
   }
 
@@ -37,6 +42,11 @@ public final class AttemptTimeline {
       ended.removeFirst();
     }
     ended.addLast(entry(attempt, attempt.reported ? Span.Outcome.FINISHED : attempt.setback));
+    if (!attempt.reported && attempt.setback != Span.Outcome.DROPPED) {
+      times.repeats(attempt.job).note(attempt.task, Repeat.AFTER_FAULT);
+    } else if (!attempt.reported && attempt.stage == Stage.COMPUTING) {
+      times.repeats(attempt.job).note(attempt.task, Repeat.AFTER_DELAY);
+    }
   }
 
   public JobTimeline timeline(JobHistory history, Collection<Attempt> running) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.deskfarm.core.env.Loop;
 import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.time.Timekeeper;
 import org.deskfarm.core.quorum.log.Replica;
 import org.deskfarm.core.roster.Session;
 import org.deskfarm.core.roster.SessionManager;
@@ -28,6 +29,7 @@ public final class SchedulerContext {
   public final ObjectLocations store;
   public final Replica.Log log;
   public final AttemptTimeline attemptTimeline;
+  public final Timekeeper times;
   public final Trunks trunk;
   public final JobRecordBatcher records;
   public final EligibleWorkers eligible;
@@ -61,7 +63,8 @@ public final class SchedulerContext {
     eligible = new EligibleWorkers(store);
     sharing = new CoreSharing(this::ready, store::storming);
     records = new JobRecordBatcher(loop, log);
-    attemptTimeline = new AttemptTimeline(loop);
+    times = new Timekeeper(loop, this::answers);
+    attemptTimeline = new AttemptTimeline(loop, times);
     trunk = new Trunks(loop::now, sessionManager::topology);
     mark = loop.random().nextLong();
     changedAt = loop.now();
@@ -69,6 +72,11 @@ public final class SchedulerContext {
 
   public long now() {
     return loop.now();
+  }
+
+  private boolean answers(String peer) {
+    Session session = sessionManager.session(peer);
+    return session != null && !session.quiet(now());
   }
 
   /** Without those that have no cores to run on. */

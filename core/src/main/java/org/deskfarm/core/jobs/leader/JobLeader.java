@@ -87,7 +87,7 @@ public final class JobLeader implements SessionManager.Listener {
     chains = new Chains(jobs, admission, lateStarts, retries, context, guard, this::follow);
     forecasts = new Forecasts(jobs, context, scheduler::run, this::follow);
     quotas = new JobQuotas(jobs, context, this::follow);
-    queries = new JobQueries(jobs, this::status);
+    queries = new JobQueries(jobs, context.times, this::status);
     waker = new Waker(loop, sessionManager, store, this::appetites);
     driver = new QueryDriver(jobs, scheduler, admission, retries, context, guard, this::follow);
   }
@@ -103,6 +103,7 @@ public final class JobLeader implements SessionManager.Listener {
             JobRecord.newBuilder()
                 .setJob(request.getCancel())
                 .setCancel(Cancellation.getDefaultInstance());
+        context.times.addTo(record.getTallyBuilder(), record);
         call.change(LogRecord.newBuilder().setJob(record));
       }
       case RETRY -> {
@@ -154,6 +155,7 @@ public final class JobLeader implements SessionManager.Listener {
     retries.review(scheduler.memory.review() || scheduler.heldUpBySuspended());
     quotas.review();
     forecasts.tick();
+    context.times.retain(jobs::unfinished);
     waker.tick();
     context.waveIsToCome = waker.waveIsToCome();
     answerHeld();
@@ -190,6 +192,7 @@ public final class JobLeader implements SessionManager.Listener {
     if (report.getTrunksCount() > 0) {
       context.trunk.reported(peer.info(), report.getTrunksList());
     }
+    context.times.reported(peer.name(), report);
     scheduler.reported(peer, report);
   }
 

@@ -8,9 +8,14 @@ import org.deskfarm.core.env.Refused;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobStates;
 import org.deskfarm.core.jobs.state.JobTable;
+import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.StageFigures;
+import org.deskfarm.core.jobs.state.StageIds;
+import org.deskfarm.core.jobs.time.Timekeeper;
 import org.deskfarm.core.store.state.JobStorage;
 import org.deskfarm.core.store.state.Paths;
 import org.deskfarm.format.wire.ClusterStatus;
+import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobList;
 import org.deskfarm.format.wire.JobRecipe;
 import org.deskfarm.format.wire.JobState;
@@ -25,10 +30,12 @@ final class JobQueries {
 
   private final JobTable jobs;
   private final JobStorage storage;
+  private final Timekeeper times;
   private final Function<JobHistory, JobStatus> current;
 
   /** {@code current} adds what the leader sees of a job to what the log says. */
-  JobQueries(JobTable jobs, Function<JobHistory, JobStatus> current) {
+  JobQueries(JobTable jobs, Timekeeper times, Function<JobHistory, JobStatus> current) {
+    this.times = times;
     this.jobs = jobs;
     this.current = current;
     storage = jobs.storage();
@@ -44,6 +51,9 @@ final class JobQueries {
             .of(job.id())
             .ifPresent(rows -> status.getQueryBuilder().setAnswer(rows));
       }
+      if (watch.getExplain() && jobs.unfinished(job.id())) {
+        bringUpToDate(job, status.getFiguresBuilder());
+      }
       return status.build();
     }
     String path = Paths.tidy(watch.getOutput());
@@ -55,6 +65,18 @@ final class JobQueries {
     return withRecipe(jobs.history(job), caller).toBuilder()
         .setOutputAltered(!storage.holdsOutput(path, job))
         .build();
+  }
+
+  private void bringUpToDate(JobHistory job, JobFigures.Builder figures) {
+    figures.setLeaderCpuMicros(figures.getLeaderCpuMicros() + times.unloggedCpuMicros(job.id()));
+    for (LoggedJob each : jobs.running()) {
+      if (each.id() == job.id()) {
+        figures.clearPhases().addAllPhases(times.phases(each));
+      } else if (StageIds.shown(each.id()) == job.id()) {
+        long began = each.history.view().getSubmittedMillis() - job.view().getSubmittedMillis();
+        StageFigures.addPhases(figures, each.id(), times.phases(each), began);
+      }
+    }
   }
 
   JobList.Builder list(ListJobs filter, Identity caller) {
@@ -74,6 +96,7 @@ final class JobQueries {
     for (int bytes = 0; found.hasNext() && bytes < PAGE_BYTES; ) {
       JobHistory job = found.next();
       JobStatus status = filter.getWithRecipes() ? withRecipe(job, caller) : shown(job, caller);
+      status = status.toBuilder().setFigures(status.getFigures().toBuilder().clearPhases()).build();
       bytes += status.getSerializedSize();
       page.addJobs(status).setNext(found.hasNext() ? job.id() : 0);
     }

@@ -15,6 +15,7 @@ import org.deskfarm.format.BoundaryPacking;
 import org.deskfarm.format.wire.Location;
 import org.deskfarm.format.wire.Locations;
 import org.deskfarm.format.wire.PackedBoundaries;
+import org.deskfarm.format.wire.Repeat;
 import org.deskfarm.format.wire.StartAttempt;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class AttemptOrders {
             .setTask(job.task(attempt.id, task))
             .setName(task)
             .setReplaces(attempt.replaces)
+            .setRepeat(repeat(attempt))
             .setAhead(attempt.ahead)
             .setAvoidsDepots(planner.small.avoidsDepots())
             .setPriority(job.spec.getPriority())
@@ -71,6 +73,11 @@ final class AttemptOrders {
       input(task).stream().distinct().forEach(object -> addIfNear(object, neighbours, start));
     }
     return start.addAllBandFloors(planner.exchange.placeFor(attempt.worker));
+  }
+
+  private Repeat repeat(Attempt attempt) {
+    boolean hasRival = planner.claims.contested(attempt.task);
+    return context.times.repeats(job.id()).of(attempt.task, attempt.replaces != 0, hasRival);
   }
 
   private List<Long> input(TaskName map) {

@@ -12,6 +12,7 @@ import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.state.JobHistory;
 import org.deskfarm.core.jobs.state.JobTable;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.StageIds;
 import org.deskfarm.core.jobs.state.WaitingJob;
 import org.deskfarm.format.wire.JobRecord;
 import org.deskfarm.format.wire.JobState;
@@ -85,9 +86,14 @@ public final class Forecasts {
             _ -> new Entry(new JobForecast(job, run.planner.sizes, findLastRun(job.history), now)));
       }
     }
-    int used = running.stream().mapToInt(run -> slotsOf(run, now)).sum();
+    // A query's stages take no slots from each other that the query could miss.
+    Map<Long, Integer> held = new LinkedHashMap<>();
+    running.forEach(
+        run -> held.merge(StageIds.shown(run.job.id()), slotsOf(run, now), Integer::sum));
+    int used = held.values().stream().mapToInt(Integer::intValue).sum();
     for (JobExecution run : running) {
-      update(run, requireNonNull(entries.get(run)), used, passed);
+      int others = used - requireNonNull(held.get(StageIds.shown(run.job.id())));
+      update(run, requireNonNull(entries.get(run)), others, passed);
     }
     forecastWaiting();
   }
@@ -114,11 +120,10 @@ public final class Forecasts {
     return status.setLate(status.getDeadlineMillis() != 0 && end > status.getDeadlineMillis());
   }
 
-  private void update(JobExecution run, Entry entry, int used, long passed) {
+  private void update(JobExecution run, Entry entry, int heldByOthers, long passed) {
     int all = Math.max(1, context.slots());
-    int held = slotsOf(run, context.now());
-    int own = Math.min(all, held);
-    int slots = Math.max(own, all - (used - held));
+    int own = Math.min(all, slotsOf(run, context.now()));
+    int slots = Math.max(own, all - heldByOthers);
     entry.shutOut = slots == 0;
     // With no slot there is no forecast, but the job is late if even all of them wouldn't do.
     entry.forecast.update(run.attempts(), entry.shutOut ? all : slots, context.now());

@@ -35,6 +35,7 @@ final class JobLogWriter {
     appendedAt = context.now();
     appliedAsOf = appendedAt;
     openAsLogged = job.history.openAttempts();
+    context.times.open(job);
     if (job.leaseOf(context.mark) == 0) {
       countUnclaimed(openAsLogged);
     }
@@ -75,7 +76,8 @@ final class JobLogWriter {
 
   void append(JobRecord.Builder record, boolean mayWait, Runnable applied) {
     openAsLogged = openAttempts.getAsInt();
-    record.setJob(job).setTally(tally.setOpenAttempts(openAsLogged).build());
+    context.times.addTo(tally, record.setJob(job));
+    record.setTally(tally.setOpenAttempts(openAsLogged).build());
     tally.clear();
     long now = context.now();
     appendedAt = now;

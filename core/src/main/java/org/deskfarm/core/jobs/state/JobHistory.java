@@ -22,6 +22,7 @@ import org.deskfarm.format.wire.JobRecipe;
 import org.deskfarm.format.wire.JobState;
 import org.deskfarm.format.wire.JobStatus;
 import org.deskfarm.format.wire.JobStatusOrBuilder;
+import org.deskfarm.format.wire.PhaseTime;
 import org.deskfarm.format.wire.QueryStatus;
 import org.deskfarm.format.wire.Tally;
 import org.deskfarm.format.wire.TaskFailed;
@@ -150,6 +151,9 @@ public final class JobHistory {
     long bytes = USUAL_BYTES + recipe.getSerializedSize() + token.length();
     bytes += status.getName().length() + status.getFailure().length();
     bytes += (long) status.getFiguresOrBuilder().getCountersCount() * COUNTER_BYTES;
+    for (PhaseTime phase : status.getFiguresOrBuilder().getPhasesList()) {
+      bytes += phase.getSerializedSize();
+    }
     bytes += filesRead == null ? 0 : filesRead.bytes();
     for (AttemptLog log : logs) {
       bytes += log.getSerializedSize();
@@ -291,7 +295,11 @@ public final class JobHistory {
       openAttempts = tally.getOpenAttempts();
     }
     JobFigures.Builder figures = status.getFiguresBuilder();
+    if (tally.getPhasesCount() > 0) {
+      figures.clearPhases().addAllPhases(tally.getPhasesList());
+    }
     figures
+        .setLeaderCpuMicros(figures.getLeaderCpuMicros() + tally.getLeaderCpuMicros())
         .setAttempts(figures.getAttempts() + tally.getDiscardedAttempts())
         .setDepartedAttempts(figures.getDepartedAttempts() + tally.getDepartedAttempts())
         .setBackupAttempts(figures.getBackupAttempts() + tally.getBackupAttempts())

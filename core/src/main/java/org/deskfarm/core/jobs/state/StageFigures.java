@@ -1,12 +1,19 @@
 package org.deskfarm.core.jobs.state;
 
 import com.google.protobuf.Message;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import org.deskfarm.format.wire.JobFigures;
 import org.deskfarm.format.wire.JobStatus;
+import org.deskfarm.format.wire.PhaseTime;
 import org.deskfarm.format.wire.TaskTimes;
 
 /** Adds up a query's figures from those of its stages. */
 public final class StageFigures {
+  private static final int MOST_PHASES = 24;
+
   private StageFigures() {}
 
   /** Counts and times are summed, unless they are named here. */
@@ -31,6 +38,7 @@ public final class StageFigures {
                 : sinceSubmit(more.getFirstMapDoneMillis(), began))
         .setMapsDoneMillis(
             Math.max(before.getMapsDoneMillis(), sinceSubmit(more.getMapsDoneMillis(), began)));
+    addPhases(all, stage.getJob(), more.getPhasesList(), began);
     query
         .setFigures(all)
         .setMappedBytes(
@@ -45,6 +53,33 @@ public final class StageFigures {
     if (stage.hasOutputDigest()) {
       query.setOutputDigest(stage.getOutputDigest());
     }
+  }
+
+  /** Those of a stage that {@code began} so long after its query. The shortest make way. */
+  public static void addPhases(
+      JobFigures.Builder query, long stage, List<PhaseTime> phases, long began) {
+    List<PhaseTime> all = new ArrayList<>(query.getPhasesList());
+    all.removeIf(phase -> phase.getStage() == stage);
+    for (PhaseTime phase : phases) {
+      PhaseTime.Builder moved =
+          phase.toBuilder()
+              .setStage(stage)
+              .setStartMillis(began + phase.getStartMillis())
+              .setHalfMillis(began + phase.getHalfMillis())
+              .setNinetyMillis(began + phase.getNinetyMillis())
+              .setLastMillis(began + phase.getLastMillis());
+      moved
+          .getLastBuilderList()
+          .forEach(pc -> pc.setFinishedMillis(began + pc.getFinishedMillis()));
+      all.add(moved.build());
+    }
+    while (all.size() > MOST_PHASES) {
+      all.remove(
+          Collections.min(
+              all, Comparator.comparingLong(each -> each.getLastMillis() - each.getStartMillis())));
+    }
+    all.sort(Comparator.comparingLong(PhaseTime::getStartMillis));
+    query.clearPhases().addAllPhases(all);
   }
 
   /** A mark that the stage hasn't reached stays 0. */

@@ -1,0 +1,66 @@
+package org.deskfarm.core.jobs.time;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.deskfarm.format.wire.JobFigures;
+import org.deskfarm.format.wire.PcTime;
+import org.deskfarm.format.wire.Phase;
+import org.deskfarm.format.wire.PhaseTime;
+
+/** One running job's accounts under one leader. Times count from the job's submit. */
+public final class JobTime {
+  private final Map<Phase, Map<String, PcRow>> rows = new EnumMap<>(Phase.class);
+
+  /** {@code boot} tells the peer's processes apart. */
+  public void heard(String peer, long boot, PcTime account, long now) {
+    Map<String, PcRow> phase = rows.computeIfAbsent(account.getPhase(), _ -> new LinkedHashMap<>());
+    PcRow row = phase.get(peer);
+    if (row == null) {
+      phase.put(peer, new PcRow(peer, boot, account, now));
+    } else {
+      row.update(boot, account, now);
+    }
+  }
+
+  public int size() {
+    return rows.values().stream().mapToInt(Map::size).sum();
+  }
+
+  /**
+   * A new leader hears nothing from the PCs that have left, so a phase that the log has whole stays
+   * as it is there, unless more has been done for it.
+   */
+  public List<PhaseTime> phases(
+      JobFigures logged, Predicate<Phase> finished, Predicate<String> present, long now) {
+    List<PhaseTime> phases = new ArrayList<>();
+    // PCs forget a job when it fails, so what came before a retry is not in their accounts.
+    long earliest = logged.getRetries() > 0 ? now : logged.getAfterMillis();
+    for (Phase phase : List.of(Phase.SAMPLE_PHASE, Phase.MAP_PHASE, Phase.REDUCE_PHASE)) {
+      PhaseTime table =
+          logged.getPhasesList().stream()
+              .filter(each -> each.getPhase() == phase)
+              .findFirst()
+              .orElse(null);
+      Map<String, PcRow> heard = rows.get(phase);
+      if (heard != null && (table == null || !table.getFinished() || hasMore(heard, table))) {
+        table =
+            PhaseTable.of(heard.values(), earliest, finished.test(phase), present, now)
+                .setPhase(phase)
+                .build();
+      }
+      if (table != null) {
+        phases.add(table);
+        earliest = logged.getRetries() > 0 ? now : table.getLastMillis();
+      }
+    }
+    return phases;
+  }
+
+  private static boolean hasMore(Map<String, PcRow> heard, PhaseTime table) {
+    return heard.values().stream().mapToInt(PcRow::tasks).sum() >= table.getTasks();
+  }
+}

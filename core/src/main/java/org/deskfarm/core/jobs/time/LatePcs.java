@@ -1,0 +1,152 @@
+package org.deskfarm.core.jobs.time;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.deskfarm.core.jobs.time.PhaseTable.Part;
+import org.deskfarm.format.wire.LatePc;
+import org.deskfarm.format.wire.LatePc.Reason;
+import org.deskfarm.format.wire.PcTime;
+import org.deskfarm.format.wire.PhaseTime;
+import org.deskfarm.format.wire.Repeat;
+import org.deskfarm.format.wire.SlotUse;
+import org.deskfarm.format.wire.TimedTask;
+
+/** Compares a phase's PCs with the median one: which were slow, and why the last were last. */
+final class LatePcs {
+  private static final int NAMED = 3;
+
+  /** Like PCs differ by less than this. */
+  private static final double SLOWER = 1.3;
+
+  /** A cause must account for this much of a PC's lateness. The rest is waiting. */
+  private static final double LEAST_PART = 1.0 / 3;
+
+  private final List<Part> parts;
+  private final double usualPace;
+  private final double meanPace;
+  private final double stretch;
+  private final double taskMillis;
+  private final double busyMillis;
+
+  LatePcs(List<Part> parts) {
+    this.parts = parts;
+    usualPace = median(row -> row.latest().getUsualPace());
+    meanPace = median(LatePcs::meanPace);
+    stretch = median(row -> row.latest().getStretch());
+    taskMillis = median(row -> (double) row.taskMillis() / Math.max(1, row.tasks()));
+    busyMillis = median(LatePcs::busyMillis);
+  }
+
+  void addTo(PhaseTime.Builder table) {
+    long half = table.getHalfMillis();
+    List<Part> slow = parts.stream().filter(part -> slowness(part.row()) >= SLOWER).toList();
+    table.setSlowPcs(slow.size());
+    greatest(slow.stream(), part -> slowness(part.row()))
+        .forEach(part -> table.addSlowest(describe(part, half)));
+    parts.stream()
+        .map(part -> part.row().latest().getLargest())
+        .max(Comparator.comparingLong(TimedTask::getRecords))
+        .ifPresent(table::setLargest);
+    if (table.getFinished()) {
+      greatest(parts.stream().filter(PhaseTable::finishes), part -> (double) part.end())
+          .forEach(part -> table.addLast(describe(part, half)));
+    }
+  }
+
+  private LatePc describe(Part part, long half) {
+    PcRow row = part.row();
+    int most = SlotUse.USE_SENDING_VALUE;
+    for (int use = most; use < PcRow.USES; use++) {
+      most = row.slotMillis(use) > row.slotMillis(most) ? use : most;
+    }
+    return LatePc.newBuilder()
+        .setPeer(row.peer)
+        .setReason(reason(part, part.end() - half))
+        .setFinishedMillis(part.end())
+        .setSlowness((float) slowness(row))
+        .setLongest(row.latest().getLongest())
+        .setLastRepeat(row.latest().getLastRepeat())
+        .setMostWaitedValue(most)
+        .setBusyMillis((long) busyMillis(row))
+        .build();
+  }
+
+  /** The cause that explains the most time. */
+  private Reason reason(Part part, long lateMillis) {
+    PcRow row = part.row();
+    PcTime account = row.latest();
+    double least = LEAST_PART * lateMillis;
+    double slowness = slowness(row);
+    double absent = (double) row.slotMillis(SlotUse.USE_ABSENT_VALUE) / row.slots();
+    double busy = Math.max(busyMillis(row), (double) account.getLongest().getMillis());
+    double slower = slowness < SLOWER ? 0 : busy * (1 - 1 / slowness);
+    double more =
+        Math.max(longestOnUsualPc(row) - taskMillis, busyMillis(row) / slowness - busyMillis);
+    if (part.left()
+        || row.faults() > 0
+        || account.getLastRepeat() == Repeat.AFTER_FAULT
+        || absent > Math.max(least, slower)) {
+      return Reason.FAULT;
+    } else if (slower > Math.max(least, more)) {
+      return Reason.SLOWER;
+    }
+    // One that took over from a late PC had been waiting for it.
+    return more >= least && more >= 0 && account.getLastRepeat() == Repeat.FIRST_TRY
+        ? Reason.MORE_WORK
+        : Reason.WAITING;
+  }
+
+  /**
+   * A slower PC is slower at all its tasks, which tells it from one that had a dear task. So a PC
+   * with one task counts as slower only if that was kept from the cores.
+   */
+  private double slowness(PcRow row) {
+    PcTime account = row.latest();
+    // A dear task sways the mean, and the fixed cost of small ones sways the median.
+    double times =
+        account.getTasks() > 1
+            ? Math.min(ratio(account.getUsualPace(), usualPace), ratio(meanPace(row), meanPace))
+            : ratio(account.getStretch(), stretch);
+    return Math.max(1, times);
+  }
+
+  private double longestOnUsualPc(PcRow row) {
+    return row.latest().getLongest().getMillis() / slowness(row);
+  }
+
+  private static double meanPace(PcRow row) {
+    return (double) row.taskMillis() / Math.max(1, Math.max(row.tasks(), row.records()));
+  }
+
+  private static double busyMillis(PcRow row) {
+    return (double) row.taskMillis() / row.slots();
+  }
+
+  private static double ratio(double value, double usual) {
+    return usual == 0 ? 1 : value / usual;
+  }
+
+  /** Of those that are known, and the lower of two. */
+  private double median(ToDoubleFunction<PcRow> figure) {
+    double[] known =
+        parts.stream().map(Part::row).mapToDouble(figure).filter(it -> it > 0).sorted().toArray();
+    return known.length == 0 ? 0 : known[(known.length - 1) / 2];
+  }
+
+  private static Stream<Part> greatest(Stream<Part> parts, ToDoubleFunction<Part> figure) {
+    List<Part> best = new ArrayList<>();
+    Comparator<Part> order = Comparator.comparingDouble(figure).reversed();
+    parts.forEach(
+        part -> {
+          if (best.size() < NAMED || order.compare(part, best.getLast()) < 0) {
+            best.add(part);
+            best.sort(order);
+            best.subList(Math.min(NAMED, best.size()), best.size()).clear();
+          }
+        });
+    return best.stream();
+  }
+}
