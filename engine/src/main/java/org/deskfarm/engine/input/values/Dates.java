@@ -309,7 +309,7 @@ public final class Dates {
   }
 
   private static int slot(int three) {
-    return three * MONTH_MIXER >>> (Integer.SIZE - Byte.SIZE);
+    return (three * MONTH_MIXER) >>> (Integer.SIZE - Byte.SIZE);
   }
 
   /** Whether some option would make a date of the text, or of what comes before its time. */
