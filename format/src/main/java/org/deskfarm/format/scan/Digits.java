@@ -110,10 +110,26 @@ public final class Digits {
 
   /** Writes what {@link #date} read. */
   public static void spellDate(long date, byte[] into, int start) {
-    long digits = intoDigits(intoPairs(year(date) | (100L * month(date) + day(date)) << 32));
-    long front = ((digits & 0xffffffffL) | (digits & 0xffff00000000L) << 8) ^ DATE_TEMPLATE;
+    long digits = intoDigits(intoPairs(intoYearAndRest(date)));
     Words.put(into, start + 2, digits ^ ZEROS);
-    Words.put(into, start, front);
+    Words.put(into, start, yearAndMonth(digits));
+  }
+
+  /** Turns each {@link #date} into the eight digits of YYYYMMDD, as {@link #splitAll} would. */
+  public static void splitDates(long[] dates, int count) {
+    for (int i = 0; i < count; i++) {
+      dates[i] = intoYearAndRest(dates[i]);
+    }
+    splitFours(dates, count);
+  }
+
+  /** "YYYY-MM-", from such digits. */
+  public static long yearAndMonth(long digits) {
+    return ((digits & 0xffffffffL) | (digits & 0xffff00000000L) << 8) ^ DATE_TEMPLATE;
+  }
+
+  private static long intoYearAndRest(long date) {
+    return (date & 0xffffffffL) >>> 9 | (100 * (date >>> 5 & 15) + (date & 31)) << 32;
   }
 
   /**
@@ -138,6 +154,10 @@ public final class Digits {
     for (int i = 0; i < count; i++) {
       values[i] = intoFours(values[i]);
     }
+    splitFours(values, count);
+  }
+
+  private static void splitFours(long[] values, int count) {
     for (int i = 0; i < count; i++) {
       values[i] = intoPairs(values[i]);
     }

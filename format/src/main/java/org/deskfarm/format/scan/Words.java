@@ -41,6 +41,11 @@ public final class Words {
     return character * 0x0101010101010101L;
   }
 
+  /** The high bit of each byte of the word that is a digit. */
+  public static long digits(long word) {
+    return ~((((word & LOW_BITS) ^ repeat('0')) + repeat(0x7f - 9)) | word) & HIGH_BITS;
+  }
+
   /** The high bit of each byte of the word that equals the repeated character. */
   public static long matches(long word, long repeated) {
     return ~((((word & LOW_BITS) ^ repeated) + LOW_BITS) | word) & HIGH_BITS;

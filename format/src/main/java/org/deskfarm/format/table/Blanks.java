@@ -20,6 +20,9 @@ final class Blanks {
 
   /** Returns false unless some fields are blank, all in one way, and some are not. */
   boolean separate(Cells cells, int rows) {
+    if (!hasAny(cells, rows)) {
+      return false;
+    }
     filled.bytes = cells.bytes;
     filled.reserveRows(rows);
     flags = flags.length < rows ? new long[rows + rows / 8] : flags;
@@ -42,15 +45,18 @@ final class Blanks {
     return filledCount > 0 && filledCount < rows;
   }
 
-  private static boolean isBlank(Cells cells, int row) {
-    if (cells.length(row) > Long.BYTES) {
-      return false;
-    }
-    for (int at = cells.start(row); at < cells.end(row); at++) {
-      if (Template.isDigit(cells.bytes[at])) {
-        return false;
+  private static boolean hasAny(Cells cells, int rows) {
+    for (int row = 0; row < rows; row++) {
+      if (isBlank(cells, row)) {
+        return true;
       }
     }
-    return true;
+    return false;
+  }
+
+  private static boolean isBlank(Cells cells, int row) {
+    int length = cells.length(row);
+    return length <= Long.BYTES
+        && Words.digits(Words.first(Words.at(cells.bytes, cells.start(row)), length)) == 0;
   }
 }

@@ -39,6 +39,14 @@ public final class Cells {
     return ends[row] - starts[row];
   }
 
+  int longest(int rows) {
+    int longest = 0;
+    for (int row = 0; row < rows; row++) {
+      longest = Math.max(longest, length(row));
+    }
+    return longest;
+  }
+
   public long totalLength(int rows) {
     long total = 0;
     for (int row = 0; row < rows; row++) {

@@ -61,6 +61,8 @@ public final class Table {
   /** Null if the table was loaded whole. */
   private @Nullable TableParts parts;
 
+  private @Nullable RowSpeller speller;
+
   private final BitSet fetched = new BitSet();
   private boolean hasFigures;
   private Function<IOException, RuntimeException> unchecked = UncheckedIOException::new;
@@ -233,7 +235,8 @@ public final class Table {
       // The text doesn't need them, but whoever reads all of a table must find any damage to it.
       var _ = fetch(parts, INNER_LINES);
     }
-    new RowSpeller(this, returns).spell(into, offset);
+    speller = speller == null ? new RowSpeller() : speller;
+    speller.spell(this, returns, into, offset);
   }
 
   /**

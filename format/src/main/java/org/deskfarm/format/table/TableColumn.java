@@ -248,6 +248,25 @@ public final class TableColumn {
     return cells;
   }
 
+  /** Null unless every field follows one, or is blank. */
+  @Nullable Numeral numeral() {
+    return form instanceof Numeral numeral ? numeral : null;
+  }
+
+  /** How a blank is spelled, lowest byte first. */
+  long blank() {
+    return blank;
+  }
+
+  int blankLength() {
+    return blankLength;
+  }
+
+  int longestField() {
+    Cells all = cells();
+    return kind == CODES ? entries.longest(distinctTexts) : all.longest(rows);
+  }
+
   /** Null unless every field is a number, after a prefix of ASCII characters other than NUL. */
   @Nullable Numeral asciiNumeral() {
     return !hasBlanks && form instanceof Numeral numeral && !numeral.isDate() && numeral.isAscii()
