@@ -13,6 +13,7 @@ import org.deskfarm.format.CorruptionException;
 import org.deskfarm.format.object.ByteSource;
 import org.deskfarm.format.object.ObjectBuffer;
 import org.deskfarm.format.object.ObjectWriter;
+import org.deskfarm.format.object.QuickDigest;
 import org.deskfarm.format.wire.Chunk;
 import org.deskfarm.format.wire.ObjectRef;
 
@@ -73,7 +74,7 @@ public final class Cut {
   public void addTo(MessageDigest digest) {
     digest.update(chunk.toByteArray());
     digest.update(head);
-    digest.update(bytes(), 0, chunk.getLength());
+    QuickDigest.update(digest, bytes(), chunk.getLength());
   }
 
   /**
