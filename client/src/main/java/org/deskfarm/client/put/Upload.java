@@ -306,11 +306,11 @@ public final class Upload {
               ? null
               : judges.follow(
                   number, copies || (!needsWhole && FileKind.of(start, start.length).divisible()));
-      var cutter = cutter(number, false, copies ? null : judge);
+      var cutter = cutter(number, false, copies ? null : judge).expecting(file.size());
       long unpackedSize = 0;
       try {
         if (copies) {
-          var text = cutter(number, true, judge);
+          var text = cutter(number, true, judge).expecting(Long.MAX_VALUE);
           unpackedSize = UnpackedCopy.read(in, cutter, text) ? text.size() : 0;
         } else {
           cutter.readFrom(in);

@@ -56,6 +56,9 @@ public final class ChunkCutter extends OutputStream {
   /** Of the {@code filled} bytes in the buffer, as they arrived. */
   private final CRC32C arrived = new CRC32C();
 
+  /** Of the same as they are when cut. On its way it is the checksum of their first chunk. */
+  private final CRC32C buffered = new CRC32C();
+
   private byte @Nullable [] head;
   private int headChecksum;
   private boolean indivisible;
@@ -75,6 +78,15 @@ public final class ChunkCutter extends OutputStream {
     this.capacity = Math.max(chunkSize + 1, Head.LOOKAHEAD);
     this.spareBuffers = spareBuffers;
     this.sink = sink;
+  }
+
+  /** Before any write: spares the buffer its growing, if about so many bytes will come. */
+  public ChunkCutter expecting(long bytes) {
+    if (bytes > buffer.length) {
+      buffer =
+          bytes < Math.min(capacity, SMALL_FILE_BYTES) ? new byte[(int) bytes] : fullSizeBuffer();
+    }
+    return this;
   }
 
   /** Before any write: the file already has chunks, which end with a row. */
@@ -161,6 +173,7 @@ public final class ChunkCutter extends OutputStream {
     List<Cut> cuts = new ArrayList<>();
     byte[] full = buffer;
     int start = 0;
+    buffered.reset();
     while (filled - start > (closed ? 0 : chunkSize)) {
       Chunk chunk = scan(start);
       int end = start + chunk.getLength();
@@ -176,7 +189,7 @@ public final class ChunkCutter extends OutputStream {
               takesBuffer && full.length == capacity ? () -> spareBuffers.add(full) : () -> {}));
       start = end;
     }
-    keepFrom(start);
+    keepFrom(start, cuts.isEmpty() ? 0 : cuts.getFirst().chunk().getLength());
     if (!cuts.isEmpty()) {
       cuts.getLast().endsFile = closed;
     }
@@ -186,11 +199,12 @@ public final class ChunkCutter extends OutputStream {
   }
 
   /** Checks the buffer, now that its parts have checksums, and drops what has been cut. */
-  private void keepFrom(int start) throws CorruptionException {
+  private void keepFrom(int start, int firstLength) throws CorruptionException {
     int asRead = (int) arrived.getValue();
     arrived.reset();
     arrived.update(buffer, start, filled - start);
-    ReadBack.require(asRead, ReadBack.checksum(buffer, 0, filled));
+    buffered.update(buffer, firstLength, filled - firstLength);
+    ReadBack.require(asRead, (int) buffered.getValue());
     byte[] full = buffer;
     filled -= start;
     if (chunkSize >= Head.MAX_BYTES) {
@@ -216,9 +230,11 @@ public final class ChunkCutter extends OutputStream {
     scanner.advance(buffer, firstRow, nearLimit);
     int end = last ? limit : lastRowStart(start, nearLimit, limit);
     scanner.advance(buffer, nearLimit, end);
+    CRC32C checksum = start == 0 ? buffered : new CRC32C();
+    checksum.update(buffer, start, end - start);
     return chunk
         .setLength(end - start)
-        .setChecksum(ReadBack.checksum(buffer, start, end - start))
+        .setChecksum((int) checksum.getValue())
         .setLineStart(firstLine < end ? firstLine - start : -1)
         .setRowStart(firstRow < end ? firstRow - start : -1)
         .build();

@@ -1,5 +1,6 @@
 package org.deskfarm.format.text;
 
+import java.util.Arrays;
 import org.deskfarm.format.scan.Words;
 import org.deskfarm.format.wire.RecordKind;
 
@@ -21,6 +22,15 @@ public final class RecordScanner {
   private static final long QUOTES = Words.repeat('"');
   private static final int BYTE_ORDER_MARK_LENGTH = 3;
   private static final byte BYTE_ORDER_MARK_END = (byte) 0xBF;
+
+  /** Fewer than would overflow a count in one byte. */
+  private static final int BLOCK_WORDS = 248;
+
+  private static final long EVEN_BYTES = 0x00ff00ff00ff00ffL;
+  private static final long[] NO_QUOTES = new long[BLOCK_WORDS];
+
+  /** For each word of a block, the high bits of those bytes that are quotes. */
+  private long[] quotes = {};
 
   private long offset;
   private long line;
@@ -83,13 +93,13 @@ public final class RecordScanner {
     }
     long lines = line(bytes[from]);
     int i = from;
-    for (; i <= to - Long.BYTES; i += Long.BYTES) {
-      long word = Words.at(bytes, i);
-      lines += Long.bitCount(Words.matches(word, LINE_FEEDS));
-      long rare = Words.matches(word, QUOTES) | Words.matches(word, RETURNS);
-      for (; rare != 0; rare &= rare - 1) {
-        lines += see(bytes, from, to, i + Long.numberOfTrailingZeros(rare) / Byte.SIZE);
-      }
+    // The byte after each word must be there too.
+    for (int words; (words = Math.min(BLOCK_WORDS, (to - 1 - i) / Long.BYTES)) > 0; ) {
+      quotes = quotes.length < words ? new long[BLOCK_WORDS] : quotes;
+      lines += countLineEnds(bytes, i, words);
+      findQuotes(bytes, i, words);
+      seeQuotes(bytes, from, to, i, words);
+      i += words * Long.BYTES;
     }
     for (; i < to; i++) {
       if (bytes[i] == '\n') {
@@ -130,6 +140,42 @@ public final class RecordScanner {
 
   static boolean startsLine(byte before, byte next) {
     return before == '\n' || (before == '\r' && next != '\n');
+  }
+
+  /** The JIT turns this loop and the next into vector code. Each byte of the sum is a count. */
+  private static long countLineEnds(byte[] bytes, int from, int words) {
+    long counts = 0;
+    for (int i = 0; i < words; i++) {
+      long word = Words.at(bytes, from + i * Long.BYTES);
+      long next = Words.at(bytes, from + 1 + i * Long.BYTES);
+      long lone = Words.matches(word, RETURNS) & ~Words.matches(next, LINE_FEEDS);
+      counts += (Words.matches(word, LINE_FEEDS) | lone) >>> 7;
+    }
+    long pairs = (counts & EVEN_BYTES) + (counts >>> Byte.SIZE & EVEN_BYTES);
+    return (pairs * 0x0001000100010001L) >>> 48;
+  }
+
+  private void findQuotes(byte[] bytes, int from, int words) {
+    long[] found = quotes;
+    for (int i = 0; i < words; i++) {
+      found[i] = Words.matches(Words.at(bytes, from + i * Long.BYTES), QUOTES);
+    }
+  }
+
+  private void seeQuotes(byte[] bytes, int from, int to, int block, int words) {
+    for (int i = 0; i < words; i++) {
+      if (quotes[i] == 0) {
+        int skipped = Arrays.mismatch(quotes, i, words, NO_QUOTES, i, words);
+        if (skipped < 0) {
+          return;
+        }
+        i += skipped;
+      }
+      int word = block + i * Long.BYTES;
+      for (long set = quotes[i]; set != 0; set &= set - 1) {
+        var _ = see(bytes, from, to, word + (Long.numberOfTrailingZeros(set) >>> 3));
+      }
+    }
   }
 
   /** Deals with a quote or a CR, and returns how many lines it ends that no LF here will count. */
