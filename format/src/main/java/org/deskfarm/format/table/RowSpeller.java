@@ -7,7 +7,7 @@ import org.deskfarm.format.scan.Digits;
 
 /**
  * Writes tables' rows as text. A block of rows at a time, it adds one column after another to their
- * {@link Slots}, in loops with no branch on a field's length, and then moves the rows together.
+ * {@link RowSlots}, in loops with no branch on a field's length, and then moves the rows together.
  */
 final class RowSpeller {
   /** Each row in a block takes a line of the processor's first cache. */
@@ -23,7 +23,7 @@ final class RowSpeller {
     void add(int from);
   }
 
-  private final Slots slots = new Slots();
+  private final RowSlots slots = new RowSlots();
   private final List<Step> steps = new ArrayList<>();
   private final long[][] limbs = new long[MOST_LIMBS][MOST_ROWS];
   private final long[] above = new long[MOST_ROWS];

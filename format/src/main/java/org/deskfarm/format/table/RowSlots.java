@@ -9,7 +9,7 @@ import org.deskfarm.format.scan.Words;
  * Some rows of text that grow side by side, each with room of its own. Every method adds to all of
  * them. Whole words are written, and what spills past a field is overwritten by the next.
  */
-final class Slots {
+final class RowSlots {
   private static final long ZEROS = Words.repeat('0');
   private static final int CACHE_LINE = 64;
 
