@@ -47,7 +47,7 @@ class ArchitectureTest {
           quorum.client quorum.raft quorum.member quorum.recovery
           roster access.leader quarantine.leader
           store.placement store.repair store.tags store.leader
-          jobs.time jobs.cluster jobs.layout jobs.shuffle jobs.schedule jobs.leader
+          jobs.time jobs.doubts jobs.cluster jobs.layout jobs.shuffle jobs.schedule jobs.leader
           coordinator node
           """
               .split("\\s+"));

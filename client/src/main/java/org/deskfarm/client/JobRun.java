@@ -71,6 +71,12 @@ public final class JobRun {
     return this;
   }
 
+  /** As {@code --allow errors}. */
+  public JobRun allowErrors() {
+    options.getProgramBuilder().setAllowErrors(true);
+    return this;
+  }
+
   public JobRun priority(int priority) {
     options.setPriority(priority);
     return this;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.deskfarm.format.text.ColumnNames;
 import org.deskfarm.format.text.TextOptionsCheck;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.TextOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -102,20 +103,27 @@ public final class ReadingOptions {
    * @throws IllegalArgumentException with a message for the user
    */
   public TextOptions checked() {
-    return TextOptionsCheck.checked(
-        splitting
-            .unchecked()
-            .setEncoding(encoding)
-            .setSkipRows(skipRows)
-            .addAllColumns(listed("--columns", columns))
-            .addAllSkipPrefixes(skipPrefixes)
-            .setDateFormat(dateFormat)
-            .addAllDateColumns(listed("--date-columns", dateColumns))
-            .addAllNumberColumns(listed("--number-columns", numberColumns))
-            .setFirstYear(firstYear)
-            .setDecimalMark(decimalMark)
-            .addAllNullWords(nullWords)
-            .build());
+    return TextOptionsCheck.checked(unchecked().build());
+  }
+
+  /** Gives a job these options. Throws as {@link #checked} does. */
+  public Program.Builder applyTo(Program.Builder program) {
+    return SplittingOptions.apply(unchecked(), program);
+  }
+
+  private TextOptions.Builder unchecked() {
+    return splitting
+        .unchecked()
+        .setEncoding(encoding)
+        .setSkipRows(skipRows)
+        .addAllColumns(listed("--columns", columns))
+        .addAllSkipPrefixes(skipPrefixes)
+        .setDateFormat(dateFormat)
+        .addAllDateColumns(listed("--date-columns", dateColumns))
+        .addAllNumberColumns(listed("--number-columns", numberColumns))
+        .setFirstYear(firstYear)
+        .setDecimalMark(decimalMark)
+        .addAllNullWords(nullWords);
   }
 
   private static List<String> listed(String option, @Nullable String names) {

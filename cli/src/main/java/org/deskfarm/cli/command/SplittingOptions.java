@@ -3,12 +3,16 @@ package org.deskfarm.cli.command;
 import java.util.ArrayList;
 import java.util.List;
 import org.deskfarm.format.text.TextOptionsCheck;
+import org.deskfarm.format.wire.Program;
 import org.deskfarm.format.wire.Quoting;
 import org.deskfarm.format.wire.TextOptions;
 import picocli.CommandLine.Option;
 
 /** The options that say what a file's rows and fields are. Even a job's output may need them. */
 public final class SplittingOptions {
+  /** What {@code --allow} may say of a job's programs, rather than of its input. */
+  public static final String ERRORS = "errors";
+
   @Option(
       names = "--delimiter",
       paramLabel = "C",
@@ -33,7 +37,7 @@ public final class SplittingOptions {
       split = ",",
       description =
           "Read what would be refused as doubtful: totals, lookalikes, trailing, blanks, breaks or"
-              + " utf8.")
+              + " utf8. For a job, errors takes a task's output though a program in it had one.")
   private List<String> allowed = new ArrayList<>();
 
   /**
@@ -43,6 +47,18 @@ public final class SplittingOptions {
    */
   public TextOptions checked() {
     return TextOptionsCheck.checked(unchecked().build());
+  }
+
+  /** Gives a job these options. Throws as {@link #checked} does. */
+  public Program.Builder applyTo(Program.Builder program) {
+    return apply(unchecked(), program);
+  }
+
+  static Program.Builder apply(TextOptions.Builder options, Program.Builder program) {
+    List<String> ofInput = new ArrayList<>(options.getAllowedList());
+    program.setAllowErrors(ofInput.removeIf(ERRORS::equals));
+    return program.setText(
+        TextOptionsCheck.checked(options.clearAllowed().addAllAllowed(ofInput).build()));
   }
 
   TextOptions.Builder unchecked() {

@@ -225,6 +225,8 @@ public final class StreamCommand extends SubmitCommand implements Callable<Integ
         .setLargestSplitBytes(rule.largestSplitBytes())
         .setMapPerSplit(rule.largestSplitBytes() > 0 || rule.linesPerMap() > 0)
         .setPureMap(pureMap)
+        .setNoMapBackups(!settings.flag(HadoopNames.MAP_BACKUPS, true))
+        .setNoReduceBackups(!settings.flag(HadoopNames.REDUCE_BACKUPS, true))
         .setIndependentKeys(settings.flag(StreamingSettings.INDEPENDENT_KEYS, false))
         .build();
   }

@@ -194,15 +194,16 @@ abstract class SubmitCommand extends Subcommand {
   /** An option that the job's way of reading has no use for is refused, not ignored. */
   private void applyReading(SubmitJob.Builder job) {
     boolean csv = job.getProgram().getRecords() == RecordKind.CSV_ROWS;
-    if (inputs.isEmpty() && !reading.given().isEmpty()) {
-      throw usage(reading.given().getFirst() + " is about input files, and --input is missing");
+    List<String> given = reading.given();
+    if (inputs.isEmpty() && !given.isEmpty() && !given.equals(List.of("--allow"))) {
+      throw usage(given.getFirst() + " is about input files, and --input is missing");
     } else if (!csv && !reading.givenForCsv().isEmpty()) {
       throw usage(
           reading.givenForCsv().getFirst()
               + " is for CSV, and this job reads lines as they are"
               + (job.getProgram().hasStreaming() ? "; add --csv or --csv-columns" : ""));
     }
-    job.getProgramBuilder().setText(checked(reading::checked));
+    checked(() -> reading.applyTo(job.getProgramBuilder()));
   }
 
   /** A put that wasn't told how such files are written may have cut them inside a record. */

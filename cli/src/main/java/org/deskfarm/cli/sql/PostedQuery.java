@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.deskfarm.cli.command.SplittingOptions;
 import org.deskfarm.cli.command.Subcommand;
 import org.deskfarm.cli.jobs.JobOptions;
 import org.deskfarm.client.table.Queries;
@@ -40,7 +41,8 @@ public final class PostedQuery extends Subcommand {
           "maps",
           "reducers",
           "broadcast",
-          "one_task");
+          "one_task",
+          "allow");
 
   /** These write to the store or read this PC's files, which keys that were printed don't allow. */
   private static final Set<String> ATTACHED_OPTIONS =
@@ -57,6 +59,9 @@ public final class PostedQuery extends Subcommand {
 
   @Option(names = "--lines")
   private boolean lines;
+
+  @Option(names = "--allow")
+  private String allow = "";
 
   @Mixin private JobOptions options = new JobOptions();
   @Mixin private CutOptions cut = new CutOptions();
@@ -99,6 +104,10 @@ public final class PostedQuery extends Subcommand {
       job.addShippedBuilder().setName("function").setPath(function);
       job.getProgramBuilder().addAllPythons(pythons);
     }
+    if (!allow.isEmpty() && !allow.equals(SplittingOptions.ERRORS)) {
+      throw new RefusedStatementException("\"allow\" takes only \"errors\".");
+    }
+    job.getProgramBuilder().setAllowErrors(!allow.isEmpty());
     try {
       options.apply(this, job);
       cut.apply(this, job);

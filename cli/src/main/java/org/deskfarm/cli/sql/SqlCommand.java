@@ -166,7 +166,7 @@ public final class SqlCommand extends Subcommand implements Callable<Integer> {
   private SubmitJob job(String text, Map<String, String> values) {
     SubmitJob.Builder job = newJob(text);
     job.setOutput(output).getProgramBuilder().putAllParameters(values);
-    job.getProgramBuilder().setText(checked(splitting::checked));
+    checked(() -> splitting.applyTo(job.getProgramBuilder()));
     options.apply(this, job);
     cut.apply(this, job);
     return job.build();

@@ -221,7 +221,7 @@ public final class TaskSlots {
       watch = meter.begin(order);
       // A task that samples or checks has no boundaries, and may come between two maps.
       packed =
-          order.getTask().getMap().getBandsCount() > 0 && (!name.getSample() || name.getProbe())
+          order.getTask().getMap().getBandsCount() > 0 && !name.getSample()
               ? requireNonNull(boundaries.get(order.getTask().getJob()))
               : PackedBoundaries.getDefaultInstance();
     }

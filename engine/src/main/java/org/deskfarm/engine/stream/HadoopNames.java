@@ -11,6 +11,8 @@ public final class HadoopNames {
   public static final String MAPS = "mapreduce.job.maps";
   public static final String REDUCES = "mapreduce.job.reduces";
   public static final String TIMEOUT = "mapreduce.task.timeout";
+  public static final String MAP_BACKUPS = "mapreduce.map.speculative";
+  public static final String REDUCE_BACKUPS = "mapreduce.reduce.speculative";
   public static final String CACHE_FILES = "mapreduce.job.cache.files";
   public static final String CACHE_ARCHIVES = "mapreduce.job.cache.archives";
   public static final String INPUT_FORMAT = "mapreduce.job.inputformat.class";
@@ -65,8 +67,8 @@ public final class HadoopNames {
           entry("mapred.job.reduce.memory.mb", "mapreduce.reduce.memory.mb"),
           entry("mapred.map.max.attempts", "mapreduce.map.maxattempts"),
           entry("mapred.reduce.max.attempts", "mapreduce.reduce.maxattempts"),
-          entry("mapred.map.tasks.speculative.execution", "mapreduce.map.speculative"),
-          entry("mapred.reduce.tasks.speculative.execution", "mapreduce.reduce.speculative"),
+          entry("mapred.map.tasks.speculative.execution", MAP_BACKUPS),
+          entry("mapred.reduce.tasks.speculative.execution", REDUCE_BACKUPS),
           entry("mapred.compress.map.output", "mapreduce.map.output.compress"),
           entry("io.sort.mb", "mapreduce.task.io.sort.mb"),
           entry("io.sort.factor", "mapreduce.task.io.sort.factor"),

@@ -140,8 +140,9 @@ class DisturbancesTest {
     TaskResult result =
         run(
             script(
-                "echo 'P17: not found' >&2; echo Bad address in claim 7 >&2; command -v absent;"
-                    + " (yes; exit $?) | head -0; echo whole"));
+                "echo 'P17: not found' >&2; echo Permission denied for claim 7 >&2; command -v"
+                    + " absent; echo 'policy MT7: No data available' >&2; echo 'P8: Invalid"
+                    + " argument' >&2; (yes; exit $?) | head -0; echo whole"));
 
     assertThat(result.getDoubtsList()).isEmpty();
     assertThat(output(result)).isEqualTo("whole");

@@ -45,6 +45,9 @@ public final class PeerBlocklist {
   /** Those whose last failure was excused. Trying them again at once could go on for ever. */
   private final Set<String> unsuited = new HashSet<>();
 
+  /** Those that get no task of the job ever again. */
+  private final Set<String> expelled = new HashSet<>();
+
   public void succeeded(int task, String peer, Set<String> failedOn) {
     failedOn.forEach(other -> outdone.add(Host.of(task, other)));
     firstBarredAt.remove(peer);
@@ -77,11 +80,11 @@ public final class PeerBlocklist {
 
   /** Whether it has run a task of this one's kind. */
   public boolean able(int task, String peer) {
-    return able.contains(Host.of(task, peer));
+    return able.contains(Host.of(task, peer)) && !expelled.contains(peer);
   }
 
   public boolean unable(int task, String peer) {
-    return unable.contains(Host.of(task, peer));
+    return unable.contains(Host.of(task, peer)) || expelled.contains(peer);
   }
 
   public boolean outdone(int task, String peer) {
@@ -119,7 +122,12 @@ public final class PeerBlocklist {
 
   /** Whether it gets no task of the job, not even one that no other peer can have. */
   public boolean barred(String peer, long now) {
-    return unsuited.contains(peer) && banned(peer, now);
+    return expelled.contains(peer) || (unsuited.contains(peer) && banned(peer, now));
+  }
+
+  public void expel(String peer) {
+    expelled.add(peer);
+    ban(peer, Long.MAX_VALUE);
   }
 
   public void ban(String peer, long until) {

@@ -56,7 +56,7 @@ final class AttemptOrders {
     if (task.getCheck()) {
       // Its hashes are of all that it emits, so it keeps as little of that as it can.
       start.getTaskBuilder().getMapBuilder().addBandsBuilder().setRanges(1);
-    } else if (task.getSample() && !task.getProbe()) {
+    } else if (task.getSample()) {
       start.getTaskBuilder().getMapBuilder().setSampleKeys(planner.sampler.keysPerTask());
     } else if (informed.add(attempt.worker)) {
       boundaries =

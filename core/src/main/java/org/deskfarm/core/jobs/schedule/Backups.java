@@ -3,8 +3,10 @@ package org.deskfarm.core.jobs.schedule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ import org.deskfarm.core.jobs.cluster.WorkerState;
 import org.deskfarm.core.jobs.layout.Bands;
 import org.deskfarm.core.jobs.layout.Crossings;
 import org.deskfarm.core.jobs.state.LoggedJob;
+import org.deskfarm.core.jobs.state.Tasks;
 import org.deskfarm.format.wire.TaskName;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,9 @@ final class Backups {
 
   /** By task, an attempt whose rivals are all on suspected peers, and so count as no backups. */
   private final Map<TaskName, Attempt> unbacked = new HashMap<>();
+
+  /** The attempts of which a backup has failed. */
+  private final Set<Long> unrivalled = new HashSet<>();
 
   Backups(
       LoggedJob job,
@@ -78,12 +84,34 @@ final class Backups {
                 needed.test(each)
                     && !each.task.getSample()
                     && !each.reported
+                    && mayHaveRival(each)
                     && (!doubled.test(each.task) || each.equals(unbacked.get(each.task))),
             excused,
             peers,
             context.now()));
     lateLargeMaps = stragglers.stream().filter(each -> each.divisible).toList();
     stragglers.removeIf(each -> each.divisible);
+  }
+
+  /** One that is as good as gone, or stands still in a transfer, always may. */
+  private boolean mayHaveRival(Attempt attempt) {
+    boolean forbidden =
+        attempt.task.hasRange() ? job.spec.getNoReduceBackups() : job.spec.getNoMapBackups();
+    return !(forbidden || unrivalled.contains(attempt.id))
+        || attempt.worker.session.quiet(context.now())
+        || attempt.stuck(context.now());
+  }
+
+  /** Whether this was the backup of an attempt that is still at work, which then gets no other. */
+  boolean failed(Attempt backup, Collection<Attempt> attempts) {
+    List<Attempt> earlier =
+        attempts.stream()
+            .filter(each -> each.id < backup.id && !each.task.getSample())
+            .filter(each -> Tasks.overlap(each.task, backup.task))
+            .toList();
+    earlier.forEach(each -> unrivalled.add(each.id));
+    stragglers.removeAll(earlier);
+    return !earlier.isEmpty();
   }
 
   /** The late maps that are to be given up instead. */
@@ -128,6 +156,7 @@ final class Backups {
 
   void ended(Attempt attempt) {
     stragglers.remove(attempt);
+    unrivalled.remove(attempt.id);
   }
 
   /** One that isn't {@code runnable}, which is slow to tell, is forgotten until the next review. */

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -76,8 +77,11 @@ final class FailureClassifier {
     this.blocklist = blocklist;
   }
 
-  /** {@code contested}: a rival is still at work on the task. */
-  Verdict weigh(Attempt attempt, TaskResult result, boolean contested) {
+  /**
+   * @param contested a rival is still at work on the task
+   * @param endBackups if that rival began earlier, it gets no more backups, and this is true
+   */
+  Verdict weigh(Attempt attempt, TaskResult result, boolean contested, BooleanSupplier endBackups) {
     int task = Tasks.key(attempt.task);
     String peer = attempt.worker.name();
     TaskFailure failure = result.getFailure();
@@ -104,7 +108,8 @@ final class FailureClassifier {
       unhosted = attempt.task;
       lastLack = failure.getMessage();
     } else {
-      excused = false;
+      // A backup may fail for want of a lock or a licence that the first attempt holds.
+      excused = contested && failure.getBlame() != Blame.INPUT && endBackups.getAsBoolean();
       blocklist.failed(task, peer, failure.getBlame(), context.now());
     }
     var failed =
@@ -161,7 +166,7 @@ final class FailureClassifier {
   }
 
   /** The PCs that may yet be given a task, present or away. */
-  Stream<String> members() {
+  private Stream<String> members() {
     return Stream.concat(
             context.sessionManager.present().stream().map(Session::info),
             context.store.awayPeers().stream())

@@ -7,12 +7,11 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.doubts.Doubts.Verdict;
 import org.deskfarm.core.jobs.layout.MapDisagreements;
-import org.deskfarm.core.jobs.schedule.SecondOpinions.Verdict;
 import org.deskfarm.core.jobs.shuffle.RunExchange;
 import org.deskfarm.core.jobs.state.Counters;
 import org.deskfarm.core.jobs.state.JobWeight;
@@ -72,6 +71,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   private boolean awaitingLog;
   private boolean layingOut;
   private boolean judging;
+  private boolean stopping;
   private boolean hadBase;
   private boolean mapsComplete;
   private long servedAt = Long.MIN_VALUE;
@@ -270,9 +270,6 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
       return;
     }
     AttemptDone done = counters.admit(report, job.history.counterNames());
-    if (!done.getResult().hasOutput()) {
-      planner.opinions.madeNoOutput(attempt.task, worker.name(), done.getResult());
-    }
     if (attempt.task.getCheck()) {
       attempt.reported = true;
       planner.purity.reported(done, worker.name());
@@ -281,17 +278,13 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
       }
       attempts.remove(attempt);
       reviewKeptRuns();
-    } else if (attempt.task.getProbe()) {
-      planner.opinions.probed(worker.name(), done.getResult());
-      attempts.discard(attempt);
     } else if (attempt.task.getSample()) {
       planner.sampled(attempt, done.getResult().getOutput().getSample());
       attempt.reported = true;
       attempts.remove(attempt);
     } else if (done.getResult().hasOutput()
-        && job.shuffle.fits(attempt.task, done.getResult().getOutput())
-        && isBelieved(attempt, done.getResult())) {
-      propose(attempt, done);
+        && job.shuffle.fits(attempt.task, done.getResult().getOutput())) {
+      judge(attempt, done);
     } else if (done.getResult().hasFailure()) {
       fail(attempt, done.getResult());
     } else {
@@ -301,20 +294,30 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     }
   }
 
-  private boolean isBelieved(Attempt attempt, TaskResult result) {
-    Stream<String> working =
-        attempts.all().stream()
-            .filter(each -> each.task.hasRange() == attempt.task.hasRange())
-            .map(each -> each.worker.name());
-    Verdict verdict =
-        planner.opinions.judge(attempt.task, attempt.worker.name(), result, working, context.now());
-    if (verdict instanceof Verdict.StopsJob(String reason)) {
-      records.append(JobRecord.newBuilder().setStop(reason), () -> {});
-    } else if (verdict instanceof Verdict.Ousts(long winner)) {
-      var ousting = Ousting.newBuilder().addAttempts(winner);
-      records.append(JobRecord.newBuilder().setRevoke(ousting), () -> {});
+  private void judge(Attempt attempt, AttemptDone done) {
+    String peer = attempt.worker.name();
+    Verdict verdict = planner.doubts.judge(attempt.task, peer, done.getResult());
+    if (verdict == Verdict.COUNTS) {
+      propose(attempt, done);
+      return;
     }
-    return verdict == Verdict.Plain.COUNTS;
+    planner.gaveUp(attempt);
+    attempts.discard(attempt);
+    if (verdict == Verdict.PC_LEAVES) {
+      planner.expel(peer);
+      attempts.discardAll(each -> each.worker.name().equals(peer));
+      stopIfDoubted();
+    }
+  }
+
+  private void stopIfDoubted() {
+    if (!stopping && context.sessionManager.settled()) {
+      String failure = planner.doubts.failure(context.eligible.of(job).size());
+      if (failure != null) {
+        stopping = true;
+        records.append(JobRecord.newBuilder().setStop(failure), () -> {});
+      }
+    }
   }
 
   /** Of any peer, whether or not it has slots. */
@@ -331,7 +334,6 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   /** A departure is nobody's failure: the tasks simply go back to the backlog. */
   void left(WorkerState worker) {
     orders.left(worker);
-    planner.opinions.left(worker.name(), context.now());
     planner.left(worker);
     for (Attempt attempt : List.copyOf(worker.attempts)) {
       if (attempt.job == job.id() && !attempt.reported) {
@@ -345,6 +347,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
 
   void tick() {
     long now = context.now();
+    stopIfDoubted();
     commit.advance();
     if (context.eligible.of(job).isEmpty() && context.sessionManager.settled()) {
       context.eligible.callOnSpared(job);
@@ -501,10 +504,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
     String peer = attempt.worker.name();
     boolean moreToCome = attempts.anyUnreportedLike(attempt);
     records.append(
-        JobRecord.newBuilder()
-            .setWon(
-                WinnerRecords.of(job, attempt, done)
-                    .setMerit(planner.opinions.merit(attempt.task, peer))),
+        JobRecord.newBuilder().setWon(WinnerRecords.of(job, attempt, done)),
         moreToCome,
         () -> {
           Winner winner = job.winners.of(attempt.task);
@@ -530,7 +530,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   private void fail(Attempt attempt, TaskResult result) {
     attempt.setback = Span.Outcome.FAILED;
     stallDetector.failed(result.getFailure().getMessage());
-    FailureClassifier.Verdict verdict = planner.failed(attempt, result);
+    FailureClassifier.Verdict verdict = planner.failed(attempt, result, attempts.all());
     waste(attempt);
     attempts.remove(attempt);
     records.append(JobRecord.newBuilder().setFailed(verdict.failed()), () -> {});
@@ -569,7 +569,7 @@ public final class JobExecution implements Winners.Listener, RunExchange.Crew {
   }
 
   private void discarded(Attempt attempt) {
-    if (!attempt.task.getSample() || attempt.task.getProbe()) {
+    if (!attempt.task.getSample()) {
       tally.setDiscardedAttempts(tally.getDiscardedAttempts() + 1);
       waste(attempt);
     }

@@ -83,9 +83,8 @@ public final class JobStatusView {
             + " "
             + named(untried);
       }
-      if (!run.planner.opinions.awaited().isEmpty()) {
-        return "a task's output is doubted, and it waits to run on a PC that is busy or away: "
-            + named(List.copyOf(run.planner.opinions.awaited()));
+      if (!run.planner.doubts.obstacle().isEmpty()) {
+        return run.planner.doubts.obstacle();
       }
     }
     if (!run.commit.obstacle().isEmpty()) {

@@ -10,6 +10,7 @@ import org.deskfarm.core.env.Timing;
 import org.deskfarm.core.jobs.cluster.Attempt;
 import org.deskfarm.core.jobs.cluster.SchedulerContext;
 import org.deskfarm.core.jobs.cluster.WorkerState;
+import org.deskfarm.core.jobs.doubts.Doubts;
 import org.deskfarm.core.jobs.layout.Backlog;
 import org.deskfarm.core.jobs.layout.Bands;
 import org.deskfarm.core.jobs.layout.Crossings;
@@ -27,12 +28,10 @@ import org.deskfarm.format.Replication;
 import org.deskfarm.format.wire.AttemptDone;
 import org.deskfarm.format.wire.BandMove;
 import org.deskfarm.format.wire.KeySample;
-import org.deskfarm.format.wire.Merit;
 import org.deskfarm.format.wire.ShuffleLayout;
 import org.deskfarm.format.wire.TaskName;
 import org.deskfarm.format.wire.TaskOutput;
 import org.deskfarm.format.wire.TaskResult;
-import org.deskfarm.format.wire.Winner;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses which of one job's tasks a peer should run next. */
@@ -74,7 +73,7 @@ final class Planner {
   final SmallJobRules small;
 
   final TaskClaims claims;
-  final SecondOpinions opinions;
+  final Doubts doubts;
 
   private final LoggedJob job;
   private final SchedulerContext context;
@@ -121,15 +120,14 @@ final class Planner {
     claims = new TaskClaims(job, homes, index, maps, () -> backlog);
     costs = new TaskCosts(job, context, index, bands, blocklist, crew::onDuty);
     failures = new FailureClassifier(job, context, blocklist);
-    opinions = new SecondOpinions(new Office());
+    doubts = new Doubts(job.spec.getProgram());
     job.winners
         .all()
         .filter(winner -> winner.getKeptFrom() == 0)
         .forEach(
             winner -> {
               failures.succeeded(winner.getTask(), winner.getPeer());
-              opinions.counted(
-                  winner.getTask(), winner.getPeer(), winner.getDoubts(), winner.getMerit());
+              doubts.given(winner.getTask(), winner.getPeer());
             });
     speculator = new Speculator(sizer, this::bytes);
     quota = new AttemptQuota(job.id(), speculator, this::bytes, this::slackMillis);
@@ -139,39 +137,6 @@ final class Planner {
     backups = new Backups(job, context, bands, crossings, costs, speculator);
     startedAt = context.now();
     progressedAt = startedAt;
-  }
-
-  private final class Office implements SecondOpinions.Office {
-    private final boolean inherited = !settled();
-
-    @Override
-    public Stream<String> present() {
-      return context.eligible.of(job).stream()
-          .filter(worker -> !small.shuns(worker))
-          .map(WorkerState::name);
-    }
-
-    @Override
-    public Stream<String> members() {
-      return failures.members();
-    }
-
-    @Override
-    public Stream<String> leftUnseen() {
-      return inherited && context.now() - startedAt < Timing.NAP_MILLIS
-          ? members().filter(pc -> context.sessionManager.session(pc) == null)
-          : Stream.empty();
-    }
-
-    @Override
-    public boolean settled() {
-      return context.sessionManager.settled();
-    }
-
-    @Override
-    public Stream<Winner> winners() {
-      return job.winners.all().filter(any -> any.getKeptFrom() == 0 && runnable(any.getTask()));
-    }
   }
 
   /** The layout to log, once any sample is in and the peers that will work are known. */
@@ -222,6 +187,11 @@ final class Planner {
   /** The job gives the peer no more work, unless it has no other. */
   void distrust(String peer, long until) {
     blocklist.ban(peer, until);
+  }
+
+  /** The job gives the peer no more work, even if it has no other. */
+  void expel(String peer) {
+    blocklist.expel(peer);
   }
 
   void peersChanged() {
@@ -318,7 +288,6 @@ final class Planner {
       TaskName urgent = urgent(worker, _ -> true);
       if (urgent == null && crew.trusted(worker.name(), now)) {
         urgent = purity.next(worker);
-        urgent = urgent == null ? opinions.nextProbe(worker.name()) : urgent;
       }
       if (urgent != null) {
         return urgent;
@@ -414,14 +383,12 @@ final class Planner {
     if (task.getCheck()) {
       purity.started(task);
       return;
-    } else if (task.getProbe()) {
-      opinions.probe.running(true);
-      return;
     } else if (task.getSample()) {
       sampler.started(task);
       return;
     }
     claims.claim(task);
+    doubts.given(task, worker.name());
     backups.started(task);
     if (task.hasRange()) {
       reduces.started(attempt);
@@ -455,8 +422,6 @@ final class Planner {
   void ended(Attempt attempt) {
     if (attempt.task.getCheck()) {
       purity.ended(attempt.task);
-    } else if (attempt.task.getProbe()) {
-      opinions.probe.running(false);
     } else if (attempt.task.getSample()) {
       sampler.ended();
     } else {
@@ -478,8 +443,6 @@ final class Planner {
       }
     }
     failures.succeeded(attempt.task, attempt.worker.name());
-    opinions.counted(
-        attempt.task, attempt.worker.name(), done.getResult().getDoubtsCount(), Merit.UNPROVEN);
     if (claims.retries.isEmpty()) {
       context.eligible.succeeded(job, attempt.worker);
     }
@@ -494,12 +457,12 @@ final class Planner {
   }
 
   /** The task is held together and retried first, elsewhere, so that a broken job fails fast. */
-  FailureClassifier.Verdict failed(Attempt attempt, TaskResult result) {
+  FailureClassifier.Verdict failed(Attempt attempt, TaskResult result, Collection<Attempt> all) {
     boolean contested = claims.contested(attempt.task);
     if (!attempt.task.getCheck()) {
       claims.retry(attempt);
     }
-    return failures.weigh(attempt, result, contested);
+    return failures.weigh(attempt, result, contested, () -> backups.failed(attempt, all));
   }
 
   /** If the input is there for others, this peer can't get it, and would only fail again. */
@@ -553,7 +516,6 @@ final class Planner {
             maps.farFromItsEnd(),
             slackMillis()));
     claims.review(attempts, lost);
-    opinions.review(context.now());
     backups.review(attempts, lost, excused, claims::doubled);
     costs.offer(
         Stream.concat(claims.reruns.stream(), backups.wanted()).toList(),
@@ -588,9 +550,8 @@ final class Planner {
   }
 
   private boolean isFor(WorkerState worker, TaskName urgent) {
-    return opinions.waits(urgent)
-        ? opinions.mayTellMore(urgent, worker.name())
-        : costs.cheapest(worker, urgent);
+    String ruledOut = doubts.ruledOut(urgent);
+    return ruledOut == null ? costs.cheapest(worker, urgent) : !ruledOut.equals(worker.name());
   }
 
   private boolean runnable(TaskName task) {
@@ -624,6 +585,7 @@ final class Planner {
         worker,
         late ->
             wanted.test(late)
+                && !worker.name().equals(doubts.ruledOut(late.task))
                 && rebuildLimit.admits(late.task)
                 && (late.replaces != 0 || job.winners.open(late.task))
                 && (!claims.contested(late.task) || backups.unbacked(late.task)),

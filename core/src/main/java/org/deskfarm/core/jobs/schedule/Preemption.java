@@ -60,7 +60,6 @@ final class Preemption {
     Victims victims = null;
     for (JobExecution claimant : runs) {
       long surplus = runs.stream().mapToLong(other -> surplus(other, claimant)).sum();
-      surplus = Math.max(surplus, claimant.planner.opinions.awaited().isEmpty() ? 0 : 1);
       long owed = surplus > 0 && claimant.hasWork() ? claimant.planner.waitingTasks() : 0;
       if (owed > 0 && !earlier.containsKey(claimant)) {
         // It gets the free slots first.
@@ -138,17 +137,8 @@ final class Preemption {
     return room;
   }
 
-  /**
-   * A doubted task may need this very PC. Another doubted one is left to end, or the two would take
-   * the slot from each other for ever.
-   */
   private static boolean mustYield(Victim victim, JobExecution claimant) {
-    return surplus(victim.run, claimant) > 0
-        || (claimant.planner.opinions.awaited().contains(victim.attempt.worker.name())
-            && victim.run.priority() <= claimant.priority()
-            && !victim.run.planner.opinions.isDoubted(victim.attempt.task)
-            && victim.attempt.worker.attempts.stream()
-                .noneMatch(any -> any.job == claimant.job.id()));
+    return surplus(victim.run, claimant) > 0;
   }
 
   /** The slots that {@code holder} would give up to {@code claimant}. */

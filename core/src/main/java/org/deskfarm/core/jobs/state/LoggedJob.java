@@ -490,8 +490,6 @@ public final class LoggedJob {
         .setMillis(done.getTimes().getRunMillis())
         .setPeer(won.getPeer())
         .setLocalInputBytes(won.getLocalInputBytes())
-        .setDoubts(done.getResult().getDoubtsCount())
-        .setMerit(won.getMerit())
         .build();
   }
 

@@ -107,7 +107,7 @@ public final class Shuffle {
   }
 
   void instruct(MapTask.Builder map, TaskName name) {
-    if (partitions > 0 && (!name.getSample() || name.getProbe())) {
+    if (partitions > 0 && !name.getSample()) {
       Tasks.bands(bandsOf(name)).forEach(band -> map.addBands(bands.get(band)));
     }
   }

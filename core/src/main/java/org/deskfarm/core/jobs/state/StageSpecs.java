@@ -64,6 +64,7 @@ public final class StageSpecs {
     }
     spec.getProgramBuilder()
         .setStage(stage)
+        .setAllowErrors(whole.getProgram().getAllowErrors())
         .setRecords(RecordKind.CSV_ROWS)
         .setMemoryBytes(whole.getProgram().getMemoryBytes())
         .setTimeoutMillis(whole.getProgram().getTimeoutMillis());

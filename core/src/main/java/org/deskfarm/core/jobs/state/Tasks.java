@@ -24,8 +24,6 @@ public final class Tasks {
   public static String label(TaskName task) {
     if (task.hasRange()) {
       return "reduce " + task.getRange();
-    } else if (task.getProbe()) {
-      return "probe " + task.getSplits(0);
     }
     return (task.getCheck() ? "check " : task.getSample() ? "sample " : "map ") + task.getSplits(0);
   }

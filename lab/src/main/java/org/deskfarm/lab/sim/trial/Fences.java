@@ -50,7 +50,7 @@ final class Fences {
 
   /** Promise 4. */
   void ordered(StartAttempt order) {
-    if (order.getName().getCheck() || order.getName().getProbe()) {
+    if (order.getName().getCheck()) {
       return;
     }
     for (Winner winner : rivals(order.getTask().getJob(), order.getName())) {

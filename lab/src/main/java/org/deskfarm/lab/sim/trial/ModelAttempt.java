@@ -128,7 +128,7 @@ final class ModelAttempt extends AttemptSteps {
     ticket.progress((double) step / STEPS, "");
     if (lacksInterpreter || pc.defect == Pc.Defect.LACKS_INTERPRETER) {
       fail(TaskFailure.Blame.HOST, "this PC has no interpreter");
-    } else if (pc.defect == Pc.Defect.CRASHES_TASKS) {
+    } else if (pc.defect == Pc.Defect.CRASHES_TASKS || pc.lockedOut.test(name)) {
       fail(TaskFailure.Blame.PROGRAM, "this PC is broken");
     } else if (pc.losesOwnObjects) {
       done.getResultBuilder()

@@ -2,6 +2,7 @@ package org.deskfarm.lab.sim.trial;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.deskfarm.core.env.Network;
 import org.deskfarm.core.node.Node;
@@ -41,6 +42,9 @@ final class Pc extends ModelPc {
 
   /** How many records its outputs claim to have beyond the right number. */
   ToIntFunction<TaskName> extraRecords = _ -> 0;
+
+  /** These tasks fail on it, and it looks like the code's fault. */
+  Predicate<TaskName> lockedOut = _ -> false;
 
   /** It lacks the interpreter of the code whose tasks take longer. */
   long longestTaskMillis = Long.MAX_VALUE;

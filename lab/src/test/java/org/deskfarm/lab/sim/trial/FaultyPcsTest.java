@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Tag;
 
 /**
  * However many PCs of a small office lack a tool, a job commits only what a sound one gives, and it
- * ends once all are back.
+ * ends once all are back. It may fail only if three PCs or half have doubts.
  */
 @Tag("slow")
 class FaultyPcsTest {
@@ -54,10 +54,12 @@ class FaultyPcsTest {
       Collections.shuffle(pcs, random);
       // Nothing tells which of the tasks with the same doubts need the tool.
       int every = lack == Lack.SAME_DOUBT ? 1 : 1 + random.nextInt(4);
-      equip(scene, pcs.subList(0, random.nextInt(pcs.size())), lack, task -> needs(task, every));
+      int faulty = random.nextInt(pcs.size());
+      equip(scene, pcs.subList(0, faulty), lack, task -> needs(task, every));
       pcs.forEach(pc -> pc.slowness = 1 + random.nextInt(4));
       long job = scene.submit(scene.generator(500, TASKS));
-      if (lack == Lack.OTHER_DOUBT) {
+      boolean mayFail = lack != Lack.ONLY_DOUBT || faulty >= 3 || 2 * faulty >= pcs.size();
+      if (mayFail) {
         scene.office.ledger.jobs.mayFail.add(job);
       }
 
@@ -69,35 +71,23 @@ class FaultyPcsTest {
         pc.start();
       }
 
-      JobStatus end = scene.awaitEnd(job);
-      if (lack == Lack.OTHER_DOUBT && end.getState() == JobState.FAILED) {
-        assertThat(end.toString()).contains("different outputs", "zstd");
-      } else {
-        assertWhole(end, lack);
-      }
+      assertWholeOrFailed(scene.awaitEnd(job), lack, mayFail);
     }
   }
 
   @EverySeed
-  void aNewLeaderKnowsWhichPcDidBetter(long seed) {
+  void aNewLeaderBelievesNoFaultyPcEither(long seed) {
     var scene = new Scene(seed, 9);
     Pc leader = scene.office.leader();
-    Pc sound = scene.office.pcs.stream().filter(pc -> !pc.equals(leader)).toList().getLast();
-    List<Pc> faulty = scene.office.pcs.stream().filter(pc -> !pc.equals(sound)).toList();
-    equip(scene, faulty, Lack.ONLY_DOUBT, task -> needs(task, 2));
-    sound.slowness = 5;
+    List<Pc> faulty = scene.office.pcs.stream().filter(pc -> !pc.equals(leader)).limit(2).toList();
+    equip(scene, faulty, Lack.ONLY_DOUBT, _ -> true);
+    scene.office.pcs.forEach(pc -> pc.slowness = faulty.contains(pc) ? 1 : 20);
     long job = scene.submit(scene.generator(500, TASKS));
-    scene.office.await(
-        "it has redone a task",
-        60_000,
-        () -> scene.winners(job, false).stream().filter(w -> needs(w.getTask(), 2)).count() > 1);
+    scene.awaitWinners(job, false, 1);
 
-    sound.leave();
     leader.crash();
-    scene.office.timeline.runFor(3 * Timing.NAP_MILLIS);
-    sound.start();
 
-    assertWhole(scene.awaitEnd(job), Lack.ONLY_DOUBT);
+    assertWholeOrFailed(scene.awaitEnd(job), Lack.ONLY_DOUBT, false);
   }
 
   private static boolean needs(TaskName task, int every) {
@@ -112,7 +102,11 @@ class FaultyPcsTest {
     }
   }
 
-  private static void assertWhole(JobStatus end, Lack lack) {
+  private static void assertWholeOrFailed(JobStatus end, Lack lack, boolean mayFail) {
+    if (mayFail && end.getState() == JobState.FAILED) {
+      assertThat(end.toString()).contains("command not found", "--allow errors");
+      return;
+    }
     assertThat(end.getState()).as("%s: %s", lack, end).isEqualTo(JobState.COMMITTED);
     assertThat(end.getFigures().getOutputRecords()).as("%s", lack).isEqualTo(TASKS);
   }

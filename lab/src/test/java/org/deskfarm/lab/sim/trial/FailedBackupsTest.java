@@ -1,0 +1,30 @@
+package org.deskfarm.lab.sim.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.deskfarm.format.wire.JobFigures;
+
+/** Some tasks can't run twice at once, as when they take a lock or a licence. */
+class FailedBackupsTest {
+  @EverySeed
+  void aFailedBackupEndsNoJobAndIsTheLast(long seed) {
+    assertThat(runWithOneLateTask(seed, false).getFailedAttempts()).isEqualTo(1);
+  }
+
+  @EverySeed
+  void aJobMayForbidBackups(long seed) {
+    assertThat(runWithOneLateTask(seed, true).getBackupAttempts()).isZero();
+  }
+
+  /** Any second attempt at that task fails. */
+  private static JobFigures runWithOneLateTask(long seed, boolean noBackups) {
+    var scene = new Scene(seed, 6);
+    Pc slow = scene.office.pcs.getLast();
+    slow.slowness = 100;
+    long job = scene.submit(scene.generator(1_000, 12).setNoMapBackups(noBackups));
+    ModelAttempt late = scene.awaitAttempt(any -> any.pc.equals(slow));
+    scene.office.pcs.forEach(
+        pc -> pc.lockedOut = task -> !pc.equals(slow) && task.equals(late.name));
+    return scene.awaitCommit(job);
+  }
+}
