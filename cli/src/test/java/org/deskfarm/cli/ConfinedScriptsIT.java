@@ -78,6 +78,7 @@ final class ConfinedScriptsIT {
           "--profile=bob.profile",
           "stream",
           "--mapper=sh -c 'cat - %s; true'".formatted(left),
+          "--allow=errors",
           "--reducers=0",
           "--input=/in",
           "--output=/second");

@@ -54,6 +54,7 @@ class JobPrivacyIT extends InOneOffice {
         "sh look.sh",
         "--files",
         "look.sh",
+        "--allow=errors",
         "--reducers",
         0,
         "--input",
@@ -77,7 +78,7 @@ class JobPrivacyIT extends InOneOffice {
       Files.createFile(folder.resolve(name, "store/objects/witness"));
     }
 
-    String job = "stream --reducers 0 --input /ann/notes --output /ann/harm " + ANN;
+    String job = "stream --allow errors --reducers 0 --input /ann/notes --output /ann/harm " + ANN;
     office.ok(
         Stream.concat(
                 Stream.of(job.split(" ")), Stream.of("--mapper=sh " + folder.resolve("harm.sh")))
